@@ -1,0 +1,24 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "/src/cli/")
+add_library(varve_core STATIC ${sources})
+target_include_directories(varve_core PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(varve_core PUBLIC
+  Boost::headers
+  CURL::libcurl
+  date::date-tz
+  fmt::fmt
+  nlohmann_json::nlohmann_json
+  OpenSSL::SSL
+  PkgConfig::lz4
+  PkgConfig::uring
+  PkgConfig::xxhash
+  PkgConfig::zstd
+  pugixml::pugixml
+  spdlog::spdlog
+  Threads::Threads
+  tomlplusplus::tomlplusplus)
+
+file(GLOB_RECURSE commands CONFIGURE_DEPENDS cli/*.cc)
+add_executable(varve ${commands})
+target_compile_definitions(varve PRIVATE VARVE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(varve PRIVATE varve_core CLI11::CLI11)

@@ -1,0 +1,17 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+
+# The simulated world that unit tests and the simulator share.
+file(GLOB world CONFIGURE_DEPENDS world/*.cc)
+add_library(varve_world STATIC ${world})
+target_include_directories(varve_world PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(varve_world PUBLIC varve_core)
+
+# One program for each folder of unit/: unit/base becomes base_test.
+file(GLOB suites CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(suite IN LISTS suites)
+  file(GLOB sources CONFIGURE_DEPENDS unit/${suite}/*.cc)
+  add_executable(${suite}_test ${sources})
+  target_link_libraries(${suite}_test PRIVATE varve_world GTest::gmock_main rapidcheck)
+  add_test(NAME ${suite} COMMAND ${suite}_test)
+endforeach()
