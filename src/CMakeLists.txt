@@ -9,6 +9,7 @@ target_link_libraries(varve_core PUBLIC
   fmt::fmt
   nlohmann_json::nlohmann_json
   OpenSSL::SSL
+  PkgConfig::cbor
   PkgConfig::lz4
   PkgConfig::uring
   PkgConfig::xxhash

@@ -1,0 +1,58 @@
+#include "base/bytes.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace varve {
+
+Bytes::Bytes(std::vector<uint8_t> content) {
+  auto kept = std::make_shared<const std::vector<uint8_t>>(std::move(content));
+  view_ = *kept;
+  owner_ = std::move(kept);
+}
+
+Bytes::Bytes(std::string content) {
+  auto kept = std::make_shared<const std::string>(std::move(content));
+  view_ = as_view(*kept);
+  owner_ = std::move(kept);
+}
+
+Bytes Bytes::copy_of(ByteView content) {
+  Buffer buffer(content.size());
+  std::ranges::copy(content, buffer.data());
+  return buffer.share();
+}
+
+Bytes Bytes::slice(size_t offset, size_t length) const {
+  invariant(offset <= size() && length <= size() - offset, "a slice lies inside its buffer");
+  return {owner_, view_.subspan(offset, length)};
+}
+
+size_t size_of(const Chain& chain) {
+  size_t size = 0;
+  for (const Bytes& piece : chain) size += piece.size();
+  return size;
+}
+
+Bytes flatten(const Chain& chain) {
+  if (chain.size() == 1) return chain.front();
+  Buffer buffer(size_of(chain));
+  uint8_t* out = buffer.data();
+  for (const Bytes& piece : chain) out = std::copy_n(piece.data(), piece.size(), out);
+  return buffer.share();
+}
+
+uint64_t checksum(ByteView content, uint64_t seed) {
+  return XXH3_64bits_withSeed(content.data(), content.size(), seed);
+}
+
+bool is_all_zero(ByteView content) {
+  return content.empty() ||
+         (content[0] == 0 && std::memcmp(content.data(), content.data() + 1, content.size() - 1) == 0);
+}
+
+}  // namespace varve

@@ -1,0 +1,33 @@
+#include "control/directory.h"
+
+#include "base/names.h"
+
+namespace varve {
+
+Task<> Directory::wait_until_loaded() {
+  while (!nodes_.loaded()) co_await nodes_.changed().wait();
+  while (!groups_.loaded()) co_await groups_.changed().wait();
+}
+
+Address Directory::address_of(const NodeName& node) const {
+  const NodeInfo* info = nodes_.find(node);
+  if (info == nullptr) throw Error(ErrorCode::kUnavailable, "{} is not a node of this cluster", node);
+  return info->address;
+}
+
+Task<GroupInfo> Directory::find_group(std::string name) {
+  check_name("group", name);
+  Versioned<GroupInfo> group;
+  try {
+    const Duration patience = groups_.find(name) != nullptr ? 250ms : 10s;
+    group = co_await with_timeout(patience, "asking etcd", load<GroupInfo>(kv_, group_key(name)));
+  } catch (const Error&) {
+    if (const GroupInfo* known = groups_.find(name)) co_return *known;
+    throw;
+  }
+  if (!group.exists())
+    throw Error(ErrorCode::kNotFound, "there is no group {}: see `varve group list`", name);
+  co_return group.value;
+}
+
+}  // namespace varve

@@ -1,0 +1,79 @@
+#include "format/cipher.h"
+
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/error.h"
+
+namespace varve {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr int kNonceSize = 12;
+constexpr int kTagSize = 16;
+constexpr size_t kHeadSize = 1 + kNonceSize;
+
+using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+
+void require(int result) { invariant(result == 1, "OpenSSL can run AES-GCM"); }
+
+// Transforms `in` into `out`, and leaves the tag to the caller.
+Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, ByteView in,
+            uint8_t* out) {
+  invariant(in.size() <= std::numeric_limits<int>::max(), "an encrypted part is under 2 GiB");
+  Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  const Key derived = derive_key(key, place);
+  int size = 0;
+  require(EVP_CipherInit_ex(context.get(), EVP_aes_256_gcm(), nullptr, derived.data(), head + 1,
+                            encrypting ? 1 : 0));
+  require(EVP_CipherUpdate(context.get(), nullptr, &size, head, 1));
+  if (!in.empty())
+    require(EVP_CipherUpdate(context.get(), out, &size, in.data(), static_cast<int>(in.size())));
+  return context;
+}
+
+}  // namespace
+
+Key derive_key(const Key& key, std::string_view purpose) {
+  Key derived{};
+  const auto* result = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_view(purpose).data(),
+                            purpose.size(), derived.data(), nullptr);
+  invariant(result != nullptr, "OpenSSL can run HMAC");
+  return derived;
+}
+
+Bytes encrypt(const Key& key, std::string_view place, ByteView plain) {
+  Buffer out(plain.size() + kCipherOverhead);
+  out.data()[0] = kVersion;
+  require(RAND_bytes(out.data() + 1, kNonceSize));
+  const Context context = run(key, place, out.data(), true, plain, out.data() + kHeadSize);
+  uint8_t* tag = out.data() + kHeadSize + plain.size();
+  int size = 0;
+  require(EVP_CipherFinal_ex(context.get(), tag, &size));
+  require(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, kTagSize, tag));
+  return out.share();
+}
+
+Bytes decrypt(const Key& key, std::string_view place, ByteView encrypted) {
+  if (encrypted.size() < kCipherOverhead) throw Error(ErrorCode::kDamaged, "{} is cut short", place);
+  if (encrypted[0] != kVersion) {
+    throw Error(ErrorCode::kDamaged, "{} is damaged, or was written by a later release of Varve", place);
+  }
+  Buffer out(encrypted.size() - kCipherOverhead);
+  const Context context =
+      run(key, place, encrypted.data(), false, encrypted.subspan(kHeadSize, out.size()), out.data());
+  std::array<uint8_t, kTagSize> tag{};
+  std::ranges::copy(encrypted.last(kTagSize), tag.begin());
+  require(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_SET_TAG, kTagSize, tag.data()));
+  int size = 0;
+  if (EVP_CipherFinal_ex(context.get(), tag.data(), &size) != 1) {
+    throw Error(ErrorCode::kDamaged, "{} is damaged: it fails its checksum", place);
+  }
+  return out.share();
+}
+
+}  // namespace varve

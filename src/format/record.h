@@ -1,0 +1,89 @@
+// One entry of a group's log.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace varve {
+
+constexpr uint64_t kMaxWriteSize = 32 * kMiB;
+constexpr uint64_t kMaxVolumeSize = uint64_t{1} << 50;
+
+// The numbers are stored.
+enum class RecordKind : uint8_t {
+  // From a volume's splitter, each with the next WriteId.
+  kWrite = 1,   // `payload` goes at `offset`.
+  kZero = 2,    // `length` bytes at `offset` become zeros.
+  kResize = 3,  // The size becomes `length`. What is cut off is gone, and what is added is zeros.
+  kSynced = 4,  // The first copy or the resync is complete: history equals the primary again.
+  kLapse = 5,   // History no longer equals the primary. A gap opens, from the last moment vouched for.
+  kVouch = 6,   // Payload: Vouch.
+  kDetach = 7,  // A clean stop: every acknowledged write is in the log, and no more will come.
+
+  // From the leader.
+  kTick = 16,      // Moves time on.
+  kSnapshot = 17,  // Payload: the whole GroupState. It opens each epoch, and only here may positions jump.
+  kAttach = 18,    // Payload: Attach. Adds the volume, or fences its last session.
+  kAssign = 19,    // Payload: the name of the host that may attach the volume from now on.
+  kRetire = 20,    // The volume leaves the group. Earlier points keep it.
+};
+
+struct Record {
+  RecordKind kind = RecordKind::kTick;
+  Position position;
+  Timestamp time;  // Rises strictly along a log, so a time names a prefix.
+  VolumeId volume;
+  WriteId write;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool is_copy = false;   // A write or zero of a first copy or resync, not of the application.
+  uint64_t checksum = 0;  // Of the payload, by whoever made the record. Verified at every hop.
+  Bytes payload;
+
+  bool changes_content() const {
+    return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;
+  }
+  bool is_intact() const { return varve::checksum(payload) == checksum; }
+
+  // About what it takes in a journal or a message.
+  size_t footprint() const { return payload.size() + 64; }
+};
+
+struct Attach {
+  std::string volume;
+  std::string host;
+  Session session;
+  uint64_t size = 0;  // Used only for a new volume.
+  uint64_t attachments = 0;
+};
+
+// The splitter says that every write it has acknowledged up to now is in the log.
+struct Vouch {
+  // If it may later go on alone: the newest log time that it has heard of. Moments after that stay
+  // unsettled until its next vouch. If not set, it promises never to go on alone.
+  std::optional<Timestamp> until;
+};
+
+inline Record make_record(RecordKind kind, Bytes payload = {}) {
+  return {.kind = kind, .checksum = checksum(payload), .payload = std::move(payload)};
+}
+
+inline Record make_write(uint64_t offset, Bytes content) {
+  Record record = make_record(RecordKind::kWrite, std::move(content));
+  record.offset = offset;
+  record.length = record.payload.size();
+  return record;
+}
+
+inline Record make_zero(uint64_t offset, uint64_t length) {
+  Record record = make_record(RecordKind::kZero);
+  record.offset = offset;
+  record.length = length;
+  return record;
+}
+
+}  // namespace varve

@@ -1,0 +1,68 @@
+// A node's share of all logs, on its disk: shared, preallocated segments, with one sync for many records.
+//
+// It holds streams. A stream is the records of one group in one epoch. It has one writer, so a position
+// in it has the same content on every node, and nothing in it is ever replaced or cut back.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/disk.h"
+#include "format/record.h"
+
+namespace varve {
+
+struct StreamId {
+  GroupId group;
+  Epoch epoch;
+  auto operator<=>(const StreamId&) const = default;
+};
+
+// What is on disk of a stream. Damage may have left holes in it.
+struct StreamExtent {
+  Position first;
+  Position last;
+  Position last_snapshot;  // Zero if it holds none.
+};
+
+class Journal {
+ public:
+  static constexpr uint64_t kMinCapacity = 16 * kMiB;
+
+  // Reads what `disk` holds, which may be nothing, and makes it durable. Drops a torn tail.
+  static Task<std::unique_ptr<Journal>> open(Disk& disk, uint64_t capacity);
+
+  virtual ~Journal() = default;
+
+  // `records` have consecutive positions, and may also fill a hole or replace a damaged copy. They are
+  // queued when the task starts, and it returns once they and all before them are synced. Cancelling it
+  // does not withdraw them. Throws kNoSpace, having queued nothing, or kFailed once the disk has failed.
+  virtual Task<> append(StreamId stream, std::vector<Record> records) = 0;
+
+  // Synced and verified records from exactly `from`, in order: at least one, and then up to about
+  // `max_bytes`, the end or a hole. Throws kNotFound, or kDamaged, if it cannot give the first.
+  virtual Task<std::vector<Record>> read(StreamId stream, Position from, size_t max_bytes) = 0;
+
+  // Only what is synced.
+  virtual const std::map<StreamId, StreamExtent>& streams() const = 0;
+
+  // Whether it has every record from `first` to `last`, none of them known to be damaged.
+  virtual bool holds(StreamId stream, Position first, Position last) const = 0;
+
+  // The records up to `through` are no longer needed. They may come back after a restart.
+  virtual void trim(StreamId stream, Position through) = 0;
+
+  // Damage met by open() may hide the last records of a stream, so no extent is sure to be complete.
+  virtual bool may_have_lost_records() const = 0;
+
+  // A write or a sync has failed. That is final for this process.
+  virtual bool failed() const = 0;
+
+  virtual uint64_t capacity() const = 0;
+
+  // What new records cannot use, queued ones included.
+  virtual uint64_t used() const = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+// The splitter's end of a log: one volume's records, sent in order, and sent again through any failover
+// until they are saved. Each is applied once.
+#pragma once
+
+#include <deque>
+
+#include "log/cluster_client.h"
+
+namespace varve {
+
+class Attachment {
+ public:
+  // `attached` is the reply to an AttachRequest.
+  Attachment(ClusterClient& cluster, const VolumeView& attached);
+
+  // Queues the record, and fills in its volume and write id. The caller bounds unsaved_bytes().
+  WriteId append(Record record);
+
+  // The newest answer: which records are saved, the log's time, and the group's policy. It is refreshed
+  // twice a second even without writes. When `doubted` is set, append a kVouch.
+  const WriteReply& progress() const { return progress_; }
+  size_t unsaved_bytes() const { return unsaved_bytes_; }
+
+  // Notified when progress() or failure() changes.
+  Signal& changed() { return changed_; }
+
+  // Set once the attachment is over, and nothing more will be saved:
+  //   kFenced    another session has the volume, or it was retired or given to another host
+  //   kInGap     the log has lost saved writes: attach again, append a kLapse, and copy everything
+  //   kNotFound  the group was deleted
+  const std::optional<Error>& failure() const { return failure_; }
+
+  // Waits for as long as it takes. Throws failure().
+  Task<> wait_until_saved(WriteId write);
+
+ private:
+  Task<> run();
+  Task<> stream_to(Address leader);
+  Task<> send(Address leader, std::vector<Record> batch, Promise<> broken);
+  std::vector<Record> next_batch(WriteId after) const;
+  void accept(const WriteReply& reply);
+
+  ClusterClient& cluster_;
+  GroupInfo group_;
+  VolumeId volume_;
+  Session session_;
+  WriteReply progress_;
+  std::deque<Record> unsaved_;
+  size_t unsaved_bytes_ = 0;
+  Instant last_answer_;
+  std::optional<Error> failure_;
+  Signal appended_;
+  Signal changed_;
+  Scope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,57 @@
+// Reaches a cluster through whichever of its nodes answer, and follows a group's leader as it moves.
+#pragma once
+
+#include "log/messages.h"
+
+namespace varve {
+
+class ClusterClient {
+ public:
+  ClusterClient(RpcClient& rpc, std::vector<Address> seeds);
+
+  RpcClient& rpc() { return rpc_; }
+
+  // Asks several nodes, and returns once one says that it leads the group. Throws kNotFound for an unknown
+  // group, and kUnavailable after `patience`. `question` makes each request, if it is set.
+  Task<Location> locate(std::string group, Duration patience, std::function<LocateRequest()> question = {});
+
+  // Sends `request` to the group's leader, with its `group` field filled in. It is sent again when the
+  // leader moves or goes silent, so it must be safe to repeat. Throws kUnavailable after `patience`.
+  template <class Request>
+  Task<typename Request::Reply> call_leader(std::string group, Request request, Duration patience,
+                                            Lane lane = Lane::kControl) {
+    typename Request::Reply reply;
+    co_await try_leaders(std::move(group), patience, [&](const Location& at, Duration left) -> Task<> {
+      request.group = at.group.id;
+      reply = co_await rpc_.call(at.leader, request, left, lane);
+    });
+    co_return reply;
+  }
+
+  // The same for a request that any node can answer.
+  template <class Request>
+  Task<typename Request::Reply> call_any(Request request, Duration patience, Lane lane = Lane::kControl) {
+    typename Request::Reply reply;
+    co_await try_nodes(patience, [&](const Address& node, Duration left) -> Task<> {
+      reply = co_await rpc_.call(node, request, left, lane);
+    });
+    co_return reply;
+  }
+
+  // Throws kUnavailable as soon as the node stops answering pings, and never returns.
+  Task<> watch_alive(Address node);
+
+ private:
+  Task<> try_leaders(std::string group, Duration patience,
+                     std::function<Task<>(const Location&, Duration)> attempt);
+  Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
+  Task<Address> find_live_node();
+  void learn(const std::vector<Address>& nodes);
+
+  RpcClient& rpc_;
+  std::vector<Address> nodes_;
+  Address last_live_;
+  std::map<std::string, Location> locations_;
+};
+
+}  // namespace varve

@@ -1,0 +1,50 @@
+// Everything that a node does for logs: it leads some, keeps copies of others, and takes over when a
+// leader is lost.
+#pragma once
+
+#include "control/directory.h"
+#include "journal/journal.h"
+#include "log/group_log.h"
+
+namespace varve {
+
+struct NodeHealth {
+  NodeName name;
+  Timestamp wall_time;
+  Duration clock_error{};  // Its wall clock, less the cluster's.
+  uint64_t journal_used = 0;
+  uint64_t journal_capacity = 0;
+  bool disk_failed = false;
+  uint32_t groups_led = 0;
+  uint32_t streams_held = 0;  // A draining node can be removed once this is zero.
+  double write_rate = 0;      // Bytes a second into its journal.
+};
+
+// Any role may ask.
+struct HealthRequest {
+  static constexpr std::string_view kMethod = "log.health";
+  using Reply = NodeHealth;
+};
+
+class LogService : public LedLogs {
+ public:
+  struct Parts {
+    NodeName self;  // Already listed in the directory.
+    Kv& kv;
+    Directory& directory;
+    Journal& journal;
+    RpcClient& rpc;
+    RpcServer& server;  // Gets the handlers of log/messages.h. Stop it before destroying the service.
+  };
+
+  static std::unique_ptr<LogService> start(Parts parts);
+
+  // Lists the group and places its log, in one transaction. Throws kExists if the name is taken by a group
+  // with another id, so it is safe to repeat. A policy is changed by writing group_key().
+  virtual Task<> create_group(GroupInfo group) = 0;
+
+  // Unlists the group and drops its log, in one transaction with `also`.
+  virtual Task<> delete_group(GroupInfo group, KvTransaction also) = 0;
+};
+
+}  // namespace varve

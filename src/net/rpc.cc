@@ -1,0 +1,178 @@
+#include "net/rpc.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/defer.h"
+
+namespace varve {
+namespace {
+
+// Peers of different versions refuse each other. Appending a field or a method needs no new version.
+constexpr uint8_t kProtocolVersion = 1;
+
+// Past these, a server stops reading from that caller.
+constexpr size_t kMaxCallsInProgress = 4096;
+constexpr size_t kMaxUnsentBytes = 128 * kMiB;
+
+// A message is the size of its header in one byte, the header, and the body.
+struct Header {
+  uint8_t version = kProtocolVersion;
+  uint64_t call = 0;
+  std::string method;              // Of a request.
+  std::optional<ErrorCode> error;  // Of a reply, whose body is then the error's text.
+};
+
+Chain frame(const Header& header, Chain body) {
+  const Bytes encoded = encode(header);
+  std::string head(1, static_cast<char>(codec::narrow<uint8_t>(encoded.size())));
+  head += encoded.text();
+  body.insert(body.begin(), Bytes(std::move(head)));
+  return body;
+}
+
+std::pair<Header, Bytes> unframe(const Bytes& message) {
+  if (message.empty() || message.data()[0] >= message.size())
+    throw Error(ErrorCode::kFailed, "malformed message");
+  const size_t header_size = message.data()[0];
+  return {decode<Header>(message.slice(1, header_size)), message.slice(1 + header_size)};
+}
+
+}  // namespace
+
+// One connection and the calls that wait on it. Once broken it stays so, and the client makes another.
+class RpcClient::Channel {
+ public:
+  Channel(Network& network, Address to) : to_(std::move(to)) { tasks_.spawn(run(network)); }
+
+  bool broken() const { return failure_ != nullptr; }
+
+  Task<Bytes> call(std::string_view method, Chain body, Duration timeout) {
+    if (failure_) std::rethrow_exception(failure_);
+    const uint64_t id = ++calls_;
+    Call& call = waiting_[id];
+    const Defer forget([&] { waiting_.erase(id); });
+    call.unsent = frame({.call = id, .method = std::string(method)}, std::move(body));
+    if (connection_) connection_->send(std::exchange(call.unsent, {}));
+    const auto timer = runtime().at(now() + timeout, [&, heard = replies_] {
+      const auto error =
+          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_));
+      call.reply.fail(error);
+      // TCP can take minutes to notice that a silent link has healed, and a new connection notices at once.
+      retired_ = retired_ || heard == replies_;
+    });
+    co_return co_await call.reply.get();
+  }
+
+  // New calls should use another channel. Those that wait here go on waiting.
+  bool retired() const { return retired_; }
+
+ private:
+  struct Call {
+    Chain unsent;
+    Promise<Bytes> reply;
+  };
+
+  Task<> run(Network& network) {
+    try {
+      connection_ = co_await network.connect(to_);
+      for (auto& [id, call] : waiting_) connection_->send(std::exchange(call.unsent, {}));
+      while (true) settle(co_await connection_->receive());
+    } catch (const Error&) {
+      failure_ = std::current_exception();
+    }
+    connection_.reset();
+    for (auto& [id, call] : waiting_) call.reply.fail(failure_);
+  }
+
+  void settle(const Bytes& message) {
+    const auto [header, body] = unframe(message);
+    ++replies_;
+    const auto call = waiting_.find(header.call);
+    if (call == waiting_.end()) return;
+    if (header.error) {
+      call->second.reply.fail(std::make_exception_ptr(Error(*header.error, "{}", body.text())));
+    } else {
+      call->second.reply.set(body);
+    }
+  }
+
+  Address to_;
+  std::unique_ptr<Connection> connection_;
+  std::exception_ptr failure_;
+  bool retired_ = false;
+  uint64_t calls_ = 0;
+  uint64_t replies_ = 0;
+  std::map<uint64_t, Call> waiting_;
+  Scope tasks_;
+};
+
+RpcClient::RpcClient(Network& network) : network_(network) {}
+RpcClient::~RpcClient() = default;
+
+Task<Bytes> RpcClient::exchange(Address to, Lane lane, std::string_view method, Chain body,
+                                Duration timeout) {
+  auto& current = channels_[{to, lane}];
+  if (!current || current->broken() || current->retired()) current = std::make_shared<Channel>(network_, to);
+  const std::shared_ptr<Channel> channel = current;
+  co_return co_await channel->call(method, std::move(body), timeout);
+}
+
+struct RpcServer::Caller {
+  std::unique_ptr<Connection> connection;
+  size_t calls_in_progress = 0;
+};
+
+void RpcServer::start(std::unique_ptr<Listener> listener) { tasks_.spawn(accept_all(std::move(listener))); }
+
+Task<> RpcServer::accept_all(std::unique_ptr<Listener> listener) {
+  co_await repeat("accepting a connection", 0s, [&]() -> Task<> {
+    auto connection = co_await listener->accept();
+    tasks_.spawn(serve(std::make_shared<Caller>(std::move(connection))));
+  });
+}
+
+Task<> RpcServer::serve(std::shared_ptr<Caller> caller) {
+  try {
+    while (true) {
+      while (caller->calls_in_progress > kMaxCallsInProgress ||
+             caller->connection->unsent_bytes() > kMaxUnsentBytes) {
+        co_await sleep_for(10ms);
+      }
+      Bytes message = co_await caller->connection->receive();
+      tasks_.spawn(answer(caller, std::move(message)));
+    }
+  } catch (const Error& error) {
+    spdlog::debug("{} left: {}", caller->connection->peer().name, error.what());
+  }
+}
+
+Task<> RpcServer::answer(std::shared_ptr<Caller> caller, Bytes message) {
+  ++caller->calls_in_progress;
+  const Identity& who = caller->connection->peer();
+  Header reply;
+  Chain body;
+  try {
+    auto [request, arguments] = unframe(message);
+    message = {};
+    reply.call = request.call;
+    if (request.version != kProtocolVersion) {
+      throw Error(ErrorCode::kFailed, "this node speaks protocol {}, not {}", kProtocolVersion,
+                  request.version);
+    }
+    const auto method = methods_.find(request.method);
+    if (method == methods_.end())
+      throw Error(ErrorCode::kFailed, "this node has no call {:?}", request.method);
+    if (!method->second.allowed.contains(who.role)) {
+      throw Error(ErrorCode::kDenied, "the credentials of {} do not allow {}", who.name, request.method);
+    }
+    body = co_await method->second.run(who, std::move(arguments));
+    if (size_of(body) > kMaxMessageSize - kKiB) throw Error(ErrorCode::kFailed, "the reply is too large");
+  } catch (const Error& error) {
+    reply.error = error.code();
+    body = {Bytes(std::string(error.what()))};
+  }
+  --caller->calls_in_progress;
+  caller->connection->send(frame(reply, std::move(body)));
+}
+
+}  // namespace varve

@@ -1,0 +1,88 @@
+// Remote calls. A request is a struct for base/codec.h that also names its method and its reply:
+//
+//   struct PingRequest {
+//     static constexpr std::string_view kMethod = "peer.ping";
+//     using Reply = PingReply;
+//     ...
+//   };
+//
+// An Error that a handler throws is thrown again to the caller. Calls to one address on one lane reach
+// their handlers in the order in which they began, unless the connection broke in between.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "base/codec.h"
+#include "base/scope.h"
+#include "net/network.h"
+
+namespace varve {
+
+struct Done {};  // A reply that says nothing more.
+
+// Each lane has its own connection, so that bulk data never queues in front of a host's write.
+enum class Lane : uint8_t { kControl, kWrites, kBulk };
+
+class RpcClient {
+ public:
+  explicit RpcClient(Network& network);
+  ~RpcClient();
+
+  // Throws kUnavailable if the connection fails or `timeout` passes. The handler may still have run.
+  template <class Request>
+  Task<typename Request::Reply> call(Address to, Request request, Duration timeout,
+                                     Lane lane = Lane::kControl) {
+    Chain body = encode_chain(request);
+    co_return decode<typename Request::Reply>(
+        co_await exchange(std::move(to), lane, Request::kMethod, std::move(body), timeout));
+  }
+
+ private:
+  class Channel;
+  Task<Bytes> exchange(Address to, Lane lane, std::string_view method, Chain body, Duration timeout);
+
+  Network& network_;
+  std::map<std::pair<Address, Lane>, std::shared_ptr<Channel>> channels_;
+};
+
+using Roles = std::set<Role>;
+
+// A handler runs to its end even if its caller has gone.
+class RpcServer {
+ public:
+  template <class Request>
+  using Handler = std::function<Task<typename Request::Reply>(Identity, Request)>;
+
+  // Callers whose role is not in `allowed` get kDenied.
+  template <class Request>
+  void handle(Roles allowed, Handler<Request> handler) {
+    methods_[std::string(Request::kMethod)] = {
+        std::move(allowed), [handler = std::move(handler)](Identity caller, Bytes body) -> Task<Chain> {
+          co_return encode_chain(co_await handler(std::move(caller), decode<Request>(std::move(body))));
+        }};
+  }
+
+  void start(std::unique_ptr<Listener> listener);
+
+  // Cancels every handler. Call it before destroying what they use.
+  void stop() { tasks_.cancel(); }
+
+ private:
+  struct Method {
+    Roles allowed;
+    std::function<Task<Chain>(Identity, Bytes)> run;
+  };
+  struct Caller;
+
+  Task<> accept_all(std::unique_ptr<Listener> listener);
+  Task<> serve(std::shared_ptr<Caller> caller);
+  Task<> answer(std::shared_ptr<Caller> caller, Bytes message);
+
+  std::map<std::string, Method, std::less<>> methods_;
+  Scope tasks_;
+};
+
+}  // namespace varve

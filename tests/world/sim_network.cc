@@ -1,0 +1,172 @@
+#include "world/sim_network.h"
+
+#include <deque>
+
+namespace varve::sim {
+namespace {
+
+// One direction of a connection. An empty entry is its close.
+struct Pipe {
+  std::string from;
+  std::string to;
+  std::deque<std::pair<Instant, std::optional<Bytes>>> in_flight;
+  bool reset = false;
+  Signal changed;
+};
+
+}  // namespace
+
+struct SimNetwork::Fabric {
+  World& world;
+  Duration least = 50us;
+  Duration most = 500us;
+  std::set<std::pair<std::string, std::string>> cuts;
+  std::map<Address, Port*> ports;
+  std::vector<std::weak_ptr<Pipe>> pipes;
+  Signal healed;
+
+  Duration latency() { return world.between(least, most); }
+  bool is_cut(const std::string& from, const std::string& to) const { return cuts.contains({from, to}); }
+
+  std::shared_ptr<Pipe> add_pipe(const std::string& from, const std::string& to) {
+    if (pipes.size() == pipes.capacity())
+      std::erase_if(pipes, [](const auto& pipe) { return pipe.expired(); });
+    auto pipe = std::make_shared<Pipe>(Pipe{.from = from, .to = to});
+    pipes.push_back(pipe);
+    return pipe;
+  }
+};
+
+class SimNetwork::End : public Connection {
+ public:
+  End(std::shared_ptr<Fabric> fabric, Identity peer, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out)
+      : fabric_(std::move(fabric)), peer_(std::move(peer)), in_(std::move(in)), out_(std::move(out)) {}
+  ~End() override { put(std::nullopt); }
+
+  const Identity& peer() const override { return peer_; }
+  void send(Chain message) override { put(flatten(message)); }
+  size_t unsent_bytes() const override { return 0; }
+
+  Task<Bytes> receive() override {
+    while (!in_->reset) {
+      if (in_->in_flight.empty() || fabric_->is_cut(in_->from, in_->to)) {
+        co_await in_->changed.wait();
+        continue;
+      }
+      auto& [due, message] = in_->in_flight.front();
+      if (due > now()) {
+        co_await sleep_until(due);
+        continue;
+      }
+      if (!message) break;
+      Bytes received = std::move(*message);
+      in_->in_flight.pop_front();
+      co_return received;
+    }
+    throw Error(ErrorCode::kUnavailable, "the connection to {} was closed", peer_.name);
+  }
+
+ private:
+  void put(std::optional<Bytes> message) {
+    out_->in_flight.emplace_back(fabric_->world.now() + fabric_->latency(), std::move(message));
+    out_->changed.notify();
+  }
+
+  std::shared_ptr<Fabric> fabric_;
+  Identity peer_;
+  std::shared_ptr<Pipe> in_;
+  std::shared_ptr<Pipe> out_;
+};
+
+class SimNetwork::Port : public Listener {
+ public:
+  Port(std::shared_ptr<Fabric> fabric, Address address, Identity owner)
+      : fabric_(std::move(fabric)), address_(std::move(address)), owner_(std::move(owner)) {
+    invariant(fabric_->ports.emplace(address_, this).second, "the address is free");
+  }
+  ~Port() override { fabric_->ports.erase(address_); }
+
+  const Identity& owner() const { return owner_; }
+
+  std::unique_ptr<Connection> admit(const Identity& caller) {
+    const auto up = fabric_->add_pipe(caller.name, owner_.name);
+    const auto down = fabric_->add_pipe(owner_.name, caller.name);
+    backlog_.push_back(std::make_unique<End>(fabric_, caller, up, down));
+    arrived_.notify();
+    return std::make_unique<End>(fabric_, owner_, down, up);
+  }
+
+  Task<std::unique_ptr<Connection>> accept() override {
+    while (backlog_.empty()) co_await arrived_.wait();
+    auto connection = std::move(backlog_.front());
+    backlog_.pop_front();
+    co_return connection;
+  }
+
+ private:
+  std::shared_ptr<Fabric> fabric_;
+  Address address_;
+  Identity owner_;
+  std::deque<std::unique_ptr<Connection>> backlog_;
+  Signal arrived_;
+};
+
+class SimNetwork::Interface : public Network {
+ public:
+  Interface(std::shared_ptr<Fabric> fabric, Identity who)
+      : fabric_(std::move(fabric)), who_(std::move(who)) {}
+
+  Task<std::unique_ptr<Connection>> connect(Address address) override {
+    const std::string machine = address.substr(0, address.rfind(':'));
+    co_await sleep_for(2 * fabric_->latency());
+    while (fabric_->is_cut(who_.name, machine) || fabric_->is_cut(machine, who_.name)) {
+      co_await fabric_->healed.wait();
+    }
+    const auto port = fabric_->ports.find(address);
+    if (port == fabric_->ports.end())
+      throw Error(ErrorCode::kUnavailable, "{} refused the connection", address);
+    co_return port->second->admit(who_);
+  }
+
+  std::unique_ptr<Listener> listen(Address address) override {
+    invariant(address.starts_with(who_.name + ":"), "a simulated address is MACHINE:PORT");
+    return std::make_unique<Port>(fabric_, std::move(address), who_);
+  }
+
+ private:
+  std::shared_ptr<Fabric> fabric_;
+  Identity who_;
+};
+
+SimNetwork::SimNetwork(World& world) : fabric_(std::make_shared<Fabric>(Fabric{.world = world})) {}
+SimNetwork::~SimNetwork() = default;
+
+std::unique_ptr<Network> SimNetwork::attach(Identity who) {
+  return std::make_unique<Interface>(fabric_, std::move(who));
+}
+
+void SimNetwork::cut(const std::string& from, const std::string& to) { fabric_->cuts.emplace(from, to); }
+
+void SimNetwork::heal() {
+  fabric_->cuts.clear();
+  fabric_->healed.notify();
+  for (const auto& weak : fabric_->pipes) {
+    if (const auto pipe = weak.lock()) pipe->changed.notify();
+  }
+}
+
+void SimNetwork::reset_connections(const std::string& machine) {
+  for (const auto& weak : fabric_->pipes) {
+    const auto pipe = weak.lock();
+    if (!pipe || (pipe->from != machine && pipe->to != machine)) continue;
+    pipe->reset = true;
+    pipe->changed.notify();
+  }
+}
+
+void SimNetwork::set_latency(Duration least, Duration most) {
+  fabric_->least = least;
+  fabric_->most = most;
+}
+
+}  // namespace varve::sim

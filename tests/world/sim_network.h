@@ -1,0 +1,37 @@
+// A network of simulated processes, which behaves like TCP: a cut link holds messages back, and
+// delivers them late if it heals while both ends are still open.
+#pragma once
+
+#include <set>
+
+#include "net/network.h"
+#include "world/world.h"
+
+namespace varve::sim {
+
+class SimNetwork {
+ public:
+  explicit SimNetwork(World& world);
+  ~SimNetwork();
+
+  // The network as one process sees it. `who.name` is its machine's name in cut().
+  std::unique_ptr<Network> attach(Identity who);
+
+  // Loses what `from` sends to `to`, one way.
+  void cut(const std::string& from, const std::string& to);
+  void heal();
+
+  // Resets every connection of that machine, as a firewall might.
+  void reset_connections(const std::string& machine);
+
+  void set_latency(Duration least, Duration most);
+
+ private:
+  struct Fabric;
+  class End;
+  class Port;
+  class Interface;
+  std::shared_ptr<Fabric> fabric_;
+};
+
+}  // namespace varve::sim

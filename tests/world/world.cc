@@ -1,0 +1,101 @@
+#include "world/world.h"
+
+namespace varve::sim {
+
+Instant Process::now() { return world_.now(); }
+Timestamp Process::wall_time() { return world_.true_time() + clock_error_; }
+uint64_t Process::random() { return world_.random(); }
+
+void Process::enter(const Callback& action) {
+  Runtime* outer = enter_runtime(this);
+  action();
+  enter_runtime(outer);
+}
+
+void Process::dispatch(Callback callback) {
+  if (paused_ || !held_.empty()) {
+    held_.push_back(std::move(callback));
+  } else {
+    enter(callback);
+  }
+}
+
+void Process::resume() {
+  paused_ = false;
+  world_.schedule(now(), [this] {
+    while (!paused_ && !held_.empty()) {
+      const Callback callback = std::move(held_.front());
+      held_.pop_front();
+      enter(callback);
+    }
+  });
+}
+
+void Process::post(Callback callback) {
+  world_.schedule(now(), [this, callback = std::move(callback)]() mutable { dispatch(std::move(callback)); });
+}
+
+std::unique_ptr<Runtime::Timer> Process::at(Instant when, Callback callback) {
+  struct SimTimer : Timer {
+    explicit SimTimer(World& in) : world(in) {}
+    ~SimTimer() override { world.events_.erase(key); }
+    World& world;
+    World::EventKey key;
+    std::shared_ptr<Callback> callback;
+  };
+  auto timer = std::make_unique<SimTimer>(world_);
+  timer->callback = std::make_shared<Callback>(std::move(callback));
+  timer->key = world_.schedule(when, [this, weak = std::weak_ptr(timer->callback)] {
+    dispatch([weak] {
+      if (const auto live = weak.lock()) (*live)();
+    });
+  });
+  return timer;
+}
+
+void Process::submit(Pool /*pool*/, Callback job) {
+  world_.schedule(now() + world_.between(1us, 200us), std::move(job));
+}
+
+World::EventKey World::schedule(Instant when, Runtime::Callback callback) {
+  const EventKey key{std::max(when, now_), ++scheduled_};
+  events_.emplace(key, std::move(callback));
+  return key;
+}
+
+void World::run(const std::function<Task<>()>& main, Duration limit) {
+  bool ended = false;
+  std::exception_ptr failure;
+  Scope scope;
+  main_.enter([&] {
+    scope.spawn([&]() -> Task<> {
+      try {
+        co_await with_timeout(limit, "the simulation", main());
+      } catch (...) {
+        failure = std::current_exception();
+      }
+      ended = true;
+    });
+  });
+  while (!ended) {
+    auto event = events_.extract(events_.begin());
+    now_ = event.key().first;
+    event.mapped()();
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+Timestamp World::true_time() const {
+  constexpr Timestamp kOrigin = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
+  return kOrigin + now_.time_since_epoch();
+}
+
+bool World::chance(double probability) {
+  return static_cast<double>(random_() >> 11) * 0x1p-53 < probability;
+}
+
+Duration World::between(Duration least, Duration most) {
+  return least + Duration(below((most - least).count() + 1));
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,81 @@
+// Simulated time and processes. Everything happens on one thread, in an order that the seed decides.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <random>
+#include <string>
+
+#include "base/scope.h"
+
+namespace varve::sim {
+
+class World;
+
+// One process's event loop and clocks. To kill the process, destroy the objects that own its tasks.
+class Process : public Runtime {
+ public:
+  Process(World& world, std::string name) : world_(world), name_(std::move(name)) {}
+
+  Instant now() override;
+  Timestamp wall_time() override;
+  uint64_t random() override;
+  void post(Callback callback) override;
+  std::unique_ptr<Timer> at(Instant when, Callback callback) override;
+  void submit(Pool pool, Callback job) override;
+
+  // Calls `action` at once, with this as the current runtime.
+  void enter(const Callback& action);
+
+  // Like SIGSTOP and SIGCONT: time passes, and nothing runs.
+  void pause() { paused_ = true; }
+  void resume();
+
+  void shift_wall_clock(Duration by) { clock_error_ += by; }
+  const std::string& name() const { return name_; }
+
+ private:
+  void dispatch(Callback callback);
+
+  World& world_;
+  std::string name_;
+  Duration clock_error_{};
+  bool paused_ = false;
+  std::deque<Callback> held_;
+};
+
+// Declare it before everything that runs in it.
+class World {
+ public:
+  explicit World(uint64_t seed = 1) : random_(seed) {}
+
+  // It lives as long as the world.
+  Process& add_process(std::string name) { return processes_.emplace_back(*this, std::move(name)); }
+
+  // Runs the coroutine lambda `main` to its end, and rethrows what it throws. Throws kUnavailable if
+  // that takes more than `limit` of simulated time. May be called again.
+  void run(const std::function<Task<>()>& main, Duration limit = 24h);
+
+  Instant now() const { return now_; }
+  Timestamp true_time() const;
+
+  uint64_t random() { return random_(); }
+  uint64_t below(uint64_t bound) { return random_() % bound; }
+  bool chance(double probability);
+  Duration between(Duration least, Duration most);
+
+ private:
+  friend class Process;
+  using EventKey = std::pair<Instant, uint64_t>;
+
+  EventKey schedule(Instant when, Runtime::Callback callback);
+
+  std::mt19937_64 random_;
+  Instant now_{1h};
+  uint64_t scheduled_ = 0;
+  std::map<EventKey, Runtime::Callback> events_;
+  std::deque<Process> processes_;
+  Process& main_ = add_process("main");
+};
+
+}  // namespace varve::sim
