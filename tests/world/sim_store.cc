@@ -1,0 +1,184 @@
+#include "world/sim_store.h"
+
+#include <set>
+
+namespace varve::sim {
+
+struct SimStore::Server {
+  struct Change {
+    Instant when;
+    std::string key;
+    bool existed_before;
+  };
+
+  explicit Server(World& in) : world(in), process(in.add_process("store")) {}
+
+  Duration latency() { return world.between(faults.least, faults.most); }
+
+  // How long until `bytes` have passed a link that is busy until `free_at`.
+  Duration occupy(Instant& free_at, uint64_t bytes) const {
+    free_at =
+        std::max(free_at, world.now()) + from_seconds(static_cast<double>(bytes) / faults.bytes_per_second);
+    return free_at - world.now();
+  }
+
+  Task<> reach(const std::string& machine) {
+    const Instant deadline = now() + faults.patience;
+    while (faults.down || cuts.contains(machine)) {
+      if (now() >= deadline) throw Error(ErrorCode::kUnavailable, "the store cannot be reached");
+      co_await sleep_for(world.between(100ms, 1s));
+    }
+  }
+
+  Task<> begin_read(const std::string& machine) {
+    co_await reach(machine);
+    co_await sleep_for(latency() / 2);
+    if (world.chance(faults.errors)) throw Error(ErrorCode::kUnavailable, "the store answered 503 SlowDown");
+  }
+
+  void apply(const std::string& key, const std::optional<Bytes>& content) {
+    if (observer) observer(key, content);
+    while (!unlisted.empty() && unlisted.front().when + faults.list_delay <= world.now())
+      unlisted.pop_front();
+    unlisted.push_back({world.now(), key, objects.contains(key)});
+    if (content) {
+      objects[key] = *content;
+    } else {
+      objects.erase(key);
+    }
+  }
+
+  // It lands whatever becomes of its sender.
+  Promise<> submit(const std::string& key, const std::optional<Bytes>& content, Duration delay) {
+    Promise<> landed;
+    process.enter([&] {
+      in_flight.spawn([this, key, content, delay, landed]() -> Task<> {
+        co_await sleep_for(delay);
+        apply(key, content);
+        landed.set();
+      });
+    });
+    return landed;
+  }
+
+  Task<> change(const std::string& machine, std::string key, std::optional<Bytes> content) {
+    co_await reach(machine);
+    const Duration delay = occupy(uplink_free_at, content ? content->size() : 0) + latency() / 2;
+    if (world.chance(faults.errors)) {
+      if (world.chance(0.5))
+        submit(key, content, delay + (world.chance(0.5) ? 0s : world.between({}, faults.late)));
+      co_await sleep_for(delay);
+      throw Error(ErrorCode::kUnavailable, "the store did not answer in time");
+    }
+    if (world.chance(faults.duplicates)) submit(key, content, delay + world.between({}, faults.late));
+    co_await submit(key, content, delay).get();
+    co_await sleep_for(latency() / 2);
+  }
+
+  World& world;
+  Process& process;
+  StoreFaults faults;
+  StoreCounters counters;
+  Observer observer;
+  std::set<std::string> cuts;
+  std::map<std::string, Bytes> objects;
+  std::deque<Change> unlisted;
+  Instant uplink_free_at;
+  Instant downlink_free_at;
+  Scope in_flight;
+};
+
+class SimStore::Client : public ObjectStore {
+ public:
+  Client(std::shared_ptr<Server> server, std::string machine)
+      : server_(std::move(server)), machine_(std::move(machine)) {}
+
+  Task<> put(std::string key, Chain content, Urgency /*urgency*/) override {
+    ++server_->counters.puts;
+    server_->counters.uploaded_bytes += size_of(content);
+    co_await server_->change(machine_, std::move(key), flatten(content));
+  }
+
+  Task<std::optional<Bytes>> get(std::string key, Urgency /*urgency*/) override {
+    return read(std::move(key), 0, UINT64_MAX);
+  }
+  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency /*urgency*/) override {
+    return read(std::move(key), range.offset, range.length);
+  }
+  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency /*urgency*/) override {
+    return read(std::move(key), std::nullopt, length);
+  }
+
+  Task<> remove(std::vector<std::string> keys) override {
+    server_->counters.removes += keys.size();
+    co_await parallel_for(keys.size(), 1000,
+                          [&](size_t i) { return server_->change(machine_, keys[i], {}); });
+  }
+
+  Task<std::vector<std::string>> list(std::string prefix) override {
+    ++server_->counters.lists;
+    co_await server_->begin_read(machine_);
+    std::set<std::string> keys;
+    for (const auto& [key, content] : server_->objects) keys.insert(key);
+    for (auto change = server_->unlisted.rbegin(); change != server_->unlisted.rend(); ++change) {
+      if (change->when + server_->faults.list_delay <= now()) break;
+      if (change->existed_before) {
+        keys.insert(change->key);
+      } else {
+        keys.erase(change->key);
+      }
+    }
+    std::erase_if(keys, [&](const std::string& key) { return !key.starts_with(prefix); });
+    co_await sleep_for(server_->latency() / 2);
+    co_return std::vector(keys.begin(), keys.end());
+  }
+
+ private:
+  // Without an offset, the object's last bytes.
+  Task<std::optional<Bytes>> read(std::string key, std::optional<uint64_t> offset, uint64_t length) {
+    ++server_->counters.gets;
+    co_await server_->begin_read(machine_);
+    std::optional<Bytes> part;
+    if (const auto found = server_->objects.find(key); found != server_->objects.end()) {
+      const uint64_t size = found->second.size();
+      const uint64_t start = offset ? std::min(*offset, size) : size - std::min(length, size);
+      part = found->second.slice(start, std::min(length, size - start));
+    }
+    const uint64_t bytes = part ? part->size() : 0;
+    server_->counters.downloaded_bytes += bytes;
+    co_await sleep_for(server_->occupy(server_->downlink_free_at, bytes) + server_->latency() / 2);
+    co_return part;
+  }
+
+  std::shared_ptr<Server> server_;
+  std::string machine_;
+};
+
+SimStore::SimStore(World& world) : server_(std::make_shared<Server>(world)) {}
+SimStore::~SimStore() = default;
+
+std::unique_ptr<ObjectStore> SimStore::attach(std::string machine) {
+  return std::make_unique<Client>(server_, std::move(machine));
+}
+
+StoreFaults& SimStore::faults() { return server_->faults; }
+void SimStore::cut(const std::string& machine) { server_->cuts.insert(machine); }
+void SimStore::heal() { server_->cuts.clear(); }
+std::map<std::string, Bytes>& SimStore::objects() { return server_->objects; }
+StoreCounters& SimStore::counters() { return server_->counters; }
+void SimStore::observe(Observer observer) { server_->observer = std::move(observer); }
+
+uint64_t SimStore::stored_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [key, content] : server_->objects) total += content.size();
+  return total;
+}
+
+void SimStore::damage(const std::string& key, std::optional<uint64_t> offset) {
+  Bytes& object = server_->objects.at(key);
+  std::vector<uint8_t> content(object.view().begin(), object.view().end());
+  content.at(offset ? *offset : server_->world.below(content.size())) ^= 1U << server_->world.below(8);
+  object = Bytes(std::move(content));
+}
+
+}  // namespace varve::sim
