@@ -27,6 +27,8 @@ enum class ErrorCode : uint8_t {
   kNoSpace = 12,
 };
 
+inline int exit_code_of(ErrorCode code) { return code <= ErrorCode::kDamaged ? static_cast<int>(code) : 1; }
+
 class Error : public std::runtime_error {
  public:
   template <class... Args>
