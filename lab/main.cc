@@ -6,6 +6,9 @@
 #include <exception>
 #include <iostream>
 
+#include "base/error.h"
+#include "lab/store/server.h"
+
 namespace {
 
 constexpr int kFailed = 1;
@@ -14,6 +17,7 @@ constexpr int kWrongUsage = 2;
 int run(int argc, char** argv) {
   CLI::App app("A whole Varve estate on one machine: cluster, store, hosts and a judge.", "varve-lab");
   app.require_subcommand(1);
+  varve::lab::add_store_server_command(app);
 
   try {
     app.parse(argc, argv);
@@ -31,6 +35,9 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   try {
     return run(argc, argv);
+  } catch (const varve::Error& error) {
+    std::cerr << "varve-lab: " << error.what() << '\n';
+    return varve::exit_code_of(error.code());
   } catch (const std::exception& error) {
     std::cerr << "varve-lab: " << error.what() << '\n';
     return kFailed;
