@@ -1,0 +1,64 @@
+// One run of a command: its settings, its connections and its output. Each part is made at first use, so a
+// command that reads only a recovery kit needs no config.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "cli/output.h"
+#include "config/config.h"
+#include "format/bucket.h"
+#include "log/cluster_client.h"
+
+namespace varve {
+class EventLoop;
+}
+
+namespace varve::cli {
+
+// How long a command tries to reach the cluster before it exits with 3.
+constexpr Duration kPatience = 15s;
+
+struct GlobalOptions {
+  std::filesystem::path config_file;
+  Overrides settings;
+  bool json = false;
+};
+
+class Invocation {
+ public:
+  Invocation(EventLoop& loop, GlobalOptions options);
+  ~Invocation();
+
+  EventLoop& loop() { return loop_; }
+  const Config& config();
+
+  // Who the config's certificate says that we are.
+  Identity identity();
+  Network& network();
+  ClusterClient& cluster();
+
+  // The store that a recovery kit names. It lasts as long as the invocation.
+  Bucket open_kit(const std::filesystem::path& kit);
+  Bucket open_store(const StoreConfig& store);
+
+  // SIGINT or SIGTERM cancels the command's task, and it fails. A server calls this once it is up: from then
+  // on the first signal only ends this wait, so that it can stop cleanly and succeed.
+  Task<> wait_for_stop();
+
+  bool json() const { return options_.json; }
+
+  // Prints `result` under --json, and otherwise `text` and a newline, unless `text` is empty.
+  void print(const Json& result, std::string_view text);
+  bool has_printed() const { return has_printed_; }
+
+ private:
+  struct Parts;
+
+  EventLoop& loop_;
+  GlobalOptions options_;
+  bool has_printed_ = false;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace varve::cli

@@ -1,0 +1,184 @@
+#include "config/config.h"
+
+#include <toml++/toml.h>
+
+#include <boost/algorithm/string.hpp>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/names.h"
+#include "base/units.h"
+#include "config/settings.h"
+#include "config/text.h"
+
+namespace varve {
+namespace {
+
+using Path = std::filesystem::path;
+
+// Puts `where` in front of any complaint.
+void at(const std::string& where, const auto& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kUsage, "{}: {}", where, error.what());
+  }
+}
+
+std::string text_of(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* number = value.as_integer()) return std::to_string(number->get());
+  throw Error(ErrorCode::kUsage, "the value must be text in quotes");
+}
+
+std::string list_text_of(const toml::node& value) {
+  const toml::array* array = value.as_array();
+  if (array == nullptr) return text_of(value);
+  std::string text;
+  for (const toml::node& item : *array) text += text_of(item) + ",";
+  return text;
+}
+
+void set_hook(Hooks& hooks, std::string_view key, const std::string& text) {
+  if (key == "freeze") {
+    hooks.freeze = text;
+  } else if (key == "thaw") {
+    hooks.thaw = text;
+  } else if (key == "timeout") {
+    hooks.timeout = parse_duration(text);
+  } else {
+    throw Error(ErrorCode::kUsage, "there is no such setting{}",
+                suggestion(key, {"freeze", "thaw", "timeout"}));
+  }
+}
+
+class FileReader {
+ public:
+  FileReader(Path file, Config& config, const Overrides& overridden)
+      : file_(std::move(file)), config_(config), overridden_(overridden) {}
+
+  void read() {
+    try {
+      read_table(toml::parse(read_text_file(file_), file_.string()), "");
+    } catch (const toml::parse_error& error) {
+      throw Error(ErrorCode::kUsage, "{}:{}: this is not valid TOML: {}", file_.string(),
+                  error.source().begin.line, error.description());
+    }
+  }
+
+ private:
+  std::string place(const toml::key& key, const std::string& name) const {
+    return fmt::format("{}:{}: {}", file_.string(), key.source().begin.line, name);
+  }
+
+  void read_table(const toml::table& table, const std::string& prefix) {
+    for (const auto& [key, value] : table) {
+      const std::string name = prefix + std::string(key.str());
+      const toml::table* inner = value.as_table();
+      if (inner != nullptr && prefix == "hooks.") {
+        read_hooks(key, *inner);
+      } else if (inner != nullptr) {
+        read_table(*inner, name + ".");
+      } else {
+        at(place(key, name), [&] {
+          const Setting& setting = find_setting(name);
+          if (overridden_.contains(name)) return;
+          setting.parse(config_, setting.is_list ? list_text_of(value) : text_of(value), file_.parent_path());
+        });
+      }
+    }
+  }
+
+  void read_hooks(const toml::key& group, const toml::table& table) {
+    at(place(group, "hooks"), [&] { check_name("group", group.str()); });
+    Hooks& hooks = config_.hooks[std::string(group.str())];
+    for (const auto& [key, value] : table) {
+      at(place(key, std::string(key.str())), [&] { set_hook(hooks, key.str(), text_of(value)); });
+    }
+  }
+
+  Path file_;
+  Config& config_;
+  const Overrides& overridden_;
+};
+
+void require(const Config& config, std::initializer_list<std::string_view> names) {
+  for (const std::string_view name : names) {
+    if (!find_setting(name).format(config).empty()) continue;
+    throw Error(ErrorCode::kUsage,
+                "{} is not set: name a config that has it with --config or VARVE_CONFIG, or set {}", name,
+                variable_of(name));
+  }
+}
+
+std::string toml_string(const std::string& text) {
+  constexpr auto kFlags =
+      toml::format_flags::allow_multi_line_strings | toml::format_flags::allow_unicode_strings;
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value<std::string>(text), kFlags);
+  return out.str();
+}
+
+std::string toml_of(const Setting& setting, const std::string& text) {
+  if (!setting.is_list) return toml_string(text);
+  return "[" + boost::replace_all_copy(toml_string(text), ",", "\", \"") + "]";
+}
+
+}  // namespace
+
+Config load_config(const Path& file, const Overrides& flags) {
+  Overrides overrides = flags;
+  for (const Setting& setting : all_settings()) {
+    const char* value = std::getenv(variable_of(setting.name).c_str());
+    if (value != nullptr && *value != '\0') overrides.emplace(setting.name, value);
+  }
+  Config config;
+  if (!file.empty()) FileReader(file, config, overrides).read();
+  for (const auto& [name, text] : overrides) {
+    at(flags.contains(name) ? name : variable_of(name), [&] { find_setting(name).parse(config, text, "."); });
+  }
+  return config;
+}
+
+StoreConfig load_recovery_kit(const Path& file) {
+  StoreConfig store = load_config(file).store;
+  at(file.string() + " is not a whole recovery kit", [&] { require_store(store); });
+  return store;
+}
+
+void require_cluster(const Config& config) {
+  require(config, {"cluster.nodes", "tls.ca", "tls.certificate", "tls.key"});
+}
+
+void require_node(const Config& config) {
+  require(config, {"node.address", "tls.ca", "tls.certificate", "tls.key"});
+  require(config, {"etcd.endpoints", "etcd.ca", "etcd.certificate", "etcd.key"});
+  require_store(config.store);
+}
+
+void require_store(const StoreConfig& store) {
+  require({.store = store}, {"store.url", "store.access_key", "store.secret_key", "store.encryption_key"});
+}
+
+void save_config(const Path& file, const Config& config, std::string_view comment) {
+  std::string text = "# " + boost::replace_all_copy(std::string(comment), "\n", "\n# ") + "\n";
+  std::string_view section;
+  for (const Setting& setting : all_settings()) {
+    const std::string value = setting.format(config);
+    if (value == setting.format({})) continue;
+    const size_t dot = setting.name.find('.');
+    if (section != setting.name.substr(0, dot)) {
+      section = setting.name.substr(0, dot);
+      text += fmt::format("\n[{}]\n", section);
+    }
+    text += fmt::format("{} = {}\n", setting.name.substr(dot + 1), toml_of(setting, value));
+  }
+  for (const auto& [group, hooks] : config.hooks) {
+    text += fmt::format("\n[hooks.{}]\nfreeze = {}\nthaw = {}\ntimeout = {}\n", toml_string(group),
+                        toml_string(hooks.freeze), toml_string(hooks.thaw),
+                        toml_string(format_duration(hooks.timeout)));
+  }
+  write_private_file(file, text);
+}
+
+}  // namespace varve

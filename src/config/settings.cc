@@ -1,0 +1,152 @@
+#include "config/settings.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string.hpp>
+#include <regex>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "config/text.h"
+
+namespace varve {
+namespace {
+
+using Path = std::filesystem::path;
+
+// Each kind of value says how it is parsed and written.
+
+struct Text {
+  static std::string parse(const std::string& text, const Path& /*base*/) { return text; }
+  static std::string format(const std::string& value) { return value; }
+};
+
+struct Folder {
+  static Path parse(const std::string& text, const Path& base) { return absolute(base / text); }
+  static std::string format(const Path& value) { return value; }
+};
+
+struct Pem : Text {
+  static std::string parse(const std::string& text, const Path& base) {
+    return text.find("-----BEGIN") == std::string::npos ? read_text_file(base / text) : text;
+  }
+};
+
+struct Size {
+  static uint64_t parse(const std::string& text, const Path& /*base*/) { return parse_size(text); }
+  static std::string format(uint64_t value) {
+    if (value % kGiB == 0) return fmt::format("{}GiB", value / kGiB);
+    return value % kMiB == 0 ? fmt::format("{}MiB", value / kMiB) : fmt::format("{}B", value);
+  }
+};
+
+struct Rate {
+  static uint64_t parse(const std::string& text, const Path& /*base*/) { return parse_rate(text); }
+  static std::string format(uint64_t value) {
+    return value % 1'000'000 == 0 ? fmt::format("{}MB/s", value / 1'000'000) : fmt::format("{}B/s", value);
+  }
+};
+
+struct OneAddress : Text {
+  static Address parse(const std::string& text, const Path& /*base*/) {
+    host_of(text);
+    return text;
+  }
+};
+
+struct Addresses {
+  static constexpr bool kIsList = true;
+  static std::vector<Address> parse(const std::string& text, const Path& base) {
+    std::vector<Address> addresses;
+    boost::split(addresses, text, boost::is_any_of(", "), boost::token_compress_on);
+    std::erase(addresses, "");
+    for (const Address& address : addresses) OneAddress::parse(address, base);
+    return addresses;
+  }
+  static std::string format(const std::vector<Address>& value) { return boost::join(value, ","); }
+};
+
+struct SecretKey {
+  static std::optional<Key> parse(std::string text, const Path& /*base*/) {
+    std::erase_if(text, boost::is_any_of(" -\r\n\t"));  // It may have been typed in from paper.
+    Key key{};
+    if (text.size() != 2 * key.size() || !boost::all(text, boost::is_xdigit())) {
+      throw Error(ErrorCode::kUsage, "it must be 64 hexadecimal digits");
+    }
+    boost::algorithm::unhex(text, key.begin());
+    return key;
+  }
+  static std::string format(const std::optional<Key>& value) {
+    std::string text;
+    if (value) boost::algorithm::hex_lower(*value, std::back_inserter(text));
+    return text;
+  }
+};
+
+// `kPath` is the chain of members that leads from a Config to the value.
+template <class Kind, auto... kPath>
+Setting setting(std::string_view name, std::string_view help) {
+  return {name, help,
+          [](Config& config, const std::string& text, const Path& base) {
+            (config.*....*kPath) = Kind::parse(text, base);
+          },
+          [](const Config& config) { return Kind::format((config.*....*kPath)); }, requires {Kind::kIsList;
+}
+};  // namespace
+}  // namespace varve
+
+}  // namespace
+
+const std::vector<Setting>& all_settings() {
+  constexpr auto kTls = &Config::credentials;
+  constexpr auto kStore = &Config::store;
+  constexpr auto kNode = &Config::node;
+  constexpr auto kEtcd = &Config::etcd;
+  constexpr auto kEtcdTls = &EtcdConfig::credentials;
+  static const std::vector<Setting> kSettings = {
+      setting<Addresses, &Config::nodes>("cluster.nodes", "HOST:PORT of any few of the nodes"),
+      setting<Pem, kTls, &Credentials::ca>("tls.ca", "The cluster's authority: PEM text, or a file"),
+      setting<Pem, kTls, &Credentials::certificate>("tls.certificate", "Our name and role"),
+      setting<Pem, kTls, &Credentials::key>("tls.key", "The certificate's private key"),
+      setting<Text, kStore, &StoreConfig::url>("store.url", "http[s]://HOST[:PORT]/BUCKET[/PREFIX]"),
+      setting<Text, kStore, &StoreConfig::region>("store.region", "The region to sign requests for"),
+      setting<Text, kStore, &StoreConfig::access_key>("store.access_key", "The store's access key id"),
+      setting<Text, kStore, &StoreConfig::secret_key>("store.secret_key", "The store's secret key"),
+      setting<Pem, kStore, &StoreConfig::ca>("store.ca", "The store's authority, if the system lacks it"),
+      setting<SecretKey, kStore, &StoreConfig::encryption_key>("store.encryption_key", "Encrypts the bucket"),
+      setting<Rate, kStore, &StoreConfig::uplink>("store.uplink", "The whole cluster's cap on uploads"),
+      setting<OneAddress, kNode, &NodeConfig::address>("node.address", "HOST:PORT at which others reach it"),
+      setting<OneAddress, kNode, &NodeConfig::listen>("node.listen", "HOST:PORT to bind, if not its address"),
+      setting<Folder, kNode, &NodeConfig::data_dir>("node.data_dir", "Holds the journal and the index"),
+      setting<Text, kNode, &NodeConfig::zone>("node.zone", "Its failure domain, such as a rack"),
+      setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
+      setting<Addresses, kEtcd, &EtcdConfig::endpoints>("etcd.endpoints", "HOST:PORT of each etcd member"),
+      setting<Pem, kEtcd, kEtcdTls, &Credentials::ca>("etcd.ca", "The authority of etcd and its clients"),
+      setting<Pem, kEtcd, kEtcdTls, &Credentials::certificate>("etcd.certificate", "Ours, for etcd"),
+      setting<Pem, kEtcd, kEtcdTls, &Credentials::key>("etcd.key", "That certificate's private key"),
+  };
+  return kSettings;
+}
+
+const Setting& find_setting(std::string_view name) {
+  std::vector<std::string> names;
+  for (const Setting& setting : all_settings()) {
+    if (setting.name == name) return setting;
+    names.emplace_back(setting.name);
+  }
+  throw Error(ErrorCode::kUsage, "there is no such setting{}", suggestion(name, names));
+}
+
+std::string variable_of(std::string_view setting) {
+  return "VARVE_" + boost::to_upper_copy(boost::replace_all_copy(std::string(setting), ".", "_"));
+}
+
+std::string host_of(const Address& address) {
+  static const std::regex kPattern(R"((?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9._-]+)):([1-9]\d{0,4}))");
+  std::smatch match;
+  if (address.size() > 300 || !std::regex_match(address, match, kPattern) || std::stoi(match[3]) > 65535) {
+    throw Error(ErrorCode::kUsage, "{:?} is not an address; write it like node1.example:7400", address);
+  }
+  return match.str(1) + match.str(2);
+}
+
+}  // namespace varve

@@ -1,0 +1,19 @@
+// Small files that people handle: configs, certificates and kits.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace varve {
+
+// Throws kUsage if it cannot be read, or is over 1 MiB.
+std::string read_text_file(const std::filesystem::path& file);
+
+// Atomic and durable. Only the owner may read the result.
+void write_private_file(const std::filesystem::path& file, std::string_view content);
+
+// "; did you mean X?" for the candidate that `typed` is a slip of, or nothing.
+std::string suggestion(std::string_view typed, const std::vector<std::string>& candidates);
+
+}  // namespace varve
