@@ -1,5 +1,6 @@
 #include "world/sim_kv.h"
 
+#include <algorithm>
 #include <set>
 
 namespace varve::sim {

@@ -1,0 +1,54 @@
+// A Kv on etcd 3.4 or later, through its JSON gateway. Use it on one event loop, and let it outlive its
+// calls and watches.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "control/kv.h"
+#include "net/network.h"
+
+namespace varve {
+
+struct EtcdOptions {
+  std::vector<Address> endpoints;  // The members' client addresses.
+  std::string ca;                  // These three in PEM.
+  std::string certificate;
+  std::string key;
+  std::string prefix = "varve/";  // Comes before every key.
+  Duration patience = 4s;         // The longest that a call takes.
+};
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string name;  // Empty until it has first started.
+  std::vector<std::string> peer_urls;
+  std::vector<std::string> client_urls;
+};
+
+class Etcd : public Kv {
+ public:
+  // Sends nothing yet.
+  explicit Etcd(EtcdOptions options);
+  ~Etcd() override;
+
+  Task<std::optional<KvEntry>> get(std::string key) override;
+  Task<KvListing> list(std::string prefix) override;
+  Task<std::optional<Revision>> commit(KvTransaction transaction) override;
+  std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override;
+
+  // As a member that has a quorum lists them. A change that throws kUnavailable may still take effect.
+  Task<std::vector<EtcdMember>> members();
+  Task<> remove_member(uint64_t id);
+  Task<std::vector<EtcdMember>> add_member(std::string peer_url);  // Returns all, the new one too.
+
+ private:
+  class Gateway;
+  class Watch;
+  std::unique_ptr<Gateway> gateway_;
+  std::string prefix_;
+};
+
+}  // namespace varve

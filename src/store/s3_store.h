@@ -1,0 +1,59 @@
+// An ObjectStore on any S3-compatible service. Use it on one event loop, and let it outlive its calls.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "store/object_store.h"
+
+namespace varve {
+
+struct S3Options {
+  std::string url;  // http[s]://HOST[:PORT]/BUCKET[/PREFIX]
+  std::string region = "us-east-1";
+  std::string access_key;
+  std::string secret_key;
+  std::string session_token;
+  std::string ca;             // PEM. If empty, the system's authorities.
+  std::string proxy;          // The environment's proxy variables are ignored.
+  bool virtual_host = false;  // Address the bucket as BUCKET.HOST.
+  Duration patience = 20s;    // A call gives up after failing for this long.
+  Duration stall = 30s;       // A request that moves no byte for this long has failed.
+};
+
+// Since the start, retries included.
+struct StoreTraffic {
+  uint64_t uploaded_bytes = 0;
+  uint64_t downloaded_bytes = 0;
+  uint64_t requests = 0;
+  uint64_t retries = 0;
+};
+
+class S3Store : public ObjectStore {
+ public:
+  // Throws kUsage for a malformed URL. Sends nothing yet.
+  explicit S3Store(S3Options options);
+  ~S3Store() override;
+
+  Task<> put(std::string key, Chain content, Urgency urgency) override;
+  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
+  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override;
+  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
+  Task<> remove(std::vector<std::string> keys) override;
+  Task<std::vector<std::string>> list(std::string prefix) override;
+
+  // Does nothing if these credentials own it already.
+  Task<> create_bucket();
+
+  // Caps this process's uploads, those under way too. Zero for no cap.
+  void set_upload_rate(uint64_t bytes_per_second);
+
+  StoreTraffic traffic() const;
+
+ private:
+  class Session;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace varve
