@@ -1,0 +1,31 @@
+// A node's part of the index: it serves one shard, and asks the others' shards.
+#pragma once
+
+#include <memory>
+
+#include "base/disk.h"
+#include "control/directory.h"
+#include "format/cipher.h"
+#include "index/index.h"
+#include "net/rpc.h"
+#include "store/object_store.h"
+
+namespace varve {
+
+class ClusterIndex : public Index {
+ public:
+  // Registers its handlers. `disk` is a directory of its own. The shard loads in the background, and is
+  // rebuilt from the store if it is lost. `memory` is a limit: the shard takes 40 MB for each TB it knows.
+  ClusterIndex(NodeName self, Directory& directory, RpcClient& client, RpcServer& server, Disk& disk,
+               ObjectStore& store, const Key& key, size_t memory = 4 * kGiB);
+  ~ClusterIndex() override;
+
+  Task<std::vector<FrameId>> find(std::vector<Hook> hooks) override;
+  Task<> add(PackId pack, PackHooks hooks) override;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace varve

@@ -1,0 +1,28 @@
+// What a pack says about itself. See docs/format/packs.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "pack/pack_range.h"
+#include "store/object_store.h"
+
+namespace varve {
+
+struct FrameEntry {
+  PackRange content;
+  ByteRange stored;
+  std::vector<PackRange> bases;  // Whole frames, of this pack or of others, that it copies from.
+};
+
+struct PackDirectory {
+  std::vector<FrameEntry> frames;
+  ByteRange hooks;           // Where the sample for the index is stored.
+  uint64_t stored_size = 0;  // Of the whole object.
+
+  // The frames that hold a range. Throws kDamaged if it is empty, or reaches past the pack's content.
+  std::span<const FrameEntry> frames_of(PackRange range) const;
+};
+
+}  // namespace varve

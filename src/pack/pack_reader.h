@@ -1,0 +1,55 @@
+// Turns pieces back into verified bytes.
+//
+// Calls may run side by side: they share fetches, a cache and a bound on memory. Heavy work is off the
+// loop. Each throws PackError (kDamaged) for a pack that is missing or damaged, and what the store throws.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/error.h"
+#include "format/cipher.h"
+#include "format/recipe.h"
+#include "pack/pack_directory.h"
+
+namespace varve {
+
+class PackError : public Error {
+ public:
+  PackError(PackId pack, std::string_view what) : Error(ErrorCode::kDamaged, "{}", what), pack_(pack) {}
+
+  // May be a base of the pack that was asked for.
+  PackId pack() const { return pack_; }
+
+ private:
+  PackId pack_;
+};
+
+class PackReader {
+ public:
+  // It stays near `memory`, apart from what read() returns. A full restore is fastest with 1.5 GiB or more.
+  PackReader(ObjectStore& store, const Key& key, size_t memory = 256 * kMiB,
+             Urgency urgency = Urgency::kData);
+  ~PackReader();
+
+  // One result for each piece, zeros too. Ask for many at once: each frame is then fetched once.
+  Task<std::vector<Bytes>> read(std::span<const Piece> pieces);
+
+  // The same for any amount: in pack order, with the link kept full. Calls to `deliver` may overlap.
+  Task<> stream(std::span<const Piece> pieces, std::function<Task<>(size_t index, Bytes content)> deliver);
+
+  // For the collector: frames_of(range) gives the frames under a piece, and each names its bases. All
+  // that a piece needs lies within kMaxDepth such levels. Bases further down may be gone, rightly.
+  Task<std::shared_ptr<const PackDirectory>> directory(PackId pack);
+
+  // Fetches the whole pack anew, and checks every byte of it. Does not look at its bases.
+  Task<> verify(PackId pack);
+
+ private:
+  class Frames;
+  size_t memory_;
+  std::unique_ptr<Frames> frames_;
+};
+
+}  // namespace varve

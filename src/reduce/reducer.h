@@ -1,0 +1,70 @@
+// Turns batches of writes into packs and recipes. One for each node. Heavy work is off the loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "base/time.h"
+#include "format/cipher.h"
+#include "format/recipe.h"
+#include "index/index.h"
+#include "store/object_store.h"
+
+namespace varve {
+
+struct HostWrite {
+  GroupId group;
+  VolumeId volume;
+  uint64_t offset = 0;
+  Bytes content;
+};
+
+struct NewPack {
+  PackId id;
+  Chain content;  // For put() under pack_key(id).
+};
+
+struct Reduced {
+  std::vector<NewPack> packs;
+  std::vector<Recipe> recipes;  // One for each write.
+
+  // Every other pack that reading these may need. Commit only once all of them are stored, and only if
+  // none is condemned or was given to forget(). Some may come from earlier calls that are not committed.
+  std::set<PackId> leans_on;
+};
+
+struct ReducerOptions {
+  std::function<PackId()> next_pack;
+
+  // Asked before another writer's pack is used.
+  std::function<bool(PackId)> is_condemned = [](PackId) { return false; };
+
+  size_t cache_size = 768 * kMiB;  // Memory for what new data can be compared with.
+  std::optional<int> effort;       // 1 to 5. Without one it follows the backlog.
+};
+
+class Reducer {
+ public:
+  // `index` may be null: then only this node's own recent data is found again.
+  Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOptions options);
+  ~Reducer();
+
+  // Give each group's writes in log order; 32 to 128 MiB in all is best. `lag` is the age of the oldest.
+  // Calls may overlap, and each leans only on those that began before it. A slow or failed store or index
+  // costs bytes, never an error. The writes' memory is not kept.
+  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag = {});
+
+  // The pack is stored and committed: other nodes may now find it.
+  void committed(PackId pack);
+
+  // Calls that begin from now on will not lean on this pack. Call it for a new pack that will never be
+  // committed, for a damaged one, and for each condemned one before its sweep may go on.
+  void forget(PackId pack);
+
+ private:
+  class Pipeline;
+  std::unique_ptr<Pipeline> pipeline_;
+};
+
+}  // namespace varve
