@@ -7,6 +7,8 @@
 #include <iostream>
 
 #include "base/error.h"
+#include "lab/check/command.h"
+#include "lab/load/command.h"
 #include "lab/store/server.h"
 
 namespace {
@@ -18,6 +20,8 @@ int run(int argc, char** argv) {
   CLI::App app("A whole Varve estate on one machine: cluster, store, hosts and a judge.", "varve-lab");
   app.require_subcommand(1);
   varve::lab::add_store_server_command(app);
+  varve::lab::add_load_command(app);
+  varve::lab::add_check_command(app);
 
   try {
     app.parse(argc, argv);
