@@ -1,0 +1,45 @@
+# shellcheck shell=bash
+# Sourced by every script: moves to the repository's root, and installs what is missing.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/../.."
+PATH=$PATH:/usr/sbin:/sbin
+
+JOBS=${JOBS:-$(nproc)}
+
+step() { printf '\n== %s\n' "$*" >&2; }
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# install_packages LIST...: installs the Debian packages named in scripts/lib/LIST-packages.txt.
+install_packages() {
+  local list package missing=()
+  for list in "$@"; do
+    while read -r package; do
+      [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+    done <"scripts/lib/$list-packages.txt"
+  done
+  ((${#missing[@]})) || return 0
+
+  step "Installing ${missing[*]}"
+  local apt=(as_root env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 -qq)
+  "${apt[@]}" update
+  "${apt[@]}" install --no-install-recommends "${missing[@]}" >&2
+  # Debian starts a service for these. We run the programs ourselves, so stop the ones that we brought.
+  [[ -d /run/systemd/system ]] || return 0
+  for package in "${missing[@]}"; do
+    case $package in
+      etcd-server) as_root systemctl disable --now etcd ;;
+      fio) as_root systemctl disable --now fio ;;
+      postgresql-[0-9]*) as_root systemctl disable --now postgresql ;;
+    esac
+  done
+}
+
+# build PRESET: one of CMakePresets.json.
+build() {
+  step "Building $1"
+  cmake --preset "$1" --log-level=WARNING >/dev/null
+  cmake --build --preset "$1" -j "$JOBS" >&2
+}
