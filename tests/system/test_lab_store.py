@@ -25,7 +25,10 @@ def store(tmp_path):
             keys = {"VARVE_STORE_ACCESS_KEY": "id", "VARVE_STORE_SECRET_KEY": "secret"}
             server = cleanup.enter_context(
                 subprocess.Popen(
-                    ["varve-lab", "s3", tmp_path, *flags], env=os.environ | keys, stdout=subprocess.PIPE, text=True
+                    ["varve-lab", "s3", tmp_path, *flags],
+                    env=os.environ | keys,
+                    stdout=subprocess.PIPE,
+                    text=True,
                 )
             )
             cleanup.callback(server.kill)
@@ -56,7 +59,12 @@ def keys(s3, operation="list_objects_v2", **arguments):
 def test_ranges(store):
     s3, data = store()(), os.urandom(3_000_000)
     s3.put_object(Bucket="varve", Key="k", Body=data)
-    for spec, expected in {"5-9": data[5:10], "-7": data[-7:], "100-9999999": data[100:], "0-1,4-5": data}.items():
+    for spec, expected in {
+        "5-9": data[5:10],
+        "-7": data[-7:],
+        "100-9999999": data[100:],
+        "0-1,4-5": data,
+    }.items():
         assert s3.get_object(Bucket="varve", Key="k", Range=f"bytes={spec}")["Body"].read() == expected
     assert refusal(s3.get_object, Key="k", Range="bytes=3000000-") == "InvalidRange"
 

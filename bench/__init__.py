@@ -1,0 +1,1 @@
+"""Benchmarks. Each drives only the public interface, so VARVE_BIN can name the build of any commit."""

@@ -1,0 +1,94 @@
+"""What the benchmarks share: a scratch lab, and measuring it while it runs."""
+
+import argparse
+import shutil
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import psutil
+
+from lab.harness.estate import Lab
+
+MB = 1_000_000
+T = TypeVar("T")
+
+
+def parser_for(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--scratch", type=Path, help="where the lab keeps its files (default: TMPDIR)")
+    return parser
+
+
+@contextmanager
+def scratch_lab(parent: Path | None, **options: object) -> Iterator[Lab]:
+    """A lab whose files are deleted, unless something fails."""
+    folder = Path(tempfile.mkdtemp(prefix="varve-bench-", dir=parent))
+    try:
+        with Lab(folder, None, **options) as lab:
+            yield lab
+    except BaseException as error:
+        error.add_note(f"The lab's files and logs are in {folder}")
+        raise
+    shutil.rmtree(folder)
+
+
+def cpu_seconds(pid: int) -> float:
+    times = psutil.Process(pid).cpu_times()
+    return float(times.user + times.system)
+
+
+def peak_memory(pid: int) -> int:
+    """The most that was ever resident."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
+
+class Sampler(Generic[T]):
+    """While entered, calls `take` at each period. `samples` has each value with the time of its asking."""
+
+    def __init__(self, take: Callable[[], T], period: float = 1) -> None:
+        self.samples: list[tuple[int, T]] = []
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._run, args=(take, period))
+
+    def _run(self, take: Callable[[], T], period: float) -> None:
+        while True:
+            asked = time.time_ns()
+            with suppress(AssertionError):  # a command failed: the sample is missing
+                self.samples.append((asked, take()))
+            if self._stop.wait(period - (time.time_ns() - asked) / 1e9):
+                return
+
+    def __enter__(self) -> "Sampler[T]":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop.set()
+        self._thread.join()
+
+
+class Scorecard:
+    """Prints each figure, beside its target if it has one."""
+
+    def __init__(self) -> None:
+        self.missed = False
+
+    def add(
+        self, name: str, value: float, unit: str = "", most: float | None = None, least: float | None = None
+    ) -> None:
+        targets = [
+            f"at {word} {bound:g}" for word, bound in (("least", least), ("most", most)) if bound is not None
+        ]
+        missed = (most is not None and value > most) or (least is not None and value < least)
+        self.missed |= missed
+        verdict = f"{'MISSED' if missed else 'met'}: {', '.join(targets)}" if targets else ""
+        print(
+            f"{name:<50} {value:>10.{0 if isinstance(value, int) else 2}f} {unit:<7} {verdict}".rstrip(),
+            flush=True,
+        )

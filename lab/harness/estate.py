@@ -1,0 +1,166 @@
+"""A running lab: its cluster, store and hosts."""
+
+import json
+import os
+import shutil
+import signal
+import tempfile
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from lab.harness.cluster import Cluster
+from lab.harness.exports import NbdServer
+from lab.harness.load import Load
+from lab.harness.points import Point
+from lab.harness.programs import VARVE, VARVE_LAB, Background, MiB, Result, flags, run, wait_until
+
+
+class Lab(Cluster):
+    """Starts with the options of `varve-lab up`. It is a context manager; its files stay in `dir`.
+
+    Leaving it raises if a sanitizer reported anything, or if a lab process died by itself.
+    """
+
+    def __init__(self, folder: Path, env: dict[str, str] | None = None, **options: object) -> None:
+        self.root = folder / "lab"
+        super().__init__(folder, self.root / "admin.toml", self.root / "recovery-kit.toml")
+        self.host_config = self.root / "host.toml"
+        self.env |= {f"{tool}SAN_OPTIONS": f"log_path={folder}/sanitizer" for tool in ("A", "UB", "T")}
+        self.env |= env or {}
+        self.stopped: set[str] = set()  # processes that may be down; add one that a test expects to exit
+        self._children: list[Background] = []
+        self.sockets = Path(tempfile.mkdtemp(prefix="varve-", dir="/tmp"))  # their paths must be short
+        try:
+            self.lab("up", *flags(options))
+        except BaseException:
+            self._close()
+            raise
+
+    def __enter__(self) -> "Lab":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        try:
+            died = [p["name"] for p in self.processes() if not p["pid"] and p["name"] not in self.stopped]
+        finally:
+            self._close()
+        reports = [path.read_text() for path in self.dir.glob("sanitizer.*")]
+        if died or reports:
+            raise AssertionError("\n".join([*(f"{name} died by itself" for name in died), *reports]))
+
+    def _close(self) -> None:
+        for child in reversed(self._children):
+            child.kill()
+        self.lab("down", expect=None)
+        shutil.rmtree(self.sockets)
+
+    def lab(self, command: str, *arguments: object, **options: Any) -> Result:
+        return run(VARVE_LAB, command, self.root, *arguments, env=self.env, **options)
+
+    def primary(self, volume: str) -> Path:
+        """The file behind G/VOL. Fill it before `protect` for a first copy."""
+        path = self.dir / "primary" / f"{volume}.img"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def protect(
+        self,
+        *volumes: str,
+        size: int = 16 * MiB,
+        port: int = 0,
+        config: Path | None = None,
+        wait: bool = True,
+    ) -> NbdServer:
+        """Starts a host's splitter. A volume that has no primary yet gets an empty one."""
+        for path in map(self.primary, volumes):
+            if not path.exists():
+                path.touch()
+                os.truncate(path, size)
+        state = self.fresh_path("host")
+        pairs = [f"{volume}={self.primary(volume)}" for volume in volumes]
+        command = ("protect", "--state", state, *pairs)
+        host = self._export(state, command, volumes, config or self.host_config, port)
+        for group in sorted({volume.split("/")[0] for volume in volumes}) if wait else ():
+            self.wait(group, "protected")
+        return host
+
+    def serve(self, point: Point | str, *arguments: object) -> NbdServer:
+        return self._export(self.fresh_path("serve"), ("serve", point, *arguments), (), self.admin_config, 0)
+
+    def _export(
+        self, name: Path, command: Iterable[object], volumes: Iterable[str], config: Path, port: int
+    ) -> NbdServer:
+        address = port or self.sockets / name.name
+        server = NbdServer(
+            *(VARVE, *command, "--listen", f"127.0.0.1:{port}" if port else f"unix:{address}"),
+            address=address,
+            volumes=list(volumes),
+            log=name.with_suffix(".log"),
+            env=self.env_with(config),
+        )
+        self._children.append(server)
+        return server
+
+    def load(self, *hosts: NbdServer, volumes: str = "", **options: object) -> Load:
+        """Starts writing to the hosts' volumes whose names start with `volumes`. Each load has a new seed."""
+        record = self.fresh_path("load").with_suffix(".record")
+        uris = [host.uri(volume) for host in hosts for volume in host.volumes if volume.startswith(volumes)]
+        load = Load(record, uris, **({"seed": next(self._serial)} | options))
+        self._children.append(load)
+        self.records.append(record)
+        return load
+
+    # The lab's own processes, by name.
+
+    def status(self) -> Any:
+        return json.loads(self.lab("status", "--json").stdout)
+
+    def processes(self, role: str = "") -> list[Any]:
+        return [process for process in self.status()["processes"] if role in ("", process["role"])]
+
+    def names(self, role: str) -> list[str]:
+        return [process["name"] for process in self.processes(role)]
+
+    def process(self, name: str) -> Any:
+        return next(process for process in self.processes() if process["name"] == name)
+
+    def data_dir(self, name: str) -> Path:
+        return Path(self.process(name)["data_dir"])
+
+    def _signal(self, names: Iterable[str], number: int) -> list[int]:
+        pids = [p["pid"] for p in self.processes() if p["name"] in names and p["pid"]]
+        for pid in pids:
+            os.kill(pid, number)
+        return pids
+
+    def kill(self, *names: str) -> None:
+        """SIGKILL for all at once. Returns when they are gone."""
+        self.stopped |= set(names)
+        pids = self._signal(names, signal.SIGKILL)
+        wait_until(lambda: not any(map(_is_alive, pids)), f"{names} to die", pause=0.01)
+
+    def pause(self, *names: str) -> None:
+        self._signal(names, signal.SIGSTOP)
+
+    def resume(self, *names: str) -> None:
+        self._signal(names, signal.SIGCONT)
+
+    def start(self, name: str, **options: Any) -> None:
+        self.lab("start", name, **options)
+        self.stopped.discard(name)
+
+    def set_store(self, **options: object) -> None:
+        """Such as `errors=1` or `bandwidth="10MB/s"`."""
+        self.lab("store", *flags({f"store_{name}": value for name, value in options.items()}))
+
+
+def _is_alive(pid: int) -> bool:
+    """A process has closed its files only when its last thread is gone."""
+    with suppress(psutil.NoSuchProcess):
+        process = psutil.Process(pid)
+        return bool(process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+    return False

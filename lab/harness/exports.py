@@ -1,0 +1,53 @@
+"""Programs that export volumes over NBD."""
+
+import socket
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+from lab.harness.programs import Background, wait_until
+
+
+class NbdServer(Background):
+    """`varve protect`, `varve serve` or any other. `start` returns once it accepts connections."""
+
+    def __init__(self, *command: object, address: Path | int, volumes: list[str], **options: Any) -> None:
+        """`address` is a Unix socket, or a port on loopback."""
+        self.address = address
+        self.volumes = volumes
+        super().__init__(*command, **options)
+
+    def start(self, wait: bool = True) -> None:
+        super().start()
+        if wait:
+            wait_until(self.accepts_connections, f"{self.log.stem} to listen", 120, pause=0.02)
+
+    def accepts_connections(self) -> bool:
+        if not self.running():
+            raise AssertionError(f"{self.log.stem} exited: {self.log.read_text()[-2000:]}")
+        try:
+            self.connect().close()
+        except (FileNotFoundError, ConnectionRefusedError):
+            return False
+        return True
+
+    def connect(self) -> socket.socket:
+        if isinstance(self.address, int):
+            return socket.create_connection(("127.0.0.1", self.address))
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(self.address))
+            return connection.dup()
+
+    def uri(self, volume: str) -> str:
+        if isinstance(self.address, int):
+            return f"nbd://127.0.0.1:{self.address}/{quote(volume)}"
+        return f"nbd+unix:///{quote(volume)}?socket={self.address}"
+
+    def uris(self) -> list[str]:
+        return [self.uri(volume) for volume in self.volumes]
+
+
+def free_port() -> int:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])

@@ -1,0 +1,89 @@
+"""Running programs, and waiting for things."""
+
+import os
+import shlex
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+BIN = Path(os.environ.get("VARVE_BIN", Path(__file__).parents[2] / "build/bin")).resolve()
+VARVE = BIN / "varve"
+VARVE_LAB = BIN / "varve-lab"
+
+KiB, MiB, GiB = 1 << 10, 1 << 20, 1 << 30
+
+T = TypeVar("T")
+Result = subprocess.CompletedProcess[str]
+
+
+def flags(options: dict[str, object]) -> list[str]:
+    """{"max_stall": "5s"} gives ["--max-stall=5s"]."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
+def run(*command: object, expect: int | None = 0, timeout: float = 300, **options: Any) -> Result:
+    """Runs a command to its end. Unless `expect` is None, it must exit with that code."""
+    words = [str(word) for word in command]
+    result = subprocess.run(
+        words, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout, **options
+    )
+    if expect is not None and result.returncode != expect:
+        output = result.stdout + result.stderr
+        raise AssertionError(f"{shlex.join(words)} exited with {result.returncode}, not {expect}:\n{output}")
+    return result
+
+
+def wait_until(condition: Callable[[], T | None], what: str, timeout: float = 60, pause: float = 0.05) -> T:
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout} s for {what}")
+        time.sleep(pause)
+    return value
+
+
+class Background:
+    """A program that runs beside us, with its output appended to `log`. It is a context manager."""
+
+    def __init__(self, *command: object, log: Path, **options: Any) -> None:
+        self.command = [str(word) for word in command]
+        self.log = log
+        self.options = options
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("ab") as log:
+            options: dict[str, Any] = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            self.process: subprocess.Popen[bytes] = subprocess.Popen(self.command, **options | self.options)
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def stop(self, timeout: float = 90) -> int:
+        """Asks it to end, and returns its exit code."""
+        self.process.terminate()
+        return self.process.wait(timeout)
+
+    def __enter__(self: T) -> T:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()

@@ -1,0 +1,126 @@
+"""Fixtures for tests that drive the built programs from outside. lab/harness/estate.py has the verbs.
+
+Run some with: VARVE_BIN=build/dev/bin /usr/bin/python3 -m pytest tests/system/test_restore.py
+A test that fails leaves its lab's files and logs, and says where.
+"""
+
+import os
+import secrets
+import shutil
+import tempfile
+import tomllib
+import urllib.request
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import boto3
+import botocore.config
+import pytest
+
+from lab.harness.estate import Lab
+from lab.harness.exports import free_port
+from lab.harness.programs import Background, wait_until
+
+
+@contextmanager
+def scratch(request):
+    folder = Path(tempfile.mkdtemp(prefix="varve-test-"))
+    failures = request.session.testsfailed
+    try:
+        yield folder
+    finally:
+        for log in sorted(folder.rglob("*.log")) if request.session.testsfailed > failures else ():
+            if "etcd" not in str(log.relative_to(folder)):
+                print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-15:], sep="\n")
+    if request.session.testsfailed == failures:
+        shutil.rmtree(folder)
+
+
+@pytest.fixture
+def folder(request):
+    """An empty folder with a short path."""
+    with scratch(request) as path:
+        yield path
+
+
+@pytest.fixture
+def make_lab(folder):
+    """Starts a lab with the options of `varve-lab up`: make_lab(nodes=5, store_errors=0.1)."""
+    with ExitStack() as labs:
+
+        def make(**options):
+            options.setdefault("journal_size", "256MiB")
+            return labs.enter_context(Lab(Path(tempfile.mkdtemp(prefix="", dir=folder)), **options))
+
+        yield make
+
+
+@pytest.fixture
+def lab(make_lab):
+    """Three nodes, and the lab's store with its default faults."""
+    return make_lab()
+
+
+def open_bucket(url, access_key, secret_key):
+    endpoint, name = url.rsplit("/", 1)
+    session = boto3.Session(access_key, secret_key, region_name="us-east-1")
+    config = botocore.config.Config(proxies={}, retries={"mode": "standard", "max_attempts": 10})
+    return session.resource("s3", endpoint_url=endpoint, config=config).Bucket(name)
+
+
+@pytest.fixture
+def bucket_of():
+    """Gives a lab's bucket, as a boto3 resource."""
+
+    def bucket(lab):
+        store = tomllib.loads(lab.kit.read_text())["store"]
+        return open_bucket(store["url"], store["access_key"], store["secret_key"])
+
+    return bucket
+
+
+@contextmanager
+def minio(folder):
+    """Gives the options that put a lab on MinIO."""
+    if not shutil.which("minio"):
+        why = "MinIO is not installed: with micromamba on PATH, scripts/test fetches it from conda-forge"
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(why)
+    address, user, password = f"127.0.0.1:{free_port()}", "varve", secrets.token_hex(16)
+    env = os.environ | {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": password}
+    env |= {"MINIO_UPDATE": "off", "MINIO_CALLHOME_ENABLE": "off", "MINIO_BROWSER": "off"}
+
+    def ready():
+        with suppress(OSError):
+            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            return direct.open(f"http://{address}/minio/health/cluster").status == 200
+
+    command = (
+        "minio",
+        "server",
+        "--quiet",
+        "--address",
+        address,
+        "--certs-dir",
+        folder / "certs",
+        folder / "minio",
+    )
+    with Background(*command, log=folder / "minio.log", env=env):
+        wait_until(ready, "MinIO")
+        open_bucket(f"http://{address}/varve", user, password).create()
+        keys = {"AWS_ACCESS_KEY_ID": user, "AWS_SECRET_ACCESS_KEY": password}
+        yield {"store": f"http://{address}/varve", "env": keys}
+
+
+@pytest.fixture(scope="module")
+def shared_lab(request):
+    """One lab for a whole file of tests that break nothing. Each test names its own groups."""
+    with scratch(request) as path, Lab(path, journal_size="256MiB") as lab:
+        yield lab
+
+
+@pytest.fixture(scope="module", params=["lab-store", "minio"])
+def lab_on_each_store(request):
+    """As `shared_lab`, once on the lab's store and once on an S3 server that we did not write."""
+    with scratch(request) as path, ExitStack() as stack:
+        options = stack.enter_context(minio(path)) if request.param == "minio" else {}
+        yield stack.enter_context(Lab(path, journal_size="256MiB", **options))
