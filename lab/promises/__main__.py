@@ -1,0 +1,110 @@
+"""Records what clients send and get back while things fail, and checks it against each promise."""
+
+import argparse
+import os
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from lab.harness.cluster import Cluster
+from lab.harness.estate import Lab
+from lab.harness.points import SECOND
+from lab.harness.programs import MiB, run
+from lab.promises import nemesis
+from lab.promises.faults import KINDS, Victims
+from lab.promises.verdict import Verdict
+from lab.promises.witness import Witness
+
+GROUPS: dict[str, dict[str, object]] = {
+    "plain": {},
+    "triple": {"copies": 3},
+    "gappy": {"on_overload": "gap", "max_stall": "3s"},
+}
+HOSTS = [("plain/a", "triple/a", "gappy/a"), ("plain/b", "gappy/b"), ("plain/c", "triple/b")]
+IN_NAMESPACE = "VARVE_PROMISES_IN_NAMESPACE"
+
+
+def conclude(verdict: Verdict) -> int:
+    print(verdict.report())
+    return int(bool(verdict.broken))
+
+
+def run_here(args: argparse.Namespace) -> int:
+    partitions = os.environ.get(IN_NAMESPACE) == "1"
+    if partitions:
+        run("ip", "link", "set", "lo", "up")
+    elif run("unshare", "--net", "true", expect=None).returncode == 0:
+        os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | {IN_NAMESPACE: "1"})
+    else:
+        print("No partitions: they need the right to make a network namespace.", file=sys.stderr)
+    kinds = [k for k in KINDS if (partitions or not k.partition) and (not args.only or k.name in args.only)]
+
+    folder = Path(tempfile.mkdtemp(prefix="varve-promises-", dir=args.scratch))
+    print(f"Seed {args.seed}. Files and logs stay in {folder} unless every promise holds.", file=sys.stderr)
+    with Lab(folder, nodes=4, journal_size="256MiB") as lab:
+        for group, policy in GROUPS.items():
+            lab.create_group(group, **policy)
+        hosts = [lab.protect(*volumes, size=4 * MiB) for volumes in HOSTS]
+        victims = Victims(lab, hosts, random.Random(args.seed), partitions)
+        for group in GROUPS:
+            lab.wait(group, "shipped")
+        with Witness(lab, [uri for host in hosts for uri in host.uris()], args.rate, args.seed):
+            nemesis.strike(victims, kinds, args.faults)
+        verdict = Verdict(lab, clock_error=0, max_wait=1, slack=args.slack)
+        verdict.judge(gap_groups=["gappy"])
+        verdict.judge_primaries(folder / "primary")
+        broken = conclude(verdict)
+    if not broken:
+        shutil.rmtree(folder)
+    return broken
+
+
+def watch(args: argparse.Namespace) -> int:
+    with Witness(Cluster(args.dir, args.config, args.kit), args.uri, args.rate, args.seed):
+        time.sleep(args.seconds)
+    return 0
+
+
+def judge(args: argparse.Namespace) -> int:
+    cluster = Cluster(args.dir, args.config, args.kit)
+    verdict = Verdict(cluster, int(args.clock_error * SECOND), args.max_wait, args.slack)
+    verdict.judge(args.gap_group)
+    return conclude(verdict)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    here = commands.add_parser("run", help="all of it, in a lab on this machine")
+    watching = commands.add_parser("watch", help="write to empty volumes while something else injects faults")
+    judging = commands.add_parser("judge", help="judge what `watch` saw, once the faults are over")
+    for command, action in ((here, run_here), (watching, watch), (judging, judge)):
+        command.set_defaults(action=action)
+    for command in (watching, judging):
+        command.add_argument("dir", type=Path, help="for the records")
+        command.add_argument("--config", type=Path, required=True, help="an administrator's")
+        command.add_argument("--kit", type=Path, required=True, help="the recovery kit")
+    for command in (here, watching):
+        command.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+        command.add_argument("--rate", default="6MB/s", help="of all hosts together (6MB/s)")
+    for command in (here, judging):
+        command.add_argument("--slack", type=float, default=1, help="multiplies each limit on a write's wait")
+    here.add_argument("--faults", type=int, default=len(KINDS), help="how many (one of each kind)")
+    here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
+    here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")
+    watching.add_argument("uri", nargs="+", help="the NBD addresses of all the groups' volumes")
+    watching.add_argument("--seconds", type=float, required=True)
+    judging.add_argument(
+        "--clock-error", type=float, default=0, help="between here and the nodes, in seconds"
+    )
+    judging.add_argument("--max-wait", type=float, default=2, help="outside DIR/faults.jsonl, in seconds (2)")
+    judging.add_argument("--gap-group", action="append", default=[], help="a group whose policy is `gap`")
+    args = parser.parse_args()
+    return int(args.action(args))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,56 @@
+"""What happened in a run, as files of JSON lines. Times are nanoseconds since 1970."""
+
+import json
+import threading
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from lab.harness.points import Point
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    start: int
+    end: int  # when it was undone and hosts wrote again
+    max_wait: float | None  # seconds that a write may wait; None if hosts must wait until it is undone
+    targets: str = ""
+
+
+@dataclass(frozen=True)
+class Restore:
+    """`earliest` and `latest` bound the point that the images must show."""
+
+    group: str
+    name: str
+    earliest: int
+    latest: int
+    from_store: bool
+    asked: int
+    answered: int
+    exit_code: int
+    message: str
+    images: str
+
+    @property
+    def point(self) -> Point:
+        return Point(self.group, self.name, self.earliest, self.latest)
+
+
+Event = TypeVar("Event", Fault, Restore, Point)
+_appending = threading.Lock()
+
+
+def _path(folder: Path, kind: type) -> Path:
+    return folder / f"{kind.__name__.lower()}s.jsonl"
+
+
+def note(folder: Path, event: Event) -> None:
+    with _appending, _path(folder, type(event)).open("a") as file:
+        print(json.dumps(asdict(event)), file=file)
+
+
+def recall(folder: Path, kind: type[Event]) -> list[Event]:
+    path = _path(folder, kind)
+    return [kind(**json.loads(line)) for line in path.read_text().splitlines()] if path.exists() else []

@@ -1,0 +1,187 @@
+"""Judges a finished run against each promise. The faults must be over, and the cluster reachable."""
+
+import hashlib
+import json
+import random
+import shutil
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from lab.harness.cluster import Cluster
+from lab.harness.load import ACKNOWLEDGED, REFUSED, read_record
+from lab.harness.points import SECOND, Point, format_time, parse_time, violations
+from lab.promises.events import Fault, Restore, recall
+from lab.promises.witness import attempt_restore
+
+UNREACHABLE, IN_GAP = 3, 4
+FOREVER = 2**63 - 1
+
+
+class Verdict:
+    def __init__(self, cluster: Cluster, clock_error: int, max_wait: float, slack: float) -> None:
+        """`max_wait` holds outside the faults on file. Each limit on a wait is multiplied by `slack`."""
+        self.cluster = cluster
+        self.clock_error, self.max_wait, self.slack = clock_error, max_wait, slack
+        self.record = cluster.dir / "load.record"
+        self.faults = recall(cluster.dir, Fault)
+        with self.record.open("rb") as file:
+            self.groups = sorted({v["name"].split("/")[0] for v in json.loads(file.readline())["volumes"]})
+        self.writes = read_record(self.record)
+        self.gaps: dict[str, list[tuple[int, int]]] = {}
+        self.digests: dict[str, str] = {}
+        self.broken: list[str] = []
+        self.outcomes: list[str] = []
+        self.longest_waits: dict[str, float] = defaultdict(float)
+
+    def judge(self, gap_groups: list[str]) -> None:
+        for group in self.groups:
+            self.cluster.wait(group, "protected")
+            self.cluster.wait(group, "shipped")
+            gaps = self.cluster.group(group)["gaps"]
+            self.gaps[group] = [
+                (parse_time(g["from"]), parse_time(g["to"]) if g["to"] else FOREVER) for g in gaps
+            ]
+            self.judge_gaps(group, allowed=group in gap_groups)
+        self.judge_waits()
+        during = recall(self.cluster.dir, Restore)
+        points = [restore.point for restore in during if restore.name != "latest"]
+        points += [*recall(self.cluster.dir, Point), *self.points_across_the_run()]
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(lambda restore: self.judge_restore(restore, healthy=False), during))
+            list(pool.map(self.restore_and_judge, points, (index % 2 == 0 for index in range(len(points)))))
+        if (result := self.cluster.varve("check", "--read-data", expect=None, timeout=3600)).returncode:
+            self.broken.append(f"varve check: {result.stdout}{result.stderr}")
+
+    def points_across_the_run(self) -> list[Point]:
+        """Close enough together that few writes are overwritten unseen; more where faults struck."""
+        rng = random.Random(0)
+        first, last = int(self.writes["sent"].min()), int(self.writes["sent"].max())
+        times = [*range(first, last, 3 * SECOND), time.time_ns()]
+        points = [Point.at(group, at) for group in self.groups for at in times]
+        for fault in self.faults:
+            points.append(
+                Point.at(rng.choice(self.groups), rng.randrange(fault.start, fault.start + SECOND // 2))
+            )
+        return [point for point in points if first <= point.earliest <= times[-1]]
+
+    def restore_and_judge(self, point: Point, from_store: bool) -> None:
+        if (
+            from_store and point.latest > self.writes["sent"].max()
+        ):  # the store need not know of idle time yet
+            from_store = False
+        self.judge_restore(attempt_restore(self.cluster, point, from_store), healthy=True)
+
+    def judge_restore(self, restore: Restore, healthy: bool) -> None:
+        images = self.cluster.dir / restore.images
+        problem = (
+            self.wrong_refusal(restore, healthy) if restore.exit_code else self.wrong_images(restore, images)
+        )
+        way = "from the store alone" if restore.from_store else "through the cluster"
+        if problem:
+            self.broken.append(f"{restore.point} {way}, asked at {format_time(restore.asked)}: {problem}")
+        elif healthy:
+            shutil.rmtree(images, ignore_errors=True)
+        outcome = (
+            "WRONG"
+            if problem
+            else f"rightly refused with {restore.exit_code}"
+            if restore.exit_code
+            else "exact"
+        )
+        self.outcomes.append(f"{'after' if healthy else 'during'} the faults, {way}: {outcome}")
+
+    def wrong_refusal(self, restore: Restore, healthy: bool) -> str:
+        if list((self.cluster.dir / restore.images).glob("*.img")):
+            return f"exit {restore.exit_code} left images"
+        if restore.exit_code == IN_GAP and self.gaps_touching(restore.point):
+            return ""
+        # While a host is away, nobody knows yet whether it has a gap to report.
+        disturbed = not self.faults or self.faults_between(restore.earliest, restore.answered)
+        if restore.exit_code in (UNREACHABLE, IN_GAP) and not healthy and disturbed:
+            return ""
+        return f"exit {restore.exit_code}: {restore.message}"
+
+    def wrong_images(self, restore: Restore, images: Path) -> str:
+        point = restore.point
+        gaps = self.gaps_touching(point)
+        if (
+            any(start < point.earliest and point.latest < end for start, end in gaps)
+            and point.name != "latest"
+        ):
+            return "it was restored, though it lies inside a gap"
+        if gaps and point.name == "latest" and restore.from_store:  # the newest point outside the gap
+            point = replace(point, earliest=min(point.earliest, gaps[0][0]))
+        if found := violations(point, images, [self.record], clock_error=self.clock_error):
+            return f"{restore.images}: {found[0]}"
+        digest = hashlib.sha256(
+            b"".join(image.read_bytes() for image in sorted(images.iterdir()))
+        ).hexdigest()
+        if point.name != "latest" and self.digests.setdefault(str(point), digest) != digest:
+            return "it gave other bytes than before"
+        return ""
+
+    def judge_primaries(self, folder: Path) -> None:
+        """`folder` holds G/VOL.img. Unanswered writes must have fared the same there as in history."""
+        for group in self.groups:
+            for image in self.cluster.restore(f"{group}@latest").iterdir():
+                if image.read_bytes() != (folder / group / image.name).read_bytes():
+                    self.broken.append(f"the primary of {group}/{image.stem} differs from {image}")
+
+    def judge_gaps(self, group: str, allowed: bool) -> None:
+        for start, end in self.gaps[group]:
+            stalled = any(fault.max_wait is None for fault in self.faults_between(start, end))
+            if not allowed or (self.faults and not stalled and self.slack == 1):
+                self.broken.append(f"{group} has a gap from {format_time(start)} with no cause")
+
+    def judge_waits(self) -> None:
+        if errors := np.count_nonzero(self.writes["outcome"] == REFUSED):
+            self.broken.append(f"{errors} writes got an I/O error")
+        saved = self.writes[self.writes["outcome"] == ACKNOWLEDGED]
+        sent, ended = saved["sent"].copy(), saved["ended"].copy()
+        waits = (ended - sent) / SECOND
+        unclaimed = np.ones(len(saved), bool)
+        calm = Fault("no fault on file", 0, FOREVER, self.max_wait)
+        # A write that meets two faults counts against the one that allows more.
+        for fault in [*sorted(self.faults, key=lambda f: -(f.max_wait or np.inf)), calm]:
+            met = unclaimed & (sent <= fault.end) & (ended >= fault.start)
+            unclaimed &= ~met
+            longest = float(waits[met].max(initial=0))
+            self.longest_waits[fault.kind] = max(self.longest_waits[fault.kind], longest)
+            if fault.max_wait is not None and longest > fault.max_wait * self.slack:
+                when = format_time(int(sent[met][waits[met].argmax()]))
+                self.broken.append(
+                    f"a write sent at {when} waited {longest:.2f} s: {fault.kind} {fault.targets}"
+                )
+
+    def faults_between(self, start: int, end: int) -> list[Fault]:
+        return [fault for fault in self.faults if fault.start <= end and start <= fault.end]
+
+    def gaps_touching(self, point: Point) -> list[tuple[int, int]]:
+        return [
+            (start, end)
+            for start, end in self.gaps[point.group]
+            if start <= point.latest and point.earliest <= end
+        ]
+
+    def report(self) -> str:
+        counts = Counter(fault.kind for fault in self.faults)
+        limits = {fault.kind: fault.max_wait for fault in self.faults}
+        lines = [f"{'fault':<26}{'times':>6}{'longest wait, s':>17}  limit"]
+        for kind, wait in sorted(self.longest_waits.items()):
+            lines.append(
+                f"{kind:<26}{counts[kind]:>6}{wait:>17.3f}  {limits.get(kind, self.max_wait) or 'none'}"
+            )
+        lines += [
+            "",
+            *(f"{count:>6} restores {outcome}" for outcome, count in sorted(Counter(self.outcomes).items())),
+        ]
+        saved = np.count_nonzero(self.writes["outcome"] == ACKNOWLEDGED)
+        gaps = sum(map(len, self.gaps.values()))
+        lines += ["", f"{len(self.faults)} faults, {saved} acknowledged writes, {gaps} recorded gaps"]
+        lines += [f"BROKEN: {problem}" for problem in self.broken] or ["Every promise held."]
+        return "\n".join(lines)
