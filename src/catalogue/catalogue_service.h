@@ -1,0 +1,25 @@
+// A node's answers to catalogue/messages.h.
+#pragma once
+
+#include "catalogue/messages.h"
+#include "control/directory.h"
+
+namespace varve {
+
+class CatalogueService {
+ public:
+  CatalogueService(Kv& kv, Directory& directory, Bucket bucket, RpcServer& server);
+
+  // As CatalogueRequest, for the node's own use.
+  Task<Catalogue> get(std::string group, PinId pin = {});
+
+ private:
+  Task<Catalogue> get_committed(GroupInfo group, PinId pin);
+  Task<Catalogue> get_published(GroupInfo group);
+
+  Kv& kv_;
+  Directory& directory_;
+  Bucket bucket_;
+};
+
+}  // namespace varve

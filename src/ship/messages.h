@@ -1,0 +1,89 @@
+// What commands ask of shippers. Requests with a `group` go to its leader, and all are safe to repeat.
+#pragma once
+
+#include "catalogue/catalogue.h"
+#include "net/rpc.h"
+
+namespace varve {
+
+struct ShipStatus {
+  std::optional<Duration> lag;             // Not set if it is unknown.
+  std::optional<Timestamp> shipped_until;  // The newest moment that the store alone can restore.
+  uint64_t backlog_bytes = 0;              // Host bytes that are saved and not yet in the store.
+  double write_rate = 0;                   // Host bytes a second, over about the last half minute,
+  double drain_rate = 0;                   // and those that reached the store.
+  std::string trouble;                     // Why shipping is held up, if it is.
+};
+
+// It commits a tick first, so a leader that has been deposed cannot answer. No answer means unknown lag.
+struct ShipStatusRequest {
+  static constexpr std::string_view kMethod = "ship.status";
+  using Reply = ShipStatus;
+  GroupId group;
+};
+
+// Since the node started. Host bytes per uploaded byte is best taken from the store client's count.
+struct ShipCounters {
+  uint64_t host_bytes = 0;  // Reduced, and uploaded as
+  uint64_t pack_bytes = 0;  // this much.
+  uint64_t packs = 0;
+  uint64_t commits = 0;
+  uint64_t retries = 0;  // Times that a group went back to its last commit.
+  uint64_t backlog_bytes = 0;
+  double drain_rate = 0;
+  std::string trouble;  // Why the bucket cannot be used, if it cannot.
+};
+
+// To any node, about itself.
+struct ShipCountersRequest {
+  static constexpr std::string_view kMethod = "ship.counters";
+  using Reply = ShipCounters;
+};
+
+// Ships at once. Returns when the store alone knows the moment `until`, and has today's bookmarks.
+// Without `until` it is the time of the call. Throws kUnavailable after `patience`, saying why; kInGap if
+// the moment turns out to be inside a gap, and kNotRetained if inside a first copy. Returns the moment.
+struct WaitShippedRequest {
+  static constexpr std::string_view kMethod = "ship.wait";
+  using Reply = Timestamp;
+  GroupId group;
+  Duration patience = 60s;
+  std::optional<Timestamp> until;
+};
+
+// Names the present moment, after every write acknowledged before the call. Throws kExists if the name
+// is taken by a request with another `token`, and kInGap or kNotRetained if the present cannot be restored.
+struct CreateBookmarkRequest {
+  static constexpr std::string_view kMethod = "ship.create_bookmark";
+  using Reply = Bookmark;
+  GroupId group;
+  std::string name;
+  bool pinned = false;
+  uint64_t token = 0;  // Random, and the same for each repeat.
+};
+
+struct ListBookmarksRequest {
+  static constexpr std::string_view kMethod = "ship.list_bookmarks";
+  using Reply = std::vector<Bookmark>;
+  GroupId group;
+};
+
+// Throws kNotFound, and kNotRetained for pinning a point that has expired.
+struct PinBookmarkRequest {
+  static constexpr std::string_view kMethod = "ship.pin_bookmark";
+  using Reply = Bookmark;
+  GroupId group;
+  std::string name;
+  bool pinned = true;
+};
+
+// Throws kNotFound, unless this `token` is the one that deleted it. A pinned one must be unpinned first.
+struct DeleteBookmarkRequest {
+  static constexpr std::string_view kMethod = "ship.delete_bookmark";
+  using Reply = Done;
+  GroupId group;
+  std::string name;
+  uint64_t token = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,41 @@
+// Takes the logs that this node leads to the store: packs, then timeline, then catalogue, and only then
+// frees the journal. It also keeps the groups' bookmarks. One for each node.
+#pragma once
+
+#include "control/directory.h"
+#include "format/bucket.h"
+#include "index/index.h"
+#include "log/group_log.h"
+#include "ship/messages.h"
+
+namespace varve {
+
+struct ShipOptions {
+  uint64_t batch_bytes = 128 * kMiB;   // Of host writes, reduced together.
+  Duration batch_age = 15s;            // The longest that a write waits for its batch to fill.
+  uint64_t upload_bytes = 256 * kMiB;  // Of packs on their way to the store.
+  size_t cache_size = 768 * kMiB;      // The reducer's.
+  std::optional<int> effort;           // The reducer's.
+};
+
+class Shipper {
+ public:
+  struct Parts {
+    NodeName self;
+    Kv& kv;
+    Directory& directory;
+    LedLogs& logs;
+    Bucket bucket;
+    Index* index;  // May be null.
+    RpcClient& rpc;
+    RpcServer& server;  // Gets the handlers of ship/messages.h. Stop it before destroying the shipper.
+    ShipOptions options;
+  };
+
+  static std::unique_ptr<Shipper> start(Parts parts);
+  virtual ~Shipper() = default;
+
+  virtual ShipCounters counters() const = 0;
+};
+
+}  // namespace varve
