@@ -1,0 +1,59 @@
+// What splitters and commands ask of a node about history. Any node answers.
+#pragma once
+
+#include "format/cipher.h"
+#include "net/rpc.h"
+
+namespace varve {
+
+struct VolumeRun {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  Bytes content;          // Empty for zeros, and if only checksums were asked for.
+  bool is_zeros = false;  // Such a run may be of any length.
+  uint64_t checksum = 0;  // Of the content, unless it is zeros.
+};
+
+struct VolumeRuns {
+  uint64_t size = 0;            // Of the volume, at `at`.
+  std::vector<VolumeRun> runs;  // In order, and disjoint. There may be none although more follow.
+  uint64_t next = 0;            // The `offset` to ask for next. The last reply has `end` or `size`.
+};
+
+// A volume's content as of the committed position `at`, in every range that was written, zeroed or cut off
+// after `since`, and maybe in some more. With no `since` that is the whole volume. Gaps do not matter here.
+//
+// To roll a primary forward: resize it to `size`, and apply the runs of each reply until `next` is `size`.
+// A reply holds about 16 MiB; use Lane::kBulk, and the same node each time. A host may read only its own
+// volumes. Throws kNotRetained if `at` has been thinned away and the volume has changed since.
+struct ReadVolumeRequest {
+  static constexpr std::string_view kMethod = "history.read_volume";
+  using Reply = VolumeRuns;
+  std::string group;
+  VolumeId volume;
+  Position since;
+  Position at;
+  uint64_t offset = 0;
+  uint64_t end = UINT64_MAX;
+  bool checksums_only = false;  // To verify a primary. Runs with content are then at most 1 MiB.
+};
+
+// The rest is for administrators and operators.
+
+struct BucketKeyRequest {
+  static constexpr std::string_view kMethod = "history.key";
+  using Reply = Key;
+};
+
+// ObjectStore's three reads.
+struct ReadObjectRequest {
+  static constexpr std::string_view kMethod = "history.read_object";
+  using Reply = std::optional<Bytes>;
+  enum class Part : uint8_t { kWhole, kRange, kTail };
+  std::string key;
+  Part part = Part::kWhole;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+}  // namespace varve

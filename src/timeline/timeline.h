@@ -1,0 +1,113 @@
+// A group's shipped history: which piece holds each byte of each volume, at every retained moment.
+//
+// History is cut into spans. A span starts from a checkpoint, which is a stack of sorted layers, and goes
+// on in time-ordered segments. Every object is immutable, and a Timeline is their root.
+// To extend one see writer.h, to thin one retention.h, and to find what it needs walk.h.
+// These structs are stored: fields may only be appended.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace varve {
+
+// A prefix of a log: the records that are past neither limit.
+struct Mark {
+  Timestamp time = Timestamp::max();
+  Position position{UINT64_MAX};
+
+  bool includes(const Mark& other) const { return other.time <= time && other.position <= position; }
+  bool operator==(const Mark&) const = default;
+};
+
+constexpr Mark kLogStart{Timestamp{}, Position{}};
+
+// Rises with each object of a group. The random `salt` keeps keys apart even if a generation is repeated.
+struct ObjectId {
+  uint64_t generation = 0;
+  uint64_t serial = 0;
+  uint32_t salt = 0;
+  auto operator<=>(const ObjectId&) const = default;
+};
+
+struct VolumeShape {
+  std::string name;
+  uint64_t size = 0;
+  bool operator==(const VolumeShape&) const = default;
+};
+
+using Shapes = std::map<VolumeId, VolumeShape>;
+
+// One encrypted block of a layer's tree.
+struct BlockRef {
+  uint32_t part = 0;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+// What the records after the layer below it, up to `last`, left behind.
+struct LayerRef {
+  ObjectId id;
+  Position last;
+  uint64_t extents = 0;
+  uint32_t parts = 0;  // The objects that hold it.
+  uint8_t height = 0;  // Of the root. Leaves have 0.
+  BlockRef root;
+};
+
+struct Checkpoint {
+  Mark mark = kLogStart;
+  Shapes volumes;
+  std::vector<LayerRef> layers;  // Oldest first.
+};
+
+struct SegmentRef {
+  ObjectId id;
+  Mark last;             // Its last change.
+  uint64_t weight = 0;   // Its changes and pieces.
+  uint64_t volumes = 0;  // The volume_bit() of each that it changes.
+};
+
+inline uint64_t volume_bit(VolumeId volume) { return uint64_t{1} << (volume.value - 1) % 64; }
+
+// What applications wrote to a volume.
+struct Activity {
+  uint64_t writes = 0;
+  uint64_t bytes = 0;
+  uint64_t random_bytes = 0;  // In writes that look encrypted or compressed.
+};
+
+struct Span {
+  Checkpoint base;
+  std::vector<SegmentRef> segments;
+  // Set once it is closed: the base of the span that followed. Thinning may drop that span, and the last
+  // segments of this one.
+  Mark end;
+  std::map<VolumeId, Activity> activity;
+
+  bool is_whole() const { return end == Mark{} || (!segments.empty() && segments.back().last == end); }
+};
+
+// An object that lists closed spans, in order.
+struct PageRef {
+  ObjectId id;
+  Mark first;  // The base of its first span.
+  uint64_t spans = 0;
+};
+
+// A default one is the history of an empty log. It encodes to a kilobyte or two.
+struct Timeline {
+  Mark end = kLogStart;  // The last record that it covers.
+  Span open;
+  std::vector<PageRef> pages;
+  Timestamp all_since;             // Every moment from here on is retained,
+  std::optional<ObjectId> points;  // and before that, those listed here.
+  ObjectId settled;                // No later timeline names an earlier object unless this one does.
+};
+
+}  // namespace varve

@@ -1,0 +1,49 @@
+// Makes a group's next Timeline from its last.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/sync.h"
+#include "format/recipe.h"
+#include "timeline/retention.h"
+
+namespace varve {
+
+// One for each node. It bounds the memory that all its writers use in the background.
+struct TimelineChores {
+  // A span is closed once it has this many segments, or this weight.
+  size_t span_segments = 48;
+  uint64_t span_weight = 256 * kKiB;
+  size_t block_entries = 2048;
+
+  Semaphore checkpoints{2};
+  Semaphore small_merges{2};
+  Semaphore large_merges{1};
+};
+
+// A call stores the objects that its result names, and changes nothing that any other timeline names. So a
+// result may be dropped, and a call may be repeated, or made on a result that is not committed yet. The
+// writer keeps no history in memory: it makes checkpoints in the background, and a later call adopts them.
+// One call at a time.
+class TimelineWriter {
+ public:
+  // `generation` must be higher than that of every earlier writer of the group.
+  TimelineWriter(Bucket bucket, GroupId group, uint64_t generation, TimelineChores& chores);
+  ~TimelineWriter();
+
+  // Adds `records`, of all kinds, which follow `before`, the state at `timeline.end`. `recipes` has one
+  // for each kWrite among them, in order; their packs need not be stored yet. Writes keep their payloads.
+  // Records that change no volume cost no request.
+  Task<Timeline> extend(Timeline timeline, const GroupState& before, std::span<const Record> records,
+                        std::span<const Recipe> recipes);
+
+  // Keeps only the moments that both `timeline` and `keep` retain.
+  Task<Timeline> thin(Timeline timeline, Retention keep);
+
+ private:
+  class Work;
+  std::unique_ptr<Work> work_;
+};
+
+}  // namespace varve
