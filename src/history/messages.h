@@ -1,6 +1,7 @@
 // What splitters and commands ask of a node about history. Any node answers.
 #pragma once
 
+#include "base/ids.h"
 #include "format/cipher.h"
 #include "net/rpc.h"
 
