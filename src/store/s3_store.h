@@ -19,7 +19,7 @@ struct S3Options {
   std::string proxy;          // The environment's proxy variables are ignored.
   bool virtual_host = false;  // Address the bucket as BUCKET.HOST.
   Duration patience = 20s;    // A call gives up after failing for this long.
-  Duration stall = 30s;       // A request that moves no byte for this long has failed.
+  Duration stall = 10s;       // A request that moves no byte for this long has failed.
 };
 
 // Since the start, retries included.
@@ -53,6 +53,17 @@ class S3Store : public ObjectStore {
 
  private:
   class Session;
+  using Version = std::pair<std::string, std::string>;  // A full key, and a version's id or nothing.
+  static constexpr uint64_t kWhole = uint64_t{1} << 60;
+
+  // Without an offset, the object's last bytes.
+  Task<std::optional<Bytes>> read(std::string key, std::optional<uint64_t> offset, uint64_t length,
+                                  Urgency urgency);
+
+  // Returns the keys that the bucket hid behind a delete marker.
+  Task<std::vector<std::string>> remove_batch(std::vector<Version> objects);
+  Task<> remove_versions(std::string key);
+
   std::unique_ptr<Session> session_;
 };
 

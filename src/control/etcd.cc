@@ -1,0 +1,157 @@
+#include "control/etcd.h"
+
+#include "base/base64.h"
+#include "base/error.h"
+#include "control/etcd_gateway.h"
+
+namespace varve {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kPageSize = 500;
+constexpr Duration kLongestSilence = 500ms;  // Of a watch, before its member is checked.
+
+// The gateway writes 64-bit numbers as text, and leaves out every field that is zero or empty.
+uint64_t number(const Json& object, const char* field) { return std::stoull(object.value(field, "0")); }
+std::string bytes(const Json& object, const char* field) { return from_base64(object.value(field, "")); }
+Json items(const Json& object, const char* field) { return object.value(field, Json::array()); }
+Revision revision_of(const Json& reply) { return {number(reply.at("header"), "revision")}; }
+
+KvEntry entry_of(const Json& pair, size_t prefix_size) {
+  return {
+      bytes(pair, "key").substr(prefix_size), Bytes(bytes(pair, "value")), {number(pair, "mod_revision")}};
+}
+
+// The first key after all those that start with `prefix`. To etcd, a zero byte means "no end".
+std::string end_of(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+std::vector<EtcdMember> members_of(const Json& reply) {
+  std::vector<EtcdMember> members;
+  for (const Json& member : items(reply, "members")) {
+    members.push_back({number(member, "ID"), member.value("name", ""), items(member, "peerURLs"),
+                       items(member, "clientURLs")});
+  }
+  return members;
+}
+
+}  // namespace
+
+class Etcd::Watch : public KvWatch {
+ public:
+  Watch(Gateway& gateway, size_t prefix_size, const std::string& from, Revision after)
+      : gateway_(gateway),
+        prefix_size_(prefix_size),
+        after_(after),
+        stream_(gateway.open(member_, "watch",
+                             {{"create_request",
+                               {{"key", to_base64(from)},
+                                {"range_end", to_base64(end_of(from))},
+                                {"start_revision", after.value + 1}}}})) {}
+
+  Task<std::vector<KvChange>> next() override {
+    std::vector<KvChange> changes;
+    while (changes.empty()) {
+      if (const auto line = co_await stream_->read_line(kLongestSilence)) {
+        changes = changes_in(*line);
+      } else {
+        co_await gateway_.check_member(member_);
+      }
+    }
+    co_return changes;
+  }
+
+ private:
+  std::vector<KvChange> changes_in(const std::string& line) const {
+    const Json message = Json::parse(line, nullptr, false);
+    if (!message.contains("result"))
+      throw Error(ErrorCode::kUnavailable, "etcd ended a watch: {:.200}", line);
+    const Json& result = message["result"];
+    if (result.value("canceled", false)) {
+      throw Error(ErrorCode::kUnavailable, "etcd has compacted the changes after revision {}", after_);
+    }
+    if (result.value("created", false) && revision_of(result) < after_) {
+      throw Error(ErrorCode::kUnavailable, "etcd has not reached revision {}", after_);
+    }
+    std::vector<KvChange> changes;
+    for (const Json& event : items(result, "events")) {
+      KvEntry entry = entry_of(event.at("kv"), prefix_size_);
+      changes.push_back({std::move(entry.key), std::move(entry.value), entry.revision});
+      if (event.value("type", "PUT") == "DELETE") changes.back().value.reset();
+    }
+    return changes;
+  }
+
+  Gateway& gateway_;
+  size_t prefix_size_;
+  Revision after_;
+  size_t member_ = gateway_.member();
+  std::unique_ptr<HttpStream> stream_;
+};
+
+Etcd::Etcd(EtcdOptions options)
+    : gateway_(std::make_unique<Gateway>(options)), prefix_(std::move(options.prefix)) {}
+Etcd::~Etcd() = default;
+
+Task<std::optional<KvEntry>> Etcd::get(std::string key) {
+  const Json reply = co_await gateway_->read("kv/range", {{"key", to_base64(prefix_ + key)}});
+  if (!reply.contains("kvs")) co_return std::nullopt;
+  co_return entry_of(reply["kvs"].at(0), prefix_.size());
+}
+
+Task<KvListing> Etcd::list(std::string prefix) {
+  KvListing listing;
+  Json request{{"key", to_base64(prefix_ + prefix)},
+               {"range_end", to_base64(end_of(prefix_ + prefix))},
+               {"limit", kPageSize}};
+  while (true) {
+    const Json page = co_await gateway_->read("kv/range", request);
+    if (listing.revision == Revision{}) listing.revision = revision_of(page);
+    for (const Json& pair : items(page, "kvs")) listing.entries.push_back(entry_of(pair, prefix_.size()));
+    if (!page.value("more", false)) co_return listing;
+    request["key"] = to_base64(prefix_ + listing.entries.back().key + '\0');
+    request["revision"] = listing.revision.value;
+  }
+}
+
+Task<std::optional<Revision>> Etcd::commit(KvTransaction transaction) {
+  Json request{{"compare", Json::array()}, {"success", Json::array()}};
+  for (const auto& [key, revision] : transaction.expect) {
+    request["compare"].push_back({{"key", to_base64(prefix_ + key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", revision.value}});
+  }
+  for (const KvChange& change : transaction.changes) {
+    Json operation{{"key", to_base64(prefix_ + change.key)}};
+    if (change.value) operation["value"] = to_base64(change.value->text());
+    request["success"].push_back({{change.value ? "request_put" : "request_delete_range", operation}});
+  }
+  const Json reply = co_await gateway_->write("kv/txn", std::move(request));
+  co_return reply.value("succeeded", false) ? std::optional(revision_of(reply)) : std::nullopt;
+}
+
+std::unique_ptr<KvWatch> Etcd::watch(std::string prefix, Revision after) {
+  return std::make_unique<Watch>(*gateway_, prefix_.size(), prefix_ + prefix, after);
+}
+
+Task<std::vector<EtcdMember>> Etcd::members() {
+  co_await gateway_->choose_member();
+  co_return members_of(co_await gateway_->write("cluster/member/list", Json::object()));
+}
+
+Task<> Etcd::remove_member(uint64_t id) {
+  co_await gateway_->write("cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+Task<std::vector<EtcdMember>> Etcd::add_member(std::string peer_url) {
+  co_return members_of(
+      co_await gateway_->write("cluster/member/add", {{"peerURLs", Json::array({peer_url})}}));
+}
+
+}  // namespace varve

@@ -1,0 +1,131 @@
+#include "control/etcd_gateway.h"
+
+#include "base/base64.h"
+#include "base/scope.h"
+
+namespace varve {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kHeadStart = 100ms;  // Before a read goes to the next member too.
+constexpr Duration kRoundPause = 50ms;
+constexpr Duration kFreshForWrite = 20ms;
+constexpr Duration kFreshForWatch = 1s;
+constexpr const char* kRange = "kv/range";
+
+// Any linearizable read shows that a member has a quorum.
+Json probe() { return {{"key", to_base64("probe")}}; }
+
+ErrorCode code_of_grpc(int status) {
+  switch (status) {
+    case 3:  // InvalidArgument
+      return ErrorCode::kFailed;
+    case 5:  // NotFound
+      return ErrorCode::kNotFound;
+    case 7:   // PermissionDenied
+    case 16:  // Unauthenticated
+      return ErrorCode::kDenied;
+    case 9:  // FailedPrecondition
+      return ErrorCode::kExists;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+Etcd::Gateway::Gateway(EtcdOptions options)
+    : endpoints_(std::move(options.endpoints)),
+      patience_(options.patience),
+      http_({.ca = options.ca, .certificate = options.certificate, .key = options.key}),
+      answered_(endpoints_.size()) {
+  if (endpoints_.empty()) throw Error(ErrorCode::kUsage, "etcd has no endpoints");
+}
+
+HttpRequest Etcd::Gateway::request_to(size_t member, const std::string& path, const Json& request) const {
+  return {.method = "POST",
+          .url = fmt::format("https://{}/v3/{}", endpoints_[member], path),
+          // With this, a member without a leader refuses calls at once, and ends its watches.
+          .headers = {{"content-type", "application/json"}, {"grpc-metadata-hasleader", "true"}},
+          .body = {Bytes(request.dump())}};
+}
+
+Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
+  const Address& address = endpoints_[member];
+  if (response.outcome != HttpOutcome::kAnswered) {
+    throw Error(response.outcome == HttpOutcome::kUntrusted ? ErrorCode::kDenied : ErrorCode::kUnavailable,
+                "etcd at {}: {}", address, response.problem);
+  }
+  Json reply = Json::parse(response.body.text(), nullptr, false);
+  if (!reply.is_object()) {
+    throw Error(ErrorCode::kUnavailable, "etcd at {} answered {}: {:.200}", address, response.status,
+                response.body.text());
+  }
+  if (response.status != 200 || !reply.contains("header")) {
+    throw Error(code_of_grpc(reply.value("code", 0)), "etcd at {}: {}", address, reply.value("message", ""));
+  }
+  answered_[member] = now();
+  return reply;
+}
+
+Task<Json> Etcd::Gateway::read(std::string path, Json request) {
+  const Instant deadline = now() + patience_;
+  const size_t first = member_;
+  std::optional<Json> reply;
+  Error complaint(ErrorCode::kUnavailable, "no member of etcd answered in time");
+  size_t unreachable_in_a_row = 0;
+  Signal ended;
+  Scope attempts;
+  for (size_t attempt = 0; !reply && now() < deadline && unreachable_in_a_row < endpoints_.size();
+       ++attempt) {
+    attempts.spawn([&, member = (first + attempt) % endpoints_.size()]() -> Task<> {
+      const HttpResponse response = co_await http_.send(request_to(member, path, request));
+      const bool sent =
+          response.outcome == HttpOutcome::kAnswered || response.outcome == HttpOutcome::kBroken;
+      unreachable_in_a_row = sent || attempts.size() > 1 ? 0 : unreachable_in_a_row + 1;
+      try {
+        reply = parse(member, response);
+        member_ = member;
+      } catch (const Error& error) {
+        complaint = error;
+      }
+      ended.notify();
+    });
+    if (!reply) co_await ended.wait_for(std::min<Duration>(kHeadStart * attempts.size(), deadline - now()));
+    if (!reply && (attempt + 1) % endpoints_.size() == 0) co_await ended.wait_for(kRoundPause);
+  }
+  if (!reply) throw std::move(complaint);
+  co_return std::move(*reply);
+}
+
+Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
+
+Task<Json> Etcd::Gateway::send_once(const std::string& path, const Json& request) {
+  while (true) {
+    // What a paused member has been sent cannot be taken back, so make sure of it first.
+    if (now() - answered_[member_] > kFreshForWrite) co_await choose_member();
+    const size_t member = member_;
+    HttpRequest call = request_to(member, path, request);
+    call.once = true;
+    const HttpResponse response = co_await http_.send(std::move(call));
+    if (response.outcome != HttpOutcome::kNotSent) co_return parse(member, response);
+    answered_[member] = {};
+  }
+}
+
+Task<Json> Etcd::Gateway::write(std::string path, Json request) {
+  co_return co_await with_timeout(patience_, "a change in etcd", send_once(path, request));
+}
+
+std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string& path, const Json& request) {
+  return http_.open(request_to(member, path, request));
+}
+
+Task<> Etcd::Gateway::check_member(size_t member) {
+  if (now() - answered_[member] < kFreshForWatch) co_return;
+  parse(member, co_await with_timeout(kFreshForWatch, "asking etcd",
+                                      http_.send(request_to(member, kRange, probe()))));
+}
+
+}  // namespace varve

@@ -1,0 +1,45 @@
+// Calls to etcd's JSON gateway, on whichever member has a quorum.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/etcd.h"
+#include "net/http.h"
+
+namespace varve {
+
+class Etcd::Gateway {
+ public:
+  using Json = nlohmann::json;
+
+  explicit Gateway(EtcdOptions options);
+
+  // For a call that is safe to repeat. A member that is slow to answer is raced against the others.
+  Task<Json> read(std::string path, Json request);
+
+  // For one that is not: it reaches one member at most.
+  Task<Json> write(std::string path, Json request);
+
+  // The member that last answered a read.
+  size_t member() const { return member_; }
+  std::unique_ptr<HttpStream> open(size_t member, const std::string& path, const Json& request);
+
+  // Finds a member that has a quorum and is up to date, for member() to name.
+  Task<> choose_member();
+
+  // Throws kUnavailable unless that member has had a quorum lately.
+  Task<> check_member(size_t member);
+
+ private:
+  HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
+  Json parse(size_t member, const HttpResponse& response);
+  Task<Json> send_once(const std::string& path, const Json& request);
+
+  std::vector<Address> endpoints_;
+  Duration patience_;
+  HttpClient http_;
+  size_t member_ = 0;
+  std::vector<Instant> answered_;  // By member.
+};
+
+}  // namespace varve

@@ -1,0 +1,61 @@
+// Signed calls to one bucket, with their retries and their share of the link.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <pugixml.hpp>
+
+#include "base/error.h"
+#include "net/http.h"
+#include "store/retry.h"
+#include "store/s3_store.h"
+
+namespace varve {
+
+struct S3Call {
+  std::string method = "GET";
+  std::string key;  // With the prefix. Empty for the bucket itself.
+  std::map<std::string, std::string> query;
+  HttpHeaders headers;
+  Chain body;
+  Urgency urgency = Urgency::kMetadata;
+  std::string expected_error;  // An error code that counts as an answer, besides NoSuchKey.
+
+  // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
+  std::function<void(const HttpResponse&, const std::string& error)> accept;
+};
+
+// The kind of Error for one of S3's error codes. kUnavailable is worth a retry.
+ErrorCode classify_s3_error(int status, std::string_view code);
+
+class S3Store::Session {
+ public:
+  explicit Session(S3Options options);
+
+  Task<> call(S3Call call);
+
+  const std::string& prefix() const { return prefix_; }  // Empty, or ends with a slash.
+  const std::string& region() const { return options_.region; }
+  HttpClient& http() { return http_; }
+  StoreTraffic traffic() const;
+
+ private:
+  HttpRequest prepare(const S3Call& call, unsigned stalls) const;
+  void judge(const S3Call& call, const HttpResponse& response);
+
+  S3Options options_;
+  std::string scheme_;
+  std::string host_;
+  std::string bucket_;
+  std::string prefix_;
+  HttpClient http_;
+  RetryBudget budget_;
+  Duration clock_error_{};  // The store's clock less ours, once it has refused ours.
+  uint64_t requests_ = 0;
+
+  // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
+  std::array<Semaphore, 3> lanes_{Semaphore(128), Semaphore(480), Semaphore(32)};
+  std::array<Semaphore, 3> upload_bytes_{Semaphore(256 * kMiB), Semaphore(384 * kMiB), Semaphore(64 * kMiB)};
+};
+
+}  // namespace varve
