@@ -24,6 +24,12 @@ struct ByteRange {
   auto operator<=>(const ByteRange&) const = default;
 };
 
+struct ListedObject {
+  std::string key;
+  uint64_t size = 0;
+  auto operator<=>(const ListedObject&) const = default;
+};
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -39,7 +45,7 @@ class ObjectStore {
   virtual Task<> remove(std::vector<std::string> keys) = 0;
 
   // May be late, so nothing right depends on it.
-  virtual Task<std::vector<std::string>> list(std::string prefix) = 0;
+  virtual Task<std::vector<ListedObject>> list(std::string prefix) = 0;
 };
 
 }  // namespace varve

@@ -97,8 +97,8 @@ Task<std::optional<Bytes>> S3Store::get_tail(std::string key, uint64_t length, U
   return read(std::move(key), std::nullopt, length, urgency);
 }
 
-Task<std::vector<std::string>> S3Store::list(std::string prefix) {
-  std::vector<std::string> keys;
+Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
+  std::vector<ListedObject> objects;
   S3Call call{.query = {{"list-type", "2"}, {"prefix", session_->prefix() + prefix}},
               .urgency = Urgency::kBackground};
   bool more = true;
@@ -106,8 +106,9 @@ Task<std::vector<std::string>> S3Store::list(std::string prefix) {
     pugi::xml_document document;
     const pugi::xml_node page = parse(document, response, "ListBucketResult");
     for (const pugi::xml_node object : page.children("Contents")) {
-      const std::string_view key = object.child_value("Key");
-      if (key.starts_with(session_->prefix())) keys.emplace_back(key.substr(session_->prefix().size()));
+      const std::string key = object.child_value("Key");
+      if (!key.starts_with(session_->prefix())) continue;
+      objects.push_back({key.substr(session_->prefix().size()), object.child("Size").text().as_ullong()});
     }
     more = page.child("IsTruncated").text().as_bool();
     const std::string token = page.child_value("NextContinuationToken");
@@ -116,7 +117,7 @@ Task<std::vector<std::string>> S3Store::list(std::string prefix) {
     }
   };
   while (more) co_await session_->call(call);
-  co_return keys;
+  co_return objects;
 }
 
 Task<std::vector<std::string>> S3Store::remove_batch(std::vector<Version> objects) {

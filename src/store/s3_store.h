@@ -41,7 +41,7 @@ class S3Store : public ObjectStore {
   Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override;
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override;
-  Task<std::vector<std::string>> list(std::string prefix) override;
+  Task<std::vector<ListedObject>> list(std::string prefix) override;
 
   // Does nothing if these credentials own it already.
   Task<> create_bucket();

@@ -8,7 +8,7 @@ struct SimStore::Server {
   struct Change {
     Instant when;
     std::string key;
-    bool existed_before;
+    std::optional<Bytes> before;
   };
 
   explicit Server(World& in) : world(in), process(in.add_process("store")) {}
@@ -40,7 +40,8 @@ struct SimStore::Server {
     if (observer) observer(key, content);
     while (!unlisted.empty() && unlisted.front().when + faults.list_delay <= world.now())
       unlisted.pop_front();
-    unlisted.push_back({world.now(), key, objects.contains(key)});
+    unlisted.push_back(
+        {world.now(), key, objects.contains(key) ? std::optional(objects[key]) : std::nullopt});
     if (content) {
       objects[key] = *content;
     } else {
@@ -115,22 +116,24 @@ class SimStore::Client : public ObjectStore {
                           [&](size_t i) { return server_->change(machine_, keys[i], {}); });
   }
 
-  Task<std::vector<std::string>> list(std::string prefix) override {
+  Task<std::vector<ListedObject>> list(std::string prefix) override {
     ++server_->counters.lists;
     co_await server_->begin_read(machine_);
-    std::set<std::string> keys;
-    for (const auto& [key, content] : server_->objects) keys.insert(key);
+    std::map<std::string, Bytes> known = server_->objects;
     for (auto change = server_->unlisted.rbegin(); change != server_->unlisted.rend(); ++change) {
       if (change->when + server_->faults.list_delay <= now()) break;
-      if (change->existed_before) {
-        keys.insert(change->key);
+      if (change->before) {
+        known[change->key] = *change->before;
       } else {
-        keys.erase(change->key);
+        known.erase(change->key);
       }
     }
-    std::erase_if(keys, [&](const std::string& key) { return !key.starts_with(prefix); });
+    std::vector<ListedObject> listing;
+    for (const auto& [key, content] : known) {
+      if (key.starts_with(prefix)) listing.push_back({key, content.size()});
+    }
     co_await sleep_for(server_->latency() / 2);
-    co_return std::vector(keys.begin(), keys.end());
+    co_return listing;
   }
 
  private:
