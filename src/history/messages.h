@@ -16,17 +16,18 @@ struct VolumeRun {
 };
 
 struct VolumeRuns {
-  uint64_t size = 0;            // Of the volume, at `at`.
+  uint64_t size = 0;            // Of the volume, at `content_at`.
   std::vector<VolumeRun> runs;  // In order, and disjoint. There may be none although more follow.
   uint64_t next = 0;            // The `offset` to ask for next. The last reply has `end` or `size`.
+  bool exact = true;            // If not, history was thinned, and runs may cover bytes that did not change.
 };
 
-// A volume's content as of the committed position `at`, in every range that was written, zeroed or cut off
-// after `since`, and maybe in some more. With no `since` that is the whole volume. Gaps do not matter here.
+// A volume's content in every range that was written, zeroed or cut off after `since`, up to the committed
+// position `at`. With no `since` that is the whole volume. Gaps do not matter here.
 //
 // To roll a primary forward: resize it to `size`, and apply the runs of each reply until `next` is `size`.
-// A reply holds about 16 MiB; use Lane::kBulk, and the same node each time. A host may read only its own
-// volumes. Throws kNotRetained if `at` has been thinned away and the volume has changed since.
+// A reply holds about 8 MiB; use Lane::kBulk, and the same node each time. A host may read only its own
+// volumes. Throws kNotRetained if the content asked for has been thinned away.
 struct ReadVolumeRequest {
   static constexpr std::string_view kMethod = "history.read_volume";
   using Reply = VolumeRuns;
@@ -37,6 +38,8 @@ struct ReadVolumeRequest {
   uint64_t offset = 0;
   uint64_t end = UINT64_MAX;
   bool checksums_only = false;  // To verify a primary. Runs with content are then at most 1 MiB.
+  bool ranges_only = false;     // Runs have only an offset and a length.
+  Position content_at;          // To roll back. If not set it is `at`, and copies do not count as changes.
 };
 
 // The rest is for administrators and operators.

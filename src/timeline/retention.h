@@ -16,7 +16,7 @@ struct Retention {
   bool operator==(const Retention&) const = default;
 };
 
-Task<Retention> load_retention(Bucket bucket, GroupId group, Timeline timeline);
+Task<Retention> load_retention(Bucket bucket, Timeline timeline);
 
 // The nearest moments that are both retained and restorable: at or before `time`, and at or after it.
 std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& state, const Retention& kept);

@@ -27,13 +27,10 @@ struct Mark {
 
 constexpr Mark kLogStart{Timestamp{}, Position{}};
 
-// Rises with each object of a group. The random `salt` keeps keys apart even if a generation is repeated.
-struct ObjectId {
-  uint64_t generation = 0;
-  uint64_t serial = 0;
-  uint32_t salt = 0;
-  auto operator<=>(const ObjectId&) const = default;
-};
+// Drawn from the same counter as the shipper's packs, so none is used twice.
+using ObjectId = PackId;
+
+inline std::string timeline_key(ObjectId id) { return fmt::format("timelines/{}", id); }
 
 struct VolumeShape {
   std::string name;
@@ -45,19 +42,19 @@ using Shapes = std::map<VolumeId, VolumeShape>;
 
 // One encrypted block of a layer's tree.
 struct BlockRef {
-  uint32_t part = 0;
+  ObjectId object;
   uint32_t offset = 0;
   uint32_t length = 0;
+  auto operator<=>(const BlockRef&) const = default;
 };
 
 // What the records after the layer below it, up to `last`, left behind.
 struct LayerRef {
-  ObjectId id;
+  BlockRef root;
+  uint8_t height = 0;  // Of the root. Leaves have 0.
   Position last;
   uint64_t extents = 0;
-  uint32_t parts = 0;  // The objects that hold it.
-  uint8_t height = 0;  // Of the root. Leaves have 0.
-  BlockRef root;
+  bool operator==(const LayerRef&) const = default;
 };
 
 struct Checkpoint {
@@ -107,7 +104,6 @@ struct Timeline {
   std::vector<PageRef> pages;
   Timestamp all_since;             // Every moment from here on is retained,
   std::optional<ObjectId> points;  // and before that, those listed here.
-  ObjectId settled;                // No later timeline names an earlier object unless this one does.
 };
 
 }  // namespace varve

@@ -1,6 +1,7 @@
 // Makes a group's next Timeline from its last.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -28,8 +29,7 @@ struct TimelineChores {
 // One call at a time.
 class TimelineWriter {
  public:
-  // `generation` must be higher than that of every earlier writer of the group.
-  TimelineWriter(Bucket bucket, GroupId group, uint64_t generation, TimelineChores& chores);
+  TimelineWriter(Bucket bucket, std::function<ObjectId()> next_id, TimelineChores& chores);
   ~TimelineWriter();
 
   // Adds `records`, of all kinds, which follow `before`, the state at `timeline.end`. `recipes` has one
@@ -40,6 +40,9 @@ class TimelineWriter {
 
   // Keeps only the moments that both `timeline` and `keep` retain.
   Task<Timeline> thin(Timeline timeline, Retention keep);
+
+  // The first id drawn by background work that a later call may yet adopt. It and later ones are no orphans.
+  std::optional<ObjectId> first_pending() const;
 
  private:
   class Work;
