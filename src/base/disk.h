@@ -26,7 +26,15 @@ class File {
 
   // Covers the writes that ended before it began. After one failure, every later sync fails.
   virtual Task<> sync() = 0;
+
+  // Reserves the space, so that writes inside it do not meet a full disk. Throws kNoSpace.
   virtual Task<> resize(uint64_t size) = 0;
+
+  // A write that is durable when it returns. It need not cover other writes.
+  virtual Task<> write_synced(uint64_t offset, Chain content) {
+    co_await write(offset, std::move(content));
+    co_await sync();
+  }
 };
 
 class Disk {

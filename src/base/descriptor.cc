@@ -1,0 +1,82 @@
+#include "base/descriptor.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/error.h"
+
+namespace varve {
+
+Descriptor::Descriptor(std::filesystem::path path, int flags)
+    : path_(std::move(path)), number_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+  if (number_ < 0) fail("open");
+}
+
+Descriptor::~Descriptor() { ::close(number_); }
+
+void Descriptor::fail(std::string_view verb) const {
+  throw_errno(fmt::format("cannot {} {}", verb, path_.string()));
+}
+
+uint64_t Descriptor::size() const {
+  const off_t end = lseek(number_, 0, SEEK_END);
+  if (end < 0) fail("measure");
+  return end;
+}
+
+Bytes Descriptor::read(uint64_t offset, size_t length) const {
+  Buffer buffer(length);
+  size_t done = 0;
+  while (done < length) {
+    const ssize_t count =
+        pread(number_, buffer.data() + done, length - done, static_cast<off_t>(offset + done));
+    if (count < 0) fail("read");
+    if (count == 0) break;
+    done += count;
+  }
+  return buffer.share(0, done);
+}
+
+void Descriptor::write(uint64_t offset, const Chain& content) const {
+  std::vector<iovec> pieces;
+  pieces.reserve(content.size());
+  for (const Bytes& piece : content) {
+    if (!piece.empty()) pieces.push_back({const_cast<uint8_t*>(piece.data()), piece.size()});
+  }
+  for (std::span rest(pieces); !rest.empty();) {
+    const int count = static_cast<int>(std::min<size_t>(rest.size(), IOV_MAX));
+    const ssize_t written = pwritev(number_, rest.data(), count, static_cast<off_t>(offset));
+    if (written < 0) fail("write");
+    offset += written;
+    size_t left = written;
+    for (; !rest.empty() && left >= rest[0].iov_len; rest = rest.subspan(1)) left -= rest[0].iov_len;
+    if (left > 0) rest[0] = {static_cast<uint8_t*>(rest[0].iov_base) + left, rest[0].iov_len - left};
+  }
+}
+
+void Descriptor::resize(uint64_t size) const {
+  const uint64_t before = this->size();
+  if (size <= before) {
+    if (size < before && ftruncate(number_, static_cast<off_t>(size)) != 0) fail("shorten");
+    return;
+  }
+  if (const int error =
+          posix_fallocate(number_, static_cast<off_t>(before), static_cast<off_t>(size - before))) {
+    std::ignore = ftruncate(number_, static_cast<off_t>(before));  // Gives back the part that it got.
+    errno = error;
+    fail("extend");
+  }
+}
+
+void Descriptor::sync() {
+  const std::lock_guard lock(syncing_);
+  if (sync_failed_) throw Error(ErrorCode::kFailed, "an earlier sync of {} failed", path_.string());
+  sync_failed_ = fdatasync(number_) != 0;
+  if (sync_failed_) fail("sync");
+}
+
+}  // namespace varve

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+
+#include "base/bytes.h"
+
+namespace varve {
+
+// An open file. Calls block, may come from any thread, and throw an Error that names the file.
+class Descriptor {
+ public:
+  Descriptor(std::filesystem::path path, int flags);
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor();
+
+  int number() const { return number_; }
+  const std::filesystem::path& path() const { return path_; }
+  uint64_t size() const;
+
+  // Shorter only at the end of the file.
+  Bytes read(uint64_t offset, size_t length) const;
+  void write(uint64_t offset, const Chain& content) const;
+  void resize(uint64_t size) const;
+
+  // After one failure, every later sync fails: the kernel reports lost pages only once.
+  void sync();
+
+ private:
+  [[noreturn]] void fail(std::string_view verb) const;
+
+  std::filesystem::path path_;
+  int number_;
+  std::mutex syncing_;
+  bool sync_failed_ = false;
+};
+
+}  // namespace varve

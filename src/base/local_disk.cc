@@ -1,0 +1,190 @@
+#include "base/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "base/descriptor.h"
+#include "base/error.h"
+#include "base/sync.h"
+
+namespace varve {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kUnfinished = ".saving";
+
+// Unlike offload(), cancelling neither waits for `work` nor stops it, so `work` owns all that it uses.
+template <class Work, class Result = std::invoke_result_t<Work&>>
+Task<Result> in_background(Work work) {
+  const Promise<Result> promise;
+  Runtime& home = runtime();
+  home.submit(Pool::kBlocking, [&home, promise, work = std::move(work)]() mutable {
+    try {
+      if constexpr (std::is_void_v<Result>) {
+        std::invoke(Work(std::move(work)));
+        home.post([promise] { promise.set(); });
+      } else {
+        Result result = std::invoke(Work(std::move(work)));
+        home.post([promise, result = std::move(result)]() mutable { promise.set(std::move(result)); });
+      }
+    } catch (...) {
+      home.post([promise, error = std::current_exception()] { promise.fail(error); });
+    }
+  });
+  return promise.get();
+}
+
+void create_durably(const fs::path& directory) {
+  if (access(directory.c_str(), F_OK) == 0 || directory == directory.root_path()) return;
+  create_durably(directory.parent_path());
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    throw_errno("cannot create " + directory.string());
+  Descriptor(directory.parent_path(), O_RDONLY).sync();
+}
+
+class LocalFile : public File {
+ public:
+  explicit LocalFile(std::shared_ptr<Descriptor> file) : file_(std::move(file)), size_(file_->size()) {}
+
+  uint64_t size() const override { return size_; }
+
+  Task<Bytes> read(uint64_t offset, size_t length) override {
+    co_return co_await in_background([file = file_, offset, length] { return file->read(offset, length); });
+  }
+
+  Task<> write(uint64_t offset, Chain content) override { return put(offset, std::move(content), false); }
+  Task<> write_synced(uint64_t offset, Chain content) override {
+    return put(offset, std::move(content), true);
+  }
+
+  Task<> sync() override {
+    co_await in_background([file = file_] { file->sync(); });
+  }
+
+  Task<> resize(uint64_t size) override {
+    co_await in_background([file = file_, size] { file->resize(size); });
+    size_ = size;
+  }
+
+ private:
+  Task<> put(uint64_t offset, Chain content, bool synced) {
+    const uint64_t end = offset + size_of(content);
+    co_await in_background([file = file_, offset, content = std::move(content), synced] {
+      file->write(offset, content);
+      if (synced) file->sync();
+    });
+    if (end > offset) size_ = std::max(size_, end);
+  }
+
+  std::shared_ptr<Descriptor> file_;
+  uint64_t size_;
+};
+
+}  // namespace
+
+struct LocalDisk::Directory : Descriptor {
+  explicit Directory(const fs::path& path) : Descriptor(path, O_RDONLY | O_DIRECTORY) {}
+
+  // Changes of one name take effect in the order of their calls, even if a call was cancelled.
+  template <class Change>
+  void change_in_order(const std::string& name, uint64_t call, Change change) {
+    const std::lock_guard lock(changing);
+    if (uint64_t& last = last_change[name]; call > last) {
+      change(path() / name);
+      last = call;
+    }
+    sync();
+    if (--unfinished == 0) last_change.clear();
+  }
+
+  uint64_t begin_change() {
+    ++unfinished;
+    return ++calls;
+  }
+
+  uint64_t calls = 0;
+  std::atomic<uint64_t> unfinished = 0;
+  std::mutex changing;
+  std::map<std::string, uint64_t> last_change;
+};
+
+LocalDisk::LocalDisk(const fs::path& directory) {
+  create_durably(fs::absolute(directory));
+  directory_ = std::make_shared<Directory>(fs::absolute(directory));
+  if (flock(directory_->number(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) throw_errno("cannot lock " + directory.string());
+    throw Error(ErrorCode::kExists, "{} is in use by another process", directory.string());
+  }
+  directory_->sync();  // A process that was killed may have renamed a file, and not synced that.
+}
+
+Task<std::unique_ptr<File>> LocalDisk::open(std::string name) {
+  co_return std::make_unique<LocalFile>(co_await in_background([directory = directory_, name] {
+    const fs::path path = directory->path() / name;
+    const bool is_new = access(path.c_str(), F_OK) != 0;
+    auto file = std::make_shared<Descriptor>(path, O_RDWR | O_CREAT);
+    if (is_new) directory->sync();
+    // After a sync has failed in an earlier process, the cache may hold pages that the disk never got.
+    posix_fadvise(file->number(), 0, 0, POSIX_FADV_DONTNEED);
+    return file;
+  }));
+}
+
+Task<std::vector<std::string>> LocalDisk::list() {
+  co_return co_await in_background([directory = directory_] {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : fs::directory_iterator(directory->path())) {
+        if (entry.is_regular_file() && entry.path().extension() != kUnfinished) {
+          names.push_back(entry.path().filename());
+        }
+      }
+    } catch (const fs::filesystem_error& error) {
+      throw Error(ErrorCode::kFailed, "cannot list {}: {}", directory->path().string(),
+                  error.code().message());
+    }
+    std::ranges::sort(names);
+    return names;
+  });
+}
+
+Task<> LocalDisk::remove(std::string name) {
+  co_await in_background([directory = directory_, name, call = directory_->begin_change()] {
+    directory->change_in_order(name, call, [](const fs::path& path) {
+      if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_errno("cannot remove " + path.string());
+    });
+  });
+}
+
+Task<> LocalDisk::save(std::string name, Bytes content) {
+  co_await in_background([directory = directory_, name, content, call = directory_->begin_change()] {
+    directory->change_in_order(name, call, [&](const fs::path& path) {
+      Descriptor draft(fs::path(path) += kUnfinished, O_WRONLY | O_CREAT | O_TRUNC);
+      draft.write(0, {content});
+      draft.sync();
+      if (rename(draft.path().c_str(), path.c_str()) != 0) throw_errno("cannot replace " + path.string());
+    });
+  });
+}
+
+Task<std::optional<Bytes>> LocalDisk::load(std::string name) {
+  co_return co_await in_background([directory = directory_, name]() -> std::optional<Bytes> {
+    try {
+      const Descriptor file(directory->path() / name, O_RDONLY);
+      return file.read(0, file.size());
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kNotFound) throw;
+      return std::nullopt;
+    }
+  });
+}
+
+}  // namespace varve
