@@ -5,7 +5,7 @@ import shlex
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,7 +19,7 @@ T = TypeVar("T")
 Result = subprocess.CompletedProcess[str]
 
 
-def flags(options: dict[str, object]) -> list[str]:
+def flags(options: Mapping[str, object]) -> list[str]:
     """{"max_stall": "5s"} gives ["--max-stall=5s"]."""
     return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 

@@ -44,7 +44,7 @@ def run_here(args: argparse.Namespace) -> int:
 
     folder = Path(tempfile.mkdtemp(prefix="varve-promises-", dir=args.scratch))
     print(f"Seed {args.seed}. Files and logs stay in {folder} unless every promise holds.", file=sys.stderr)
-    with Lab(folder, nodes=4, journal_size="256MiB") as lab:
+    with Lab(folder, nodes=4, journal_size="256MiB", store_quirks=0.01) as lab:
         for group, policy in GROUPS.items():
             lab.create_group(group, **policy)
         hosts = [lab.protect(*volumes, size=4 * MiB) for volumes in HOSTS]
@@ -52,7 +52,7 @@ def run_here(args: argparse.Namespace) -> int:
         for group in GROUPS:
             lab.wait(group, "shipped")
         with Witness(lab, [uri for host in hosts for uri in host.uris()], args.rate, args.seed):
-            nemesis.strike(victims, kinds, args.faults)
+            nemesis.strike(victims, kinds, args.faults or len(kinds))
         verdict = Verdict(lab, clock_error=0, max_wait=1, slack=args.slack)
         verdict.judge(gap_groups=["gappy"])
         verdict.judge_primaries(folder / "primary")
@@ -92,7 +92,7 @@ def main() -> int:
         command.add_argument("--rate", default="6MB/s", help="of all hosts together (6MB/s)")
     for command in (here, judging):
         command.add_argument("--slack", type=float, default=1, help="multiplies each limit on a write's wait")
-    here.add_argument("--faults", type=int, default=len(KINDS), help="how many (one of each kind)")
+    here.add_argument("--faults", type=int, help="how many (one of each kind)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
     here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")
     watching.add_argument("uri", nargs="+", help="the NBD addresses of all the groups' volumes")

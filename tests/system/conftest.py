@@ -19,7 +19,9 @@ import pytest
 
 from lab.harness.estate import Lab
 from lab.harness.exports import free_port
-from lab.harness.programs import Background, wait_until
+from lab.harness.programs import BIN, Background, wait_until
+
+os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}"
 
 
 @contextmanager
