@@ -25,4 +25,9 @@ struct PackDirectory {
   std::span<const FrameEntry> frames_of(PackRange range) const;
 };
 
+Bytes encode_directory(const PackDirectory& directory);
+
+// Leaves `stored_size` to the caller. Throws kDamaged.
+PackDirectory decode_directory(PackId pack, const Bytes& encoded);
+
 }  // namespace varve

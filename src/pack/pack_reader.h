@@ -8,23 +8,13 @@
 #include <memory>
 #include <span>
 
-#include "base/error.h"
 #include "format/cipher.h"
 #include "format/recipe.h"
-#include "pack/pack_directory.h"
+#include "pack/pack_file.h"
 
 namespace varve {
 
-class PackError : public Error {
- public:
-  PackError(PackId pack, std::string_view what) : Error(ErrorCode::kDamaged, "{}", what), pack_(pack) {}
-
-  // May be a base of the pack that was asked for.
-  PackId pack() const { return pack_; }
-
- private:
-  PackId pack_;
-};
+class FrameSource;
 
 class PackReader {
  public:
@@ -47,9 +37,8 @@ class PackReader {
   Task<> verify(PackId pack);
 
  private:
-  class Frames;
   size_t memory_;
-  std::unique_ptr<Frames> frames_;
+  std::unique_ptr<FrameSource> frames_;
 };
 
 }  // namespace varve

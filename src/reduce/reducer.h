@@ -9,7 +9,7 @@
 #include "format/cipher.h"
 #include "format/recipe.h"
 #include "index/index.h"
-#include "store/object_store.h"
+#include "pack/pack_file.h"
 
 namespace varve {
 

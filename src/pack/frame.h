@@ -1,0 +1,66 @@
+// A frame: the unit that is compressed, encrypted and fetched.
+//
+// Its content is a list of steps. Each one takes the next literal bytes, makes zeros, or copies a range
+// of this frame or of a base, which is another frame. A read follows only the steps that it touches.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace varve {
+
+constexpr uint32_t kMaxFrameLength = 32 * kMiB;
+
+// A byte is at most this many copies away from its literal, counting those inside one frame.
+constexpr int kMaxCopies = 48;
+
+struct Step {
+  enum Source : uint16_t { kLiteral, kZeros, kSelf, kFirstBase };
+
+  uint32_t start = 0;
+  uint32_t length = 0;
+  uint32_t from = 0;  // In the literals, or in the source frame.
+  uint16_t source = kLiteral;
+  // Known only to the writer: the store requests and the copies that lie behind the step's worst byte.
+  uint8_t trips = 0;
+  uint8_t copies = 0;
+
+  uint32_t end() const { return start + length; }
+  bool is_copy() const { return source >= kSelf; }
+};
+
+struct Frame {
+  std::vector<Step> steps;  // In order, from 0, without holes.
+  ByteView literals;
+  std::shared_ptr<const void> literals_owner;
+
+  uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
+  size_t memory() const { return literals.size() + steps.capacity() * sizeof(Step); }
+
+  // Calls `visit` with each step of a range inside the frame, cut to that range, until it returns false.
+  template <class Visit>
+  bool for_each_step(uint32_t offset, uint32_t size, Visit visit) const {
+    const uint32_t end = offset + size;
+    for (auto next = std::ranges::upper_bound(steps, offset, {}, &Step::end); offset < end; ++next) {
+      Step step = *next;
+      step.from += offset - step.start;
+      step.length = std::min(step.end(), end) - offset;
+      step.start = offset;
+      if (!visit(step)) return false;
+      offset = step.end();
+    }
+    return true;
+  }
+};
+
+// `level` is zstd's. Without one, the literals are stored as they are.
+Bytes encode_frame(const Frame& frame, std::optional<int> level);
+
+// Throws kDamaged unless the steps add up to `length`, and each stays inside its source.
+Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths);
+
+}  // namespace varve

@@ -1,0 +1,65 @@
+#include "pack/frame_source.h"
+
+#include "base/offload.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kMaxRequests = 256;
+constexpr size_t kMaxInFlight = 192 * kMiB;
+constexpr size_t kEntryOverhead = 256;
+
+size_t weigh_tail(const PackTail& tail) {
+  size_t size = tail.bytes.size() + kEntryOverhead;
+  for (const FrameEntry& frame : tail.directory.frames)
+    size += sizeof frame + frame.bases.size() * sizeof(PackRange);
+  return size;
+}
+
+}  // namespace
+
+FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency)
+    : bucket_(bucket),
+      urgency_(urgency),
+      tails_(memory / 16, weigh_tail),
+      stored_(memory / 4, [](const Bytes& stored) { return stored.size() + kEntryOverhead; }),
+      open_(memory / 4, [](const Frame& frame) { return frame.memory() + kEntryOverhead; }),
+      requests_(kMaxRequests),
+      bytes_in_flight_(std::min(memory / 4, kMaxInFlight)),
+      frames_in_use_(std::clamp<size_t>(memory / (48 * kMiB), 2, 32)) {}
+
+Task<std::shared_ptr<const PackTail>> FrameSource::tail(PackId pack) {
+  return tails_.get(pack, [this, pack]() -> Task<PackTail> {
+    const auto request = co_await requests_.acquire();
+    co_return co_await fetch_tail(bucket_, pack, urgency_);
+  });
+}
+
+Task<> FrameSource::with_frame(PackRange range, std::function<Task<>(const FrameEntry&, const Frame&)> use) {
+  const auto pack = co_await tail(range.pack);
+  const auto entries = pack->directory.frames_of(range);
+  if (entries.size() != 1) throw PackError(range.pack, "a range that must lie in one frame does not");
+  const FrameEntry& entry = entries.front();
+
+  auto frame = open_.find(entry.content);
+  std::optional<Bytes> stored = pack->find(entry.stored);
+  Semaphore::Permit room;
+  if (!frame && !stored) {
+    room = co_await bytes_in_flight_.acquire(entry.stored.length);
+    stored = *co_await stored_.get(entry.content, [&]() -> Task<Bytes> {
+      const auto request = co_await requests_.acquire();
+      co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_);
+    });
+  }
+  const auto in_use = co_await frames_in_use_.acquire();
+  if (!frame) {
+    frame = co_await open_.get(entry.content, [&] {
+      return offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, *stored); });
+    });
+  }
+  co_await use(entry, *frame);
+}
+
+Task<> FrameSource::verify(PackId pack) { return verify_pack(bucket_, pack, urgency_); }
+
+}  // namespace varve

@@ -1,0 +1,33 @@
+// Fetches and opens frames for a PackReader, within its memory.
+#pragma once
+
+#include "pack/pack_file.h"
+#include "pack/shared_cache.h"
+
+namespace varve {
+
+class FrameSource {
+ public:
+  FrameSource(Bucket bucket, size_t memory, Urgency urgency);
+
+  Task<std::shared_ptr<const PackTail>> tail(PackId pack);
+
+  // Calls `use` once the frame that holds `range` is open. Only a bounded number of frames are in use.
+  Task<> with_frame(PackRange range, std::function<Task<>(const FrameEntry&, const Frame&)> use);
+
+  Task<> verify(PackId pack);
+
+ private:
+  Bucket bucket_;
+  Urgency urgency_;
+  SharedCache<PackId, PackTail> tails_;
+  // Stored frames are several times smaller than open ones, so a base that is needed again is seldom
+  // fetched again.
+  SharedCache<PackRange, Bytes> stored_;
+  SharedCache<PackRange, Frame> open_;
+  Semaphore requests_;
+  Semaphore bytes_in_flight_;
+  Semaphore frames_in_use_;
+};
+
+}  // namespace varve

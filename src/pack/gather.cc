@@ -1,0 +1,70 @@
+#include "pack/gather.h"
+
+#include <cstring>
+
+#include "base/offload.h"
+
+namespace varve {
+namespace {
+
+using Fragment = Gather::Fragment;
+
+// Fills in what this frame holds, and lists under each base what is left for it.
+void resolve(const FrameEntry& entry, const Frame& frame, const Fragment& wanted,
+             std::vector<std::vector<Fragment>>& by_base) {
+  if (wanted.depth > kMaxDepth || wanted.copies > kMaxCopies) {
+    throw PackError(entry.content.pack, "a chain of copies is too long");
+  }
+  frame.for_each_step(wanted.offset, wanted.length, [&](const Step& step) {
+    Fragment part{wanted.out + (step.start - wanted.offset), step.from, step.length, wanted.depth,
+                  static_cast<uint8_t>(wanted.copies + 1)};
+    if (step.source == Step::kLiteral) {
+      std::memcpy(part.out, &frame.literals[step.from], step.length);
+    } else if (step.source == Step::kZeros) {
+      std::memset(part.out, 0, step.length);
+    } else if (step.source == Step::kSelf) {
+      resolve(entry, frame, part, by_base);
+    } else {
+      ++part.depth;
+      by_base[step.source - Step::kFirstBase].push_back(part);
+    }
+    return true;
+  });
+}
+
+}  // namespace
+
+void Gather::add(PackRange frame, std::vector<Fragment> fragments) {
+  if (fragments.empty() || failure_) return;
+  Fragments& waiting = waiting_[frame];
+  waiting.push_back(std::move(fragments));
+  if (waiting.size() > 1) return;
+  ++visits_;
+  tasks_.spawn(visit(frame));
+}
+
+Task<> Gather::visit(PackRange range) {
+  try {
+    co_await frames_.with_frame(range, [&](const FrameEntry& entry, const Frame& frame) -> Task<> {
+      if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
+      Fragments wanted = std::move(waiting_.extract(range).mapped());
+      Fragments by_base(entry.bases.size());
+      co_await offload(Pool::kCompute, [&] {
+        for (const std::vector<Fragment>& some : std::exchange(wanted, {})) {
+          for (const Fragment& fragment : some) resolve(entry, frame, fragment, by_base);
+        }
+      });
+      for (size_t base = 0; base < by_base.size(); ++base) add(entry.bases[base], std::move(by_base[base]));
+    });
+  } catch (...) {
+    if (!failure_) failure_ = std::current_exception();
+  }
+  if (--visits_ == 0 || failure_) changed_.notify();
+}
+
+Task<> Gather::finish() {
+  while (visits_ > 0 && !failure_) co_await changed_.wait();
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+}  // namespace varve

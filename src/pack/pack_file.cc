@@ -1,0 +1,148 @@
+#include "pack/pack_file.h"
+
+#include <boost/endian/conversion.hpp>
+#include <charconv>
+
+#include "base/codec.h"
+#include "base/offload.h"
+#include "base/scope.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kMagic = "VPK1";
+constexpr size_t kTrailerSize = 4 + kMagic.size();
+constexpr size_t kUsualTail = 32 * kKiB;
+constexpr size_t kMaxDirectorySize = 256 * kMiB;
+
+using Hooks = std::vector<std::vector<uint64_t>>;
+
+std::string place_of(PackId pack, const auto& part) { return fmt::format("{}#{}", pack_key(pack), part); }
+
+// Runs `work`, and names the pack if it meets damage.
+auto blaming(PackId pack, const auto& work) {
+  try {
+    return work();
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    throw PackError(pack, error.what());
+  }
+}
+
+Task<Bytes> present(PackId pack, Task<std::optional<Bytes>> get) {
+  std::optional<Bytes> bytes = co_await get;
+  if (!bytes) throw PackError(pack, "it is missing from the store");
+  co_return *std::move(bytes);
+}
+
+size_t directory_size(PackId pack, const Bytes& tail) {
+  if (tail.size() < kTrailerSize || !tail.text().ends_with(kMagic)) {
+    throw PackError(pack, "it is cut short or damaged, or was written by a later release of Varve");
+  }
+  const size_t size = boost::endian::load_little_u32(&tail.view()[tail.size() - kTrailerSize]);
+  if (size > kMaxDirectorySize) throw PackError(pack, "its trailer is damaged");
+  return size;
+}
+
+PackTail open_tail(const Key& key, PackId pack, Bytes tail) {
+  const size_t size = directory_size(pack, tail);
+  if (size + kTrailerSize > tail.size()) throw PackError(pack, "its trailer is damaged");
+  const Bytes stored = tail.slice(tail.size() - kTrailerSize - size, size);
+  PackDirectory directory = blaming(
+      pack, [&] { return decode_directory(pack, decrypt(key, place_of(pack, "directory"), stored)); });
+  directory.stored_size = directory.hooks.end() + size + kTrailerSize;
+  if (tail.size() > directory.stored_size) throw PackError(pack, "it is longer than its directory says");
+  return {std::move(directory), std::move(tail)};
+}
+
+Hooks open_hooks(const Key& key, PackId pack, ByteView stored) {
+  return blaming(pack, [&] { return decode<Hooks>(decrypt(key, place_of(pack, "hooks"), stored)); });
+}
+
+}  // namespace
+
+std::optional<PackId> parse_pack_key(std::string_view key) {
+  const size_t dash = key.rfind('-');
+  if (dash == std::string_view::npos || dash < 16) return std::nullopt;
+  PackId pack;
+  std::from_chars(key.data() + dash - 16, key.data() + dash, pack.writer, 16);
+  std::from_chars(key.data() + dash + 1, key.data() + key.size(), pack.serial, 16);
+  return pack_key(pack) == key ? std::optional(pack) : std::nullopt;
+}
+
+Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level) {
+  return encrypt(key, place_of(content.pack, content.offset), encode_frame(frame, level));
+}
+
+Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored) {
+  std::vector<uint32_t> base_lengths;
+  base_lengths.reserve(entry.bases.size());
+  for (const PackRange& base : entry.bases) base_lengths.push_back(base.length);
+  return blaming(entry.content.pack, [&] {
+    return decode_frame(decrypt(key, place_of(entry.content.pack, entry.content.offset), stored),
+                        entry.content.length, base_lengths);
+  });
+}
+
+Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames) {
+  invariant(!frames.empty() && frames.size() <= kMaxFramesInPack, "a pack has 1 to 256 frames");
+  const PackId pack = frames.front().content.pack;
+  Chain object;
+  PackDirectory directory;
+  Hooks hooks;
+  for (const SealedFrame& frame : frames) {
+    object.push_back(frame.stored);
+    directory.frames.push_back({frame.content, {0, frame.stored.size()}, frame.bases});
+    hooks.push_back(frame.hooks);
+  }
+  directory.hooks.length = object.emplace_back(encrypt(key, place_of(pack, "hooks"), encode(hooks))).size();
+  object.push_back(encrypt(key, place_of(pack, "directory"), encode_directory(directory)));
+  std::vector<uint8_t> trailer(kTrailerSize);
+  boost::endian::store_little_u32(trailer.data(), object.back().size());
+  std::ranges::copy(kMagic, trailer.begin() + 4);
+  object.emplace_back(std::move(trailer));
+  return object;
+}
+
+std::optional<Bytes> PackTail::find(ByteRange range) const {
+  const uint64_t start = directory.stored_size - bytes.size();
+  if (range.offset < start) return std::nullopt;
+  return bytes.slice(range.offset - start, range.length);
+}
+
+Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency) {
+  Bytes tail = co_await present(pack, bucket.store.get_tail(pack_key(pack), kUsualTail, urgency));
+  if (const size_t needed = directory_size(pack, tail) + kTrailerSize; needed > tail.size()) {
+    tail = co_await present(pack, bucket.store.get_tail(pack_key(pack), needed, urgency));
+  }
+  co_return open_tail(bucket.key, pack, std::move(tail));
+}
+
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency) {
+  Bytes bytes = co_await present(pack, bucket.store.get_range(pack_key(pack), range, urgency));
+  if (bytes.size() != range.length) throw PackError(pack, "it is cut short");
+  co_return bytes;
+}
+
+Task<Hooks> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency) {
+  const PackTail tail = co_await fetch_tail(bucket, pack, urgency);
+  std::optional<Bytes> stored = tail.find(tail.directory.hooks);
+  if (!stored) stored = co_await fetch_range(bucket, pack, tail.directory.hooks, urgency);
+  co_return open_hooks(bucket.key, pack, *stored);
+}
+
+Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
+  const PackTail whole =
+      open_tail(bucket.key, pack, co_await present(pack, bucket.store.get(pack_key(pack), urgency)));
+  const PackDirectory& directory = whole.directory;
+  if (whole.bytes.size() != directory.stored_size)
+    throw PackError(pack, "it is shorter than its directory says");
+  const auto part = [&](ByteRange range) { return whole.bytes.slice(range.offset, range.length); };
+  open_hooks(bucket.key, pack, part(directory.hooks));
+  co_await parallel_for(directory.frames.size(), 4, [&](size_t index) {
+    const FrameEntry& entry = directory.frames[index];
+    return offload(Pool::kCompute, [&] { open_frame(bucket.key, entry, part(entry.stored)); });
+  });
+}
+
+}  // namespace varve

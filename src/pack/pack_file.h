@@ -1,0 +1,51 @@
+// A pack as an object in the store: frames, hooks, directory and trailer. See docs/format/packs.md.
+//
+// Nothing here caches. What reads throws PackError for a pack that is missing or damaged.
+#pragma once
+
+#include <string>
+
+#include "format/bucket.h"
+#include "pack/frame.h"
+#include "pack/pack_directory.h"
+#include "pack/pack_error.h"
+
+namespace varve {
+
+constexpr size_t kMaxFramesInPack = 256;
+
+inline std::string pack_key(PackId pack) { return fmt::format("packs/{}", pack); }
+std::optional<PackId> parse_pack_key(std::string_view key);
+
+struct SealedFrame {
+  PackRange content;
+  std::vector<PackRange> bases;
+  Bytes stored;
+  std::vector<uint64_t> hooks;
+};
+
+// Compresses and encrypts. Any thread may call these three.
+Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level);
+Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored);
+
+// The frames are those of one pack, in order.
+Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames);
+
+// The end of a pack, which holds its directory, and often all of a small pack.
+struct PackTail {
+  PackDirectory directory;
+  Bytes bytes;
+
+  std::optional<Bytes> find(ByteRange range) const;
+};
+
+Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency);
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency);
+
+// Those of each frame.
+Task<std::vector<std::vector<uint64_t>>> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency);
+
+// Checks every byte of the object.
+Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency);
+
+}  // namespace varve

@@ -1,0 +1,98 @@
+#include "reduce/borrow.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/offload.h"
+#include "base/scope.h"
+#include "pack/pack_file.h"
+#include "pack/shared_cache.h"
+#include "reduce/anchors.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kPatience = 3s;
+constexpr size_t kMaxFrames = 256;
+constexpr size_t kParallelFetches = 64;
+constexpr size_t kParallelOpens = 4;
+constexpr size_t kTailMemory = 16 * kMiB;
+
+// A frame is fetched if that moves at most so many bytes down for each that it is likely to save.
+constexpr size_t kMaxFetchedPerShared = 8;
+
+// Only the literals can be read without the bases, so every copy becomes one whose base is gone.
+Borrowed open_literals(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
+  Borrowed borrowed{
+      std::make_shared<CachedFrame>(CachedFrame{id, entry.content.offset, open_frame(key, entry, stored)})};
+  Frame& frame = borrowed.frame->frame;
+  for (Step& step : frame.steps) {
+    if (step.is_copy()) step.source = Step::kFirstBase;
+    if (step.source != Step::kLiteral) continue;
+    for (const Anchor& anchor : find_anchors(frame.literals.subspan(step.from, step.length))) {
+      borrowed.anchors.emplace_back(anchor.key, step.start + anchor.offset);
+    }
+  }
+  return borrowed;
+}
+
+class Borrower {
+ public:
+  Borrower(Bucket bucket, size_t budget) : bucket_(bucket), budget_(budget) {}
+
+  Task<> borrow(FrameId id, size_t shared) {
+    if (spent_ >= budget_) co_return;
+    const auto tail =
+        co_await tails_.get(id.pack, [&] { return fetch_tail(bucket_, id.pack, Urgency::kData); });
+    if (id.frame >= tail->directory.frames.size()) co_return;
+    const FrameEntry& entry = tail->directory.frames[id.frame];
+    if (spent_ >= budget_ || entry.stored.length > shared * kMaxFetchedPerShared) co_return;
+    const size_t expected = std::min(entry.content.length, 4 * entry.stored.length);
+    spent_ += expected;
+    std::optional<Bytes> stored = tail->find(entry.stored);
+    if (!stored) stored = co_await fetch_range(bucket_, id.pack, entry.stored, Urgency::kData);
+    const auto turn = co_await opens_.acquire();
+    if (held_ >= budget_) co_return;
+    Borrowed frame =
+        co_await offload(Pool::kCompute, [&] { return open_literals(bucket_.key, id, entry, *stored); });
+    held_ += frame.frame->frame.memory();
+    frames_.push_back(std::move(frame));
+  }
+
+  std::vector<Borrowed> take() { return std::move(frames_); }
+
+ private:
+  Bucket bucket_;
+  size_t budget_;
+  size_t spent_ = 0;  // A guess, made before each fetch.
+  size_t held_ = 0;
+  SharedCache<PackId, PackTail> tails_{kTailMemory, [](const PackTail& tail) { return tail.bytes.size(); }};
+  Semaphore opens_{kParallelOpens};
+  std::vector<Borrowed> frames_;
+};
+
+}  // namespace
+
+Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget) {
+  std::vector<std::pair<FrameId, size_t>> ranked(evidence.begin(), evidence.end());
+  std::ranges::stable_sort(ranked, std::greater{}, &std::pair<FrameId, size_t>::second);
+  ranked.resize(std::min(ranked.size(), kMaxFrames));
+  Borrower borrower(bucket, budget);
+  const auto borrow = [&](size_t rank) -> Task<> {
+    try {
+      co_await borrower.borrow(ranked[rank].first, ranked[rank].second);
+    } catch (const Error& error) {
+      spdlog::debug("not comparing with pack {}: {}", ranked[rank].first.pack, error.what());
+    }
+  };
+  co_await race(parallel_for(ranked.size(), kParallelFetches, borrow), sleep_for(kPatience));
+  co_return borrower.take();
+}
+
+void adopt(FrameCache& cache, const Borrowed& borrowed) {
+  if (cache.holds(borrowed.frame->id)) return;
+  cache.add(borrowed.frame);
+  cache.charge(*borrowed.frame);
+  for (const auto& [key, offset] : borrowed.anchors) cache.anchors().put(key, {borrowed.frame.get(), offset});
+}
+
+}  // namespace varve

@@ -1,0 +1,26 @@
+// Brings frames that the index names from the store into the cache, so that new data can be compared with
+// them. Nothing that the index says is trusted.
+#pragma once
+
+#include <map>
+
+#include "format/bucket.h"
+#include "reduce/frame_cache.h"
+
+namespace varve {
+
+struct Borrowed {
+  std::shared_ptr<CachedFrame> frame;
+  std::vector<std::pair<uint64_t, uint32_t>> anchors;  // Key and offset.
+};
+
+// For each frame, about how many bytes a batch shares with it.
+using Evidence = std::map<FrameId, size_t>;
+
+// Fetches the frames that are worth it, best first, up to about `budget` bytes of memory. Leaves out those
+// that are slow, missing or damaged.
+Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget);
+
+void adopt(FrameCache& cache, const Borrowed& borrowed);
+
+}  // namespace varve

@@ -1,0 +1,126 @@
+#include "reduce/frame_cache.h"
+
+#include <cstring>
+#include <ranges>
+#include <unordered_set>
+
+namespace varve {
+namespace {
+
+constexpr size_t kMemoryPerSlot = 16 * kKiB;
+constexpr size_t kAnchorShare = 12;
+constexpr size_t kAddressShare = 48;
+constexpr size_t kMaxSlots = 1 << 20;
+
+const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
+  return *std::prev(std::ranges::upper_bound(frame.inputs, offset, {}, &CachedFrame::Input::start));
+}
+
+}  // namespace
+
+PlaceTable::PlaceTable(size_t memory) : entries_(memory / sizeof(Entry) + 1) {}
+
+void PlaceTable::put(uint64_t key, Place place) {
+  entries_[index(key)] = {place.frame->self.slot, check(key), place.offset};
+}
+
+Place PlaceTable::get(uint64_t key, std::span<CachedFrame* const> slots) const {
+  const Entry entry = entries_[index(key)];
+  if (entry.check != check(key)) return {};
+  return {slots[entry.slot], entry.offset};
+}
+
+FrameCache::FrameCache(size_t memory)
+    : anchors_(memory / kAnchorShare),
+      addresses_(memory / kAddressShare),
+      capacity_(memory - memory / kAnchorShare - memory / kAddressShare),
+      slots_(std::clamp<size_t>(memory / kMemoryPerSlot, 16, kMaxSlots)) {}
+
+void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
+  while (used_ > capacity_ || by_age_.size() == slots_.size()) remove(*by_age_.front());
+  // Slots are taken in turn, so that the tables' stale entries seldom name a live frame.
+  while (slots_[++serial_ % slots_.size()] != nullptr) {
+  }
+  frame->self = {serial_ % slots_.size(), serial_};
+  frame->age = by_age_.insert(by_age_.end(), frame);
+  slots_[frame->self.slot] = frame.get();
+  by_id_[frame->id] = frame.get();
+}
+
+void FrameCache::charge(CachedFrame& frame) {
+  frame.charged = frame.frame.memory() + frame.bases.capacity() * sizeof(CachedFrame::Base);
+  used_ += frame.charged;
+}
+
+void FrameCache::remove(CachedFrame& frame) {
+  used_ -= frame.charged;
+  slots_[frame.self.slot] = nullptr;
+  by_id_.erase(frame.id);
+  by_age_.erase(frame.age);
+}
+
+void FrameCache::forget(PackId pack) {
+  for (auto next = by_id_.lower_bound({pack, 0}); next != by_id_.end() && next->first.pack == pack;) {
+    remove(*(next++)->second);
+  }
+}
+
+CachedFrame* FrameCache::find(CachedFrame::Base base) const {
+  CachedFrame* frame = slots_[base.slot];
+  return frame != nullptr && frame->self.serial == base.serial ? frame : nullptr;
+}
+
+CachedFrame* FrameCache::source_of(CachedFrame& frame, const Step& copy) const {
+  if (copy.source == Step::kSelf) return &frame;
+  const size_t index = copy.source - Step::kFirstBase;
+  return index < frame.bases.size() ? find(frame.bases[index]) : nullptr;
+}
+
+bool FrameCache::copy_out(CachedFrame& frame, uint32_t offset, uint32_t length, uint8_t* out) const {
+  return frame.frame.for_each_step(offset, length, [&](const Step& step) {
+    uint8_t* to = out + (step.start - offset);
+    if (step.is_copy()) {
+      CachedFrame* source = source_of(frame, step);
+      return source != nullptr && copy_out(*source, step.from, step.length, to);
+    }
+    if (step.source == Step::kZeros) {
+      std::memset(to, 0, step.length);
+    } else {
+      std::memcpy(to, &frame.frame.literals[step.from], step.length);
+    }
+    return true;
+  });
+}
+
+const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, uint32_t length,
+                                uint8_t* scratch) const {
+  if (frame.inputs.empty()) return copy_out(frame, offset, length, scratch) ? scratch : nullptr;
+  for (uint32_t done = 0; done < length;) {
+    const CachedFrame::Input& input = input_at(frame, offset + done);
+    const ByteView rest = input.content.subspan(offset + done - input.start);
+    if (rest.size() >= length && done == 0) return rest.data();
+    const size_t size = std::min<size_t>(rest.size(), length - done);
+    std::memcpy(scratch + done, rest.data(), size);
+    done += size;
+  }
+  return scratch;
+}
+
+void FrameCache::use(CachedFrame& frame, std::set<PackId>& packs) {
+  std::unordered_set<CachedFrame*> seen{&frame};
+  std::vector<CachedFrame*> reached{&frame};
+  for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
+    for (const size_t end = reached.size(); done < end; ++done) {
+      for (const CachedFrame::Base base : reached[done]->bases) {
+        CachedFrame* next = find(base);
+        if (next != nullptr && seen.insert(next).second) reached.push_back(next);
+      }
+    }
+  }
+  for (CachedFrame* kept : reached | std::views::reverse) {
+    by_age_.splice(by_age_.end(), by_age_, kept->age);
+    packs.insert(kept->id.pack);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,158 @@
+#include "reduce/reducer.h"
+
+#include "base/offload.h"
+#include "base/scope.h"
+#include "pack/pack_file.h"
+#include "reduce/batch.h"
+#include "reduce/borrow.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kFrameSize = 256 * kKiB;
+constexpr int kLevel = 3;
+constexpr size_t kParallelJobs = 8;
+constexpr size_t kMaxAnnouncements = 64;
+constexpr size_t kBytesPerHook = 32 * kKiB;
+
+}  // namespace
+
+// A batch is scanned, looked up and sealed beside the others, and matched alone, in its turn.
+class Reducer::Pipeline {
+ public:
+  Pipeline(Bucket bucket, Index* index, ReducerOptions options)
+      : bucket_(bucket), index_(index), options_(std::move(options)), cache_(options_.cache_size) {}
+
+  Task<Reduced> reduce(std::vector<HostWrite> writes) {
+    Call call;
+    std::vector<std::vector<BuiltFrame>> packs;
+    Reduced reduced;
+    Defer abandon([&] {
+      for (const PackId pack : call.unreturned) forget(pack);
+    });
+    {
+      const auto place = calls_.insert(calls_.end(), &call);
+      const Defer leave([&] {
+        calls_.erase(place);
+        turn_changed_.notify();
+      });
+      const auto batch =
+          co_await offload(Pool::kCompute, [&] { return std::make_unique<Batch>(std::move(writes)); });
+      co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
+        return offload(Pool::kCompute, [&, share] { batch->scan(share); });
+      });
+      std::vector<Borrowed> borrowed = co_await borrow_for(*batch);
+      while (calls_.front() != &call) co_await turn_changed_.wait();
+      std::erase_if(borrowed,
+                    [&](const Borrowed& one) { return call.forgotten.contains(one.frame->id.pack); });
+      packs = co_await match(*batch, std::move(borrowed), call, reduced);
+    }
+    for (const std::vector<BuiltFrame>& frames : packs)
+      reduced.packs.push_back({frames.front().cached->id.pack});
+    co_await parallel_for(packs.size(), packs.size() + 1,
+                          [&](size_t i) { return seal(packs[i], reduced.packs[i]); });
+    for (const PackId own : std::exchange(call.unreturned, {})) reduced.leans_on.erase(own);
+    co_return reduced;
+  }
+
+  void committed(PackId pack) {
+    auto hooks = unannounced_.extract(pack);
+    if (!hooks.empty() && announcements_.size() < kMaxAnnouncements) {
+      announcements_.spawn(index_->add(pack, std::move(hooks.mapped())));
+    }
+  }
+
+  void forget(PackId pack) {
+    unannounced_.erase(pack);
+    for (Call* call : calls_) call->forgotten.insert(pack);
+    if (matching_) {
+      to_forget_.push_back(pack);
+    } else {
+      cache_.forget(pack);
+    }
+  }
+
+ private:
+  struct Call {
+    std::set<PackId> forgotten;  // Since it began: such a pack may have been fetched just before its sweep.
+    std::vector<PackId> unreturned;
+  };
+
+  Task<std::vector<Borrowed>> borrow_for(const Batch& batch) {
+    if (index_ == nullptr) co_return std::vector<Borrowed>();
+    std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
+    Evidence evidence;
+    for (const FrameId frame : co_await index_->find(std::move(hooks))) evidence[frame] += kBytesPerHook;
+    while (matching_ && !evidence.empty()) co_await turn_changed_.wait();
+    std::erase_if(evidence, [&](const auto& entry) {
+      return cache_.holds(entry.first) || options_.is_condemned(entry.first.pack);
+    });
+    const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
+    co_return co_await borrow_frames(bucket_, std::move(evidence), budget);
+  }
+
+  Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<Borrowed> borrowed, Call& call,
+                                                   Reduced& reduced) {
+    matching_ = true;
+    const Defer end([&] {
+      matching_ = false;
+      for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
+    });
+    co_await offload(Pool::kCompute, [&] {
+      for (const Borrowed& frame : std::exchange(borrowed, {})) adopt(cache_, frame);
+      batch.skip_zeros();
+    });
+    std::vector<std::vector<BuiltFrame>> packs;
+    while (!batch.is_built()) {
+      const PackId pack = call.unreturned.emplace_back(options_.next_pack());
+      packs.push_back(co_await offload(
+          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, kFrameSize, reduced.leans_on); }));
+    }
+    reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
+    co_return packs;
+  }
+
+  Task<> seal(std::vector<BuiltFrame>& frames, NewPack& pack) {
+    std::vector<SealedFrame> sealed(frames.size());
+    PackHooks hooks(frames.size());
+    co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) -> Task<> {
+      const auto turn = co_await sealing_.acquire();
+      co_await offload(Pool::kCompute, [&] {
+        BuiltFrame built = std::move(frames[i]);
+        const PackRange content = built.cached->content();
+        sealed[i] = {content, std::move(built.bases),
+                     seal_frame(bucket_.key, content, built.cached->frame, kLevel)};
+        std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
+        hooks[i] = std::move(built.hooks);
+      });
+    });
+    pack.content = co_await offload(Pool::kCompute, [&] { return assemble_pack(bucket_.key, sealed); });
+    if (index_ != nullptr) unannounced_[pack.id] = std::move(hooks);
+  }
+
+  Bucket bucket_;
+  Index* index_;
+  ReducerOptions options_;
+  FrameCache cache_;  // The loop may touch it only while no batch is matching.
+  bool matching_ = false;
+  std::vector<PackId> to_forget_;
+  std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
+  Signal turn_changed_;
+  Semaphore sealing_{kParallelJobs};
+  std::map<PackId, PackHooks> unannounced_;
+  Scope announcements_;
+};
+
+Reducer::Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOptions options)
+    : pipeline_(std::make_unique<Pipeline>(Bucket{store, key}, index, std::move(options))) {}
+
+Reducer::~Reducer() = default;
+
+Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration /*lag*/) {
+  return pipeline_->reduce(std::move(writes));
+}
+
+void Reducer::committed(PackId pack) { pipeline_->committed(pack); }
+void Reducer::forget(PackId pack) { pipeline_->forget(pack); }
+
+}  // namespace varve

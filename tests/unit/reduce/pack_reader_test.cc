@@ -1,0 +1,97 @@
+#include "estate.h"
+
+namespace varve {
+namespace {
+
+using PackReaderTest = Estate;
+
+template <class T>
+Task<std::optional<PackId>> blamed_by(Task<T> task) {
+  try {
+    co_await task;
+  } catch (const PackError& error) {
+    co_return error.pack();
+  }
+  co_return std::nullopt;
+}
+
+TEST_F(PackReaderTest, DamageToAnyByteIsFound) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    const PackId pack = (co_await ship(*node, {write_at(0, noise(300, 1))})).packs[0].id;
+    const Bytes sound = bucket_.objects().at(pack_key(pack));
+    PackReader reader(*store_, key_);
+    co_await reader.verify(pack);
+    for (size_t at = 0; at < sound.size(); ++at) {
+      bucket_.damage(pack_key(pack), at);
+      EXPECT_EQ(co_await blamed_by(reader.verify(pack)), pack) << "flipped at " << at;
+      for (const Bytes& cut : {sound.slice(0, at), sound.slice(at + 1)}) {
+        bucket_.objects()[pack_key(pack)] = cut;
+        EXPECT_EQ(co_await blamed_by(reader.verify(pack)), pack) << "cut at " << at;
+      }
+      bucket_.objects()[pack_key(pack)] = sound;
+    }
+  });
+}
+
+TEST_F(PackReaderTest, NamesTheBaseThatIsDamagedMissingOrSwapped) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    const std::vector writes{write_at(0, noise(100'000, 1))};
+    const PackId base = (co_await ship(*node, writes)).packs[0].id;
+    const Shipped copy = co_await ship(*node, writes);
+    const auto read = [&]() -> Task<> { co_await PackReader(*store_, key_).read(copy.recipes[0]); };
+    bucket_.damage(pack_key(base), 500);
+    EXPECT_EQ(co_await blamed_by(read()), base);
+    bucket_.objects()[pack_key(base)] = flatten(copy.packs[0].content);
+    EXPECT_EQ(co_await blamed_by(read()), base);
+    bucket_.objects().erase(pack_key(base));
+    EXPECT_EQ(co_await blamed_by(read()), base);
+  });
+}
+
+TEST_F(PackReaderTest, RefusesAWrongPieceOrKey) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    const Piece sound = (co_await ship(*node, {write_at(0, noise(1000, 1))})).recipes[0][0];
+    PackReader reader(*store_, key_);
+    for (const Piece& piece :
+         {Piece{sound.pack, 0, 1000, sound.checksum + 1}, Piece{sound.pack, 1, 1000},
+          Piece{sound.pack, ~uint64_t{0}, 10}, Piece{sound.pack, 0, ~0U}, Piece{sound.pack}}) {
+      EXPECT_EQ(co_await blamed_by(reader.read({&piece, 1})), sound.pack);
+    }
+    EXPECT_EQ(co_await blamed_by(PackReader(*store_, Key{9}).read({&sound, 1})), sound.pack);
+  });
+}
+
+TEST_F(PackReaderTest, StreamsEveryPieceAndFetchesEachFrameOnce) {
+  world_.run([&]() -> Task<> {
+    std::vector<HostWrite> writes;
+    for (uint64_t i = 0; i < 200; ++i) writes.push_back(write_at(i * kMiB, noise(100'000, i % 150)));
+    const auto node = start_node(nullptr);
+    const Shipped shipped = co_await ship(*node, writes);
+    std::vector<Piece> pieces;
+    for (const Recipe& recipe : shipped.recipes) pieces.insert(pieces.begin(), recipe.at(0));
+    PackReader reader(*store_, key_, 96 * kMiB);
+    std::set<size_t> delivered;
+    co_await reader.stream(pieces, [&](size_t index, Bytes content) -> Task<> {
+      EXPECT_TRUE(content == writes[writes.size() - 1 - index].content);
+      EXPECT_TRUE(delivered.insert(index).second);
+      co_return;
+    });
+    EXPECT_EQ(delivered.size(), writes.size());
+    EXPECT_LT(bucket_.counters().downloaded_bytes, shipped.uploaded * 101 / 100);
+  });
+}
+
+TEST(PackKey, ParsesOnlyItsOwn) {
+  const PackId pack{0xfedcba9876543210, 77};
+  EXPECT_EQ(parse_pack_key(pack_key(pack)), pack);
+  for (const std::string& key :
+       {std::string(), std::string("packs/-"), pack_key(pack) + "x", "x" + pack_key(pack)}) {
+    EXPECT_EQ(parse_pack_key(key), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace varve
