@@ -21,6 +21,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# Clang reports the use of a deprecated call inside libstdc++ 12's own std::stable_sort.
+add_compile_options(-Wno-deprecated-declarations)
 if(VARVE_SANITIZE)
   add_compile_options(-fsanitize=${VARVE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${VARVE_SANITIZE})
