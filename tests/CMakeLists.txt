@@ -15,3 +15,11 @@ foreach(suite IN LISTS suites)
   target_link_libraries(${suite}_test PRIVATE varve_world GTest::gmock_main rapidcheck)
   add_test(NAME ${suite} COMMAND ${suite}_test)
 endforeach()
+
+# The etcd and S3 clients, against real servers.
+file(GLOB clients CONFIGURE_DEPENDS clients/*.cc)
+add_executable(clients_test ${clients})
+target_link_libraries(clients_test PRIVATE varve_world GTest::gmock_main PkgConfig::httplib)
+target_compile_definitions(clients_test PRIVATE VARVE_LAB="$<TARGET_FILE:varve-lab>")
+add_dependencies(clients_test varve-lab)
+add_test(NAME clients COMMAND clients_test)

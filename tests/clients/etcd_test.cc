@@ -1,0 +1,210 @@
+#include "control/etcd.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "base/event_loop.h"
+#include "base/scope.h"
+#include "clients/servers.h"
+#include "config/pki.h"
+#include "net/http.h"
+
+namespace varve {
+namespace {
+
+Bytes text(std::string content) { return Bytes(std::move(content)); }
+
+class EtcdTest : public testing::Test {
+ protected:
+  void start(size_t count) {
+    count_ = count;
+    for (size_t member = 0; member < count; ++member) start_member(member);
+    etcd_ = std::make_unique<Etcd>(options());
+    loop_.run([&] { return until_available(); });
+  }
+
+  void start_member(size_t member) {
+    std::string cluster;
+    for (size_t i = 0; i < count_; ++i)
+      cluster += fmt::format("{}m{}=http://{}", i == 0 ? "" : ",", i, peers_[i].address());
+    const std::string name = fmt::format("m{}", member);
+    const std::string client = "https://" + clients_[member].address();
+    const std::string peer = "http://" + peers_[member].address();
+    members_[member].emplace(
+        std::vector<std::string>{
+            "etcd", "--name=" + name, "--data-dir=" + folder_ / name, "--initial-cluster=" + cluster,
+            "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
+            "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
+            "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_, "--key-file=" + key_file_,
+            "--heartbeat-interval=50", "--election-timeout=500"},
+        folder_ / (name + ".log"));
+  }
+
+  EtcdOptions options() const {
+    EtcdOptions options{.ca = authority_.certificate, .certificate = node_.certificate, .key = node_.key};
+    for (size_t i = 0; i < count_; ++i) options.endpoints.push_back(clients_[i].address());
+    return options;
+  }
+
+  Task<> until_available() {
+    const Instant deadline = now() + 60s;
+    while (const auto error = co_await error_of(etcd_->get("any"))) {
+      if (now() > deadline) throw Error(*error);
+      co_await sleep_for(50ms);
+    }
+  }
+
+  Task<Revision> put(std::string key, std::string value) {
+    co_return (co_await etcd_->commit({.changes = {{std::move(key), text(std::move(value))}}}))
+        .value_or(Revision{});
+  }
+
+  EventLoop loop_;
+  TemporaryFolder folder_;
+  KeyPair authority_ = create_authority("etcd");
+  KeyPair server_ = issue_certificate(authority_, {"member", "etcd", {"127.0.0.1"}});
+  KeyPair node_ = issue_certificate(authority_, {"node1", "node"});
+  std::string ca_file_ = folder_.write("ca.pem", authority_.certificate);
+  std::string certificate_file_ = folder_.write("server.pem", server_.certificate);
+  std::string key_file_ = folder_.write("server.key", server_.key);
+  size_t count_ = 0;
+  std::array<ReservedPort, 3> clients_;
+  std::array<ReservedPort, 3> peers_;
+  std::array<std::optional<ChildProcess>, 3> members_;
+  std::unique_ptr<Etcd> etcd_;
+};
+
+TEST_F(EtcdTest, CommitsOnlyWhatIsExpected) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    const std::string key("k\0\xff y", 5);
+    EXPECT_FALSE(co_await etcd_->get(key));
+    const KvTransaction create{.expect = {{key, {}}},
+                               .changes = {{key, text({"\0\1", 2})}, {"empty", Bytes()}}};
+    const Revision first = (co_await etcd_->commit(create)).value();
+    EXPECT_FALSE(co_await etcd_->commit(create));
+    const KvEntry entry = (co_await etcd_->get(key)).value();
+    EXPECT_EQ(entry.key, key);
+    EXPECT_EQ(entry.value, text({"\0\1", 2}));
+    EXPECT_EQ(entry.revision, first);
+    EXPECT_TRUE((co_await etcd_->get("empty")).value().value.empty());
+    EXPECT_EQ(co_await etcd_->commit({.expect = {{key, first}}}), first);
+    EXPECT_FALSE(co_await etcd_->commit({.expect = {{key, first + 1}}, .changes = {{key, std::nullopt}}}));
+    EXPECT_EQ(co_await etcd_->commit({.expect = {{key, first}}, .changes = {{key, std::nullopt}}}),
+              first + 1);
+    EXPECT_FALSE(co_await etcd_->get(key));
+    co_await put("large", std::string(kMiB, 'x'));
+    EXPECT_EQ((co_await etcd_->get("large")).value().value.size(), kMiB);
+  });
+}
+
+TEST_F(EtcdTest, ListsEveryPageAtOneRevision) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    for (int batch = 0; batch < 12; ++batch) {
+      KvTransaction transaction;
+      for (int i = 0; i < 100; ++i)
+        transaction.changes.push_back({fmt::format("a/{:04}", batch * 100 + i), text("0")});
+      co_await etcd_->commit(transaction);
+    }
+    co_await put("a0", "outside");
+    Scope writer;
+    writer.spawn([&]() -> Task<> {
+      for (int i = 1;; ++i) {
+        const Bytes value = text(std::to_string(i));
+        co_await etcd_->commit({.changes = {{"a/0000", value}, {"a/1199", value}}});
+      }
+    });
+    for (int round = 0; round < 5; ++round) {
+      const KvListing listing = co_await etcd_->list("a/");
+      EXPECT_EQ(listing.entries.size(), 1200);
+      EXPECT_EQ(listing.entries.at(500).key, "a/0500");
+      EXPECT_EQ(listing.entries.front().value, listing.entries.back().value);
+    }
+  });
+}
+
+TEST_F(EtcdTest, WatchesFromARevisionOrSaysThatItCannot) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    const Revision first = co_await put("w/a", "1");
+    const Revision second = co_await put("w/b", "2");
+    co_await put("x", "outside");
+    const auto watch = etcd_->watch("w/", first);
+    auto changes = co_await watch->next();
+    EXPECT_EQ(changes.size(), 1);
+    EXPECT_EQ(changes.at(0).key, "w/b");
+    EXPECT_EQ(changes.at(0).revision, second);
+    EXPECT_THAT((co_await error_of(with_timeout(2s, "quiet", watch->next())))->what(),
+                testing::HasSubstr("quiet"));
+    const auto erased = co_await etcd_->commit({.changes = {{"w/a", std::nullopt}}});
+    changes = co_await watch->next();
+    EXPECT_FALSE(changes.at(0).value);
+    EXPECT_EQ(changes.at(0).revision, erased);
+
+    HttpClient http({authority_.certificate, node_.certificate, node_.key});
+    const HttpResponse compacted =
+        co_await http.send({.method = "POST",
+                            .url = "https://" + clients_[0].address() + "/v3/kv/compaction",
+                            .body = {text(fmt::format(R"({{"revision": {}}})", *erased))}});
+    EXPECT_EQ(compacted.status, 200);
+    EXPECT_EQ(co_await code_of(etcd_->watch("w/", first)->next()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await code_of(etcd_->watch("w/", first + 1000)->next()), ErrorCode::kUnavailable);
+  });
+}
+
+TEST_F(EtcdTest, GoesOnWithoutAnyOneMember) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    EXPECT_EQ((co_await etcd_->members()).size(), 3);
+    for (size_t member = 0; member < 3; ++member) {
+      members_[member]->signal(SIGSTOP);
+      co_await until_available();
+      const Revision paused = co_await put("k", "paused");
+      members_[member].reset();
+      EXPECT_EQ((co_await etcd_->get("k")).value().revision, paused);
+      EXPECT_EQ(co_await put("k", "dead"), paused + 1);
+      start_member(member);
+    }
+  });
+}
+
+TEST_F(EtcdTest, AWatchBreaksWhenItsMemberIsPausedOrAlone) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    EtcdOptions only_first = options();
+    only_first.endpoints.resize(1);
+    Etcd first(only_first);
+    for (const std::vector<size_t>& paused : {std::vector<size_t>{0}, {1, 2}}) {
+      while (co_await error_of(first.get("k"))) co_await sleep_for(50ms);
+      const auto watch = first.watch("k", (co_await first.list("k")).revision);
+      co_await put("k", "seen");
+      EXPECT_EQ((co_await watch->next()).size(), 1);
+      for (const size_t member : paused) members_[member]->signal(SIGSTOP);
+      EXPECT_EQ(co_await code_of(watch->next()), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await code_of(first.get("k")), ErrorCode::kUnavailable);
+      for (const size_t member : paused) members_[member]->signal(SIGCONT);
+    }
+  });
+}
+
+TEST_F(EtcdTest, BothSidesCheckCertificates) {
+  start(1);
+  loop_.run([&]() -> Task<> {
+    const KeyPair other = create_authority("other");
+    EtcdOptions wary = options();
+    wary.ca = other.certificate;
+    EXPECT_EQ(co_await code_of(Etcd(wary).get("k")), ErrorCode::kDenied);
+    const KeyPair stranger = issue_certificate(other, {"node1", "node"});
+    EtcdOptions unknown = options();
+    unknown.certificate = stranger.certificate;
+    unknown.key = stranger.key;
+    unknown.patience = 500ms;
+    EXPECT_TRUE(co_await error_of(Etcd(unknown).commit({.changes = {{"k", text("v")}}})));
+    EXPECT_FALSE(co_await etcd_->get("k"));
+  });
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,240 @@
+// The S3 and HTTP clients against a server whose every answer the test chooses.
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <deque>
+
+#include "base/event_loop.h"
+#include "base/scope.h"
+#include "clients/servers.h"
+#include "store/s3_store.h"
+#include "store/signature.h"
+
+namespace varve {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using Answer = std::function<void(httplib::Response&)>;
+constexpr Urgency kData = Urgency::kData;
+
+Answer answer(int status, const std::string& body, const httplib::Headers& headers = {}) {
+  return [=](httplib::Response& response) {
+    response.status = status;
+    response.body = body;
+    response.headers = headers;
+  };
+}
+
+Answer error(int status, const std::string& code, const httplib::Headers& headers = {}) {
+  return answer(status, "<?xml version=\"1.0\"?><Error><Code>" + code + "</Code></Error>", headers);
+}
+
+void stop_short(httplib::Response& response) {
+  response.set_content_provider(100, "text/plain", [](size_t, size_t, httplib::DataSink& sink) {
+    sink.write("half", 4);
+    return false;
+  });
+}
+
+class S3QuirksTest : public testing::Test {
+ protected:
+  S3QuirksTest() {
+    const auto handle = [this](const httplib::Request& request, httplib::Response& response) {
+      const_cast<httplib::Request&>(request).ranges.clear();  // Or the server would cut the answer itself.
+      const std::lock_guard lock(mutex_);
+      requests_.push_back(request);
+      script_.front()(response);
+      if (script_.size() > 1) script_.pop_front();
+    };
+    server_.Get(".*", handle).Put(".*", handle).Post(".*", handle).set_keep_alive_timeout(1);
+    options_.url = fmt::format("http://127.0.0.1:{}/b", server_.bind_to_any_port("127.0.0.1"));
+    thread_ = std::thread([this] { server_.listen_after_bind(); });
+    while (!server_.is_running()) std::this_thread::yield();
+  }
+
+  ~S3QuirksTest() override {
+    server_.stop();
+    thread_.join();
+  }
+
+  // The last answer repeats.
+  void script(std::deque<Answer> answers) {
+    const std::lock_guard lock(mutex_);
+    script_ = std::move(answers);
+    requests_.clear();
+  }
+
+  std::vector<httplib::Request> requests() {
+    const std::lock_guard lock(mutex_);
+    return requests_;
+  }
+
+  void run(const std::function<Task<>(S3Store&)>& test) {
+    S3Store store(options_);
+    loop_.run([&] { return test(store); });
+  }
+
+  EventLoop loop_;
+  S3Options options_{.access_key = "a", .secret_key = "s"};
+
+ private:
+  std::mutex mutex_;
+  std::deque<Answer> script_;
+  std::vector<httplib::Request> requests_;
+  httplib::Server server_;
+  std::thread thread_;
+};
+
+TEST(Signature, MatchesTheExampleInTheS3Manual) {
+  HttpHeaders headers{
+      {"host", "examplebucket.s3.amazonaws.com"},
+      {"range", "bytes=0-9"},
+      {"x-amz-content-sha256", "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"}};
+  sign(headers, "GET", "/test.txt", "",
+       {"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY", "us-east-1"},
+       std::chrono::sys_days(std::chrono::year(2013) / 5 / 24));
+  EXPECT_THAT(headers["authorization"],
+              testing::EndsWith("f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41"));
+}
+
+TEST(S3Url, MalformedOnesAreRefused) {
+  for (const char* url :
+       {"", "s3://bucket", "http://host", "http://host/", "http://user:key@host/b", "http://host/b?x"}) {
+    EXPECT_THROW(S3Store({.url = url}), Error) << url;
+  }
+}
+
+TEST_F(S3QuirksTest, RetriesEveryPassingFault) {
+  run([&](S3Store& store) -> Task<> {
+    for (const Answer& fault :
+         {error(500, "InternalError"), answer(502, "<html>"), error(503, "SlowDown"), answer(504, ""),
+          error(409, "OperationAborted"), error(400, "RequestTimeout"), answer(429, ""),
+          error(400, "RequestRateLimitExceeded"), error(200, "InternalError"), Answer(stop_short)}) {
+      script({fault, answer(200, "whole")});
+      EXPECT_EQ((co_await store.get("k", kData)).value().text(), "whole");
+      script({fault, answer(200, "")});
+      co_await store.put("k", {Bytes(std::string("content"))}, kData);
+      EXPECT_EQ(requests().at(1).body, "content");
+    }
+  });
+}
+
+TEST_F(S3QuirksTest, OnlyNoSuchKeyMeansAbsent) {
+  options_.patience = 100ms;
+  run([&](S3Store& store) -> Task<> {
+    script({error(404, "NoSuchKey")});
+    EXPECT_FALSE(co_await store.get("k", kData));
+    for (const Answer& refusal :
+         {error(403, "AccessDenied"), answer(404, "<html>"), error(404, "NoSuchBucket"),
+          error(301, "PermanentRedirect"), error(503, "SlowDown"), Answer(stop_short)}) {
+      script({refusal});
+      EXPECT_TRUE(co_await error_of(store.get("k", kData)));
+      EXPECT_TRUE(co_await error_of(store.list("")));
+    }
+    script({answer(200, "<ListBucketResult><Contents><Key>a</Key></Contents>")});
+    EXPECT_EQ(co_await code_of(store.list("")), ErrorCode::kUnavailable);
+  });
+}
+
+TEST_F(S3QuirksTest, ChecksWhichPartItWasSent) {
+  run([&](S3Store& store) -> Task<> {
+    script({answer(206, "012", {{"Content-Range", "bytes 0-2/10"}}),
+            answer(206, "4", {{"Content-Range", "bytes 4-4/10"}}), answer(200, "0123456789")});
+    EXPECT_EQ((co_await store.get_range("k", {4, 3}, kData)).value().text(), "456");
+    EXPECT_EQ((co_await store.get_tail("k", 2, kData)).value().text(), "89");
+  });
+}
+
+TEST_F(S3QuirksTest, DeletesAgainOnlyTheKeysThatFailed) {
+  run([&](S3Store& store) -> Task<> {
+    const auto failing = [](const std::string& code) {
+      return answer(200, "<DeleteResult><Error><Key>b</Key><Code>" + code + "</Code></Error></DeleteResult>");
+    };
+    script({failing("InternalError"), failing("SlowDown"), answer(200, "<DeleteResult/>")});
+    co_await store.remove({"a", "b"});
+    EXPECT_THAT(requests().at(2).body, AllOf(HasSubstr(">b<"), Not(HasSubstr(">a<"))));
+    script({failing("AccessDenied")});
+    EXPECT_EQ(co_await code_of(store.remove({"a", "b"})), ErrorCode::kDenied);
+  });
+}
+
+TEST_F(S3QuirksTest, FreesTheVersionsThatADeleteOnlyHides) {
+  run([&](S3Store& store) -> Task<> {
+    script(
+        {answer(
+             200,
+             "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>"),
+         answer(200,
+                "<ListVersionsResult><Version><Key>a</Key><VersionId>mine</VersionId></Version>"
+                "<Version><Key>ab</Key><VersionId>other</VersionId></Version></ListVersionsResult>"),
+         answer(200, "<DeleteResult/>")});
+    co_await store.remove({"a"});
+    EXPECT_THAT(requests().at(2).body, AllOf(HasSubstr("mine"), Not(HasSubstr("other"))));
+  });
+}
+
+TEST_F(S3QuirksTest, SignsByTheStoresClockWhenOursIsWrong) {
+  run([&](S3Store& store) -> Task<> {
+    script(
+        {error(403, "RequestTimeTooSkewed", {{"Date", "Fri, 24 May 2013 10:30:00 GMT"}}), answer(200, "")});
+    co_await store.get("k", kData);
+    EXPECT_THAT(requests().at(1).get_header_value("x-amz-date"), testing::StartsWith("20130524T103"));
+  });
+}
+
+TEST_F(S3QuirksTest, GivesUpOnARequestThatHangs) {
+  options_.stall = 100ms;
+  run([&](S3Store& store) -> Task<> {
+    script({[](httplib::Response& response) {
+              response.set_content_provider(100, "text/plain", [](size_t, size_t, httplib::DataSink& sink) {
+                std::this_thread::sleep_for(10ms);
+                return sink.is_writable();
+              });
+            },
+            answer(200, "whole")});
+    EXPECT_EQ((co_await store.get("k", kData)).value().text(), "whole");
+  });
+}
+
+TEST_F(S3QuirksTest, AnOutageDrawsFewRetries) {
+  options_.patience = 2s;
+  run([&](S3Store& store) -> Task<> {
+    script({answer(503, "", {{"Connection", "close"}})});
+    const Instant began = now();
+    co_await parallel_for(128, 128, [&](size_t) -> Task<> {
+      EXPECT_EQ(co_await code_of(store.get("k", kData)), ErrorCode::kUnavailable);
+    });
+    EXPECT_LE(store.traffic().retries, 200 + 20 * to_seconds(now() - began));
+  });
+}
+
+TEST_F(S3QuirksTest, TheCapHoldsAndUrgentUploadsPass) {
+  run([&](S3Store& store) -> Task<> {
+    script({answer(200, "")});
+    store.set_upload_rate(kMiB);
+    const Instant began = now();
+    Scope bulk;
+    bulk.spawn(store.put("bulk", {Bytes(std::string(64 * kMiB, 'b'))}, Urgency::kBackground));
+    while (store.traffic().uploaded_bytes == 0) co_await sleep_for(1ms);
+    co_await store.put("urgent", {Bytes(std::string(kMiB, 'u'))}, kData);
+    const uint64_t uploaded = store.traffic().uploaded_bytes;
+    EXPECT_LE(uploaded, (to_seconds(now() - began) + 0.1) * kMiB);
+    EXPECT_EQ(bulk.size(), 1);
+    store.set_upload_rate(0);
+    co_await bulk.join();
+    EXPECT_EQ(store.traffic().uploaded_bytes, 65 * kMiB);
+  });
+}
+
+TEST_F(S3QuirksTest, IgnoresProxyVariables) {
+  const ReservedPort closed;
+  setenv("http_proxy", closed.address().c_str(), 1);
+  options_.patience = 100ms;
+  script({answer(200, "direct")});
+  run([&](S3Store& store) -> Task<> { EXPECT_FALSE(co_await error_of(store.get("k", kData))); });
+  unsetenv("http_proxy");
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,142 @@
+// The S3 client against whole services: the lab's store, on bad behaviour, and MinIO.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/event_loop.h"
+#include "base/scope.h"
+#include "clients/servers.h"
+#include "config/pki.h"
+#include "store/s3_store.h"
+
+namespace varve {
+namespace {
+
+using testing::HasSubstr;
+constexpr Urgency kData = Urgency::kData;
+
+Bytes noise(size_t size) {
+  std::mt19937 random(size);
+  std::string content(size, 0);
+  for (char& byte : content) byte = static_cast<char>(random());
+  return Bytes(std::move(content));
+}
+
+class S3ServiceTest : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    if (GetParam() == "lab") {
+      start_lab_store();
+    } else if (is_installed("minio")) {
+      start_minio();
+    } else if (std::getenv("CI") != nullptr) {
+      FAIL() << "MinIO is not installed";
+    } else {
+      GTEST_SKIP() << "MinIO is not installed";
+    }
+    store_ = std::make_unique<S3Store>(options_);
+    loop_.run([&] { return store_->create_bucket(); });
+  }
+
+  void start_lab_store() {
+    options_.url = "http://" + port_.address() + "/varve/a prefix+";
+    server_.emplace(
+        std::vector<std::string>{"env", "VARVE_STORE_ACCESS_KEY=tester",
+                                 "VARVE_STORE_SECRET_KEY=secret/secret", VARVE_LAB, "s3", folder_ / "data",
+                                 fmt::format("--port={}", port_.number()), "--store-latency=0ms-2ms",
+                                 "--store-errors=0.1", "--store-quirks=0.1", "--store-list-delay=0s"},
+        folder_ / "log");
+  }
+
+  // Over HTTPS, and with the bucket in the host's name.
+  void start_minio() {
+    const KeyPair authority = create_authority("store");
+    const KeyPair server =
+        issue_certificate(authority, {"store", "store", {"varve.localhost", "other.localhost"}});
+    folder_.write("public.crt", server.certificate);
+    folder_.write("private.key", server.key);
+    options_.url = fmt::format("https://localhost:{}/varve/a prefix+", port_.number());
+    options_.ca = authority.certificate;
+    options_.virtual_host = true;
+    server_.emplace(
+        std::vector<std::string>{"env", "MINIO_ROOT_USER=tester", "MINIO_ROOT_PASSWORD=secret/secret",
+                                 "MINIO_DOMAIN=localhost", "MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off",
+                                 "MINIO_BROWSER=off", "minio", "server", "--address", port_.address(),
+                                 "--certs-dir", folder_ / "", folder_ / "data"},
+        folder_ / "log");
+  }
+
+  EventLoop loop_;
+  TemporaryFolder folder_;
+  ReservedPort port_;
+  std::optional<ChildProcess> server_;
+  S3Options options_{.access_key = "tester", .secret_key = "secret/secret", .patience = 60s};
+  std::unique_ptr<S3Store> store_;
+};
+
+TEST_P(S3ServiceTest, ReadsBackEveryPartOfWhatWasPut) {
+  loop_.run([&]() -> Task<> {
+    co_await store_->create_bucket();
+    for (const size_t size : {0UL, 1UL, 70'000UL, 9 * kMiB + 1}) {
+      const std::string key = fmt::format("packs/<{}> &=%2F?é", size);
+      const Bytes content = noise(size);
+      EXPECT_FALSE(co_await store_->get(key, kData));
+      EXPECT_FALSE(co_await store_->get_tail(key, 5, kData));
+      co_await store_->put(key, {content.slice(0, size / 3), Bytes(), content.slice(size / 3)}, kData);
+      EXPECT_TRUE(co_await store_->get(key, kData) == content);
+      for (const uint64_t length : {0UL, 1UL, size / 2, size, size + 7}) {
+        const uint64_t tail = std::min(length, size);
+        EXPECT_TRUE(co_await store_->get_tail(key, length, kData) == content.slice(size - tail));
+        for (const uint64_t offset : {0UL, size / 2, size, size + 1}) {
+          const uint64_t start = std::min(offset, size);
+          EXPECT_TRUE(co_await store_->get_range(key, {offset, length}, kData) ==
+                      content.slice(start, std::min(length, size - start)));
+        }
+      }
+      EXPECT_THAT(co_await store_->list("packs/"), testing::Contains(ListedObject{key, size}));
+    }
+  });
+}
+
+TEST_P(S3ServiceTest, ListsAndRemovesMoreThanOnePage) {
+  loop_.run([&]() -> Task<> {
+    std::vector<std::string> keys(1100);
+    co_await parallel_for(keys.size(), 100, [&](size_t i) {
+      keys[i] = fmt::format("many/{:04}", i);
+      return store_->put(keys[i], {noise(3)}, kData);
+    });
+    co_await store_->put("more", {noise(4)}, kData);
+    EXPECT_EQ((co_await store_->list("many/")).size(), keys.size());
+    keys.emplace_back("absent");
+    co_await store_->remove(keys);
+    // A put that failed may land late, and bring its key back.
+    const auto left = co_await store_->list("");
+    EXPECT_LE(left.size() - 1, store_->traffic().retries / 2);
+    EXPECT_EQ(left.back(), (ListedObject{"more", 4}));
+  });
+}
+
+TEST_P(S3ServiceTest, SaysWhichSettingIsWrong) {
+  loop_.run([&]() -> Task<> {
+    S3Options wrong = options_;
+    wrong.secret_key = "another";
+    Error error = (co_await error_of(S3Store(wrong).get("k", kData))).value();
+    EXPECT_EQ(error.code(), ErrorCode::kDenied);
+    EXPECT_THAT(error.what(), HasSubstr("store.secret_key"));
+    wrong = options_;
+    wrong.url.replace(wrong.url.find("varve"), 5, "other");
+    error = (co_await error_of(S3Store(wrong).get("k", kData))).value();
+    EXPECT_EQ(error.code(), ErrorCode::kFailed);
+    EXPECT_THAT(error.what(), HasSubstr("store.url"));
+    if (options_.ca.empty()) co_return;
+    wrong = options_;
+    wrong.ca = create_authority("other").certificate;
+    EXPECT_THAT((co_await error_of(S3Store(wrong).get("k", kData))).value().what(), HasSubstr("store.ca"));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, S3ServiceTest, testing::Values("lab", "minio"),
+                         [](const auto& store) { return store.param; });
+
+}  // namespace
+}  // namespace varve
