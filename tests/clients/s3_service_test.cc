@@ -44,7 +44,7 @@ class S3ServiceTest : public testing::TestWithParam<std::string> {
         std::vector<std::string>{"env", "VARVE_STORE_ACCESS_KEY=tester",
                                  "VARVE_STORE_SECRET_KEY=secret/secret", VARVE_LAB, "s3", folder_ / "data",
                                  fmt::format("--port={}", port_.number()), "--store-latency=0ms-2ms",
-                                 "--store-errors=0.1", "--store-quirks=0.1", "--store-list-delay=0s"},
+                                 "--store-errors=0.1", "--store-quirks=" + quirks_, "--store-list-delay=0s"},
         folder_ / "log");
   }
 
@@ -66,6 +66,7 @@ class S3ServiceTest : public testing::TestWithParam<std::string> {
         folder_ / "log");
   }
 
+  std::string quirks_ = "0.1";
   EventLoop loop_;
   TemporaryFolder folder_;
   ReservedPort port_;
@@ -98,7 +99,13 @@ TEST_P(S3ServiceTest, ReadsBackEveryPartOfWhatWasPut) {
   });
 }
 
-TEST_P(S3ServiceTest, ListsAndRemovesMoreThanOnePage) {
+// Without quirks, since a put that lands late would bring a removed key back.
+class S3ListingTest : public S3ServiceTest {
+ protected:
+  S3ListingTest() { quirks_ = "0"; }
+};
+
+TEST_P(S3ListingTest, ListsAndRemovesMoreThanOnePage) {
   loop_.run([&]() -> Task<> {
     std::vector<std::string> keys(1100);
     co_await parallel_for(keys.size(), 100, [&](size_t i) {
@@ -109,10 +116,7 @@ TEST_P(S3ServiceTest, ListsAndRemovesMoreThanOnePage) {
     EXPECT_EQ((co_await store_->list("many/")).size(), keys.size());
     keys.emplace_back("absent");
     co_await store_->remove(keys);
-    // A put that failed may land late, and bring its key back.
-    const auto left = co_await store_->list("");
-    EXPECT_LE(left.size() - 1, store_->traffic().retries / 2);
-    EXPECT_EQ(left.back(), (ListedObject{"more", 4}));
+    EXPECT_THAT(co_await store_->list(""), testing::ElementsAre(ListedObject{"more", 4}));
   });
 }
 
@@ -136,6 +140,8 @@ TEST_P(S3ServiceTest, SaysWhichSettingIsWrong) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, S3ServiceTest, testing::Values("lab", "minio"),
+                         [](const auto& store) { return store.param; });
+INSTANTIATE_TEST_SUITE_P(Stores, S3ListingTest, testing::Values("lab", "minio"),
                          [](const auto& store) { return store.param; });
 
 }  // namespace
