@@ -26,7 +26,7 @@ struct Id {
 };
 
 using GroupId = Id<struct GroupTag>;              // Random. A name can come back; an id never does.
-using VolumeId = Id<struct VolumeTag, uint32_t>;  // Counts from 1 within a group.
+using VolumeId = Id<struct VolumeTag, uint32_t>;  // Never used twice within a group.
 using Epoch = Id<struct EpochTag>;                // One leader and one set of copies of a log.
 using Position = Id<struct PositionTag>;          // A record's place in its log: 1, 2, 3...
 using WriteId = Id<struct WriteTag>;              // Counts a volume's records, across attachments.

@@ -65,6 +65,7 @@ void attach(GroupState& state, const Record& record) {
   volume.host = details.host;
   volume.session = details.session;
   volume.attached = true;
+  ++volume.sessions;
   state.attachments = details.attachments;
 }
 
@@ -175,13 +176,15 @@ std::optional<VolumeId> GroupState::find_volume(std::string_view name) const {
 
 void GroupState::lose_history(Timestamp since) {
   open_outage(gaps, since);
-  for (auto& [id, volume] : volumes) {
-    lapse(*this, volume, since);
-    volume.phase = VolumePhase::kResync;
-    volume.session = {};
-    volume.attached = false;
-  }
+  for (const auto& [id, volume] : volumes) lose_volume(id);
   close_finished_outages(*this);
+}
+
+void GroupState::lose_volume(VolumeId volume) {
+  VolumeState& lost = volumes.at(volume);
+  lapse(*this, lost, time);
+  lost.session = {};
+  lost.attached = false;
 }
 
 void check_record(const VolumeState& volume, const Record& record) {

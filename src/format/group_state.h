@@ -33,6 +33,7 @@ struct VolumeState {
   Doubt doubt = Doubt::kNone;
   Timestamp doubted_since;  // The last moment before the doubt.
   Timestamp doubted_at;     // When the recovery took place.
+  uint64_t sessions = 0;  // How many it has had.
 };
 
 // Moments after `from` and before `to` cannot be restored. Both ends can, unless another outage has them.
@@ -70,6 +71,9 @@ struct GroupState {
 
   // Records that all writes after `since` may be lost, and makes every splitter copy its volume again.
   void lose_history(Timestamp since);
+
+  // The same for one volume, from the last moment that was not in doubt.
+  void lose_volume(VolumeId volume);
 };
 
 // Throws unless a splitter may append `record` to this volume.

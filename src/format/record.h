@@ -43,6 +43,7 @@ struct Record {
   bool is_copy = false;   // A write or zero of a first copy or resync, not of the application.
   uint64_t checksum = 0;  // Of the payload, by whoever made the record. Verified at every hop.
   Bytes payload;
+  uint32_t uncommitted = 0;  // How many records before this one were uncommitted when it was made.
 
   bool changes_content() const {
     return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;

@@ -35,9 +35,9 @@ class Attachment {
 
  private:
   Task<> run();
-  Task<> stream_to(Address leader);
-  Task<> send(Address leader, std::vector<Record> batch, Promise<> broken);
-  std::vector<Record> next_batch(WriteId after) const;
+  Task<Location> stream_to(Location at);
+  Task<Location> watch_for_successor(Location at);
+  Task<> send(Address leader, std::vector<Record> batch, Promise<Location> ended);
   void accept(const WriteReply& reply);
 
   ClusterClient& cluster_;
@@ -47,7 +47,9 @@ class Attachment {
   WriteReply progress_;
   std::deque<Record> unsaved_;
   size_t unsaved_bytes_ = 0;
-  Instant last_answer_;
+  uint64_t sessions_;
+  size_t calls_ = 0;
+  Instant quiet_since_;  // The last answer, or the first call after it.
   std::optional<Error> failure_;
   Signal appended_;
   Signal changed_;

@@ -12,8 +12,11 @@ class ClusterClient {
   RpcClient& rpc() { return rpc_; }
 
   // Asks several nodes, and returns once one says that it leads the group. Throws kNotFound for an unknown
-  // group, and kUnavailable after `patience`. `question` makes each request, if it is set.
-  Task<Location> locate(std::string group, Duration patience, std::function<LocateRequest()> question = {});
+  // group, and kUnavailable after `patience`. A splitter passes its `testimony`.
+  Task<Location> locate(std::string group, Duration patience, std::vector<Testimony> testimony = {});
+
+  // Returns once another node leads the group. If `current` stays silent, a host asks the others to take over.
+  Task<Location> await_successor(Location current);
 
   // Sends `request` to the group's leader, with its `group` field filled in. It is sent again when the
   // leader moves or goes silent, so it must be safe to repeat. Throws kUnavailable after `patience`.
@@ -47,11 +50,14 @@ class ClusterClient {
   Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<Address> find_live_node();
   void learn(const std::vector<Address>& nodes);
+  std::vector<Address> some_nodes(const std::string& group) const;
+
+  class Search;
 
   RpcClient& rpc_;
   std::vector<Address> nodes_;
   Address last_live_;
-  std::map<std::string, Location> locations_;
+  std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.
 };
 
 }  // namespace varve

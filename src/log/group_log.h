@@ -53,7 +53,7 @@ class LedLogs {
   virtual std::shared_ptr<GroupLog> find(GroupId group) const = 0;
 
   // The share in use, from 0 to 1, of the fullest journal that holds a log led here. Hosts are slowed
-  // from a half upward, so ship sooner and in smaller windows well before that.
+  // from 0.6 upward, so ship sooner and in smaller windows well before that.
   virtual double journal_pressure() const = 0;
 
   // The cluster's clock, which one wild node cannot move.

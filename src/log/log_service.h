@@ -5,26 +5,9 @@
 #include "control/directory.h"
 #include "journal/journal.h"
 #include "log/group_log.h"
+#include "log/health.h"
 
 namespace varve {
-
-struct NodeHealth {
-  NodeName name;
-  Timestamp wall_time;
-  Duration clock_error{};  // Its wall clock, less the cluster's.
-  uint64_t journal_used = 0;
-  uint64_t journal_capacity = 0;
-  bool disk_failed = false;
-  uint32_t groups_led = 0;
-  uint32_t streams_held = 0;  // A draining node can be removed once this is zero.
-  double write_rate = 0;      // Bytes a second into its journal.
-};
-
-// Any role may ask.
-struct HealthRequest {
-  static constexpr std::string_view kMethod = "log.health";
-  using Reply = NodeHealth;
-};
 
 class LogService : public LedLogs {
  public:

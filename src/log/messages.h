@@ -13,6 +13,8 @@ struct Location {
   Address leader;               // Empty while there is none.
   std::vector<Address> copies;  // The leader too.
   std::vector<Address> nodes;   // Some of the cluster's nodes, to ask next time.
+  Epoch epoch;
+  bool leads = false;  // The node that answered is the leader.
 };
 
 // What a splitter that has not restarted knows. It lets a restarted node end the log on its own.
@@ -95,6 +97,7 @@ struct WriteReply {
   bool doubted = false;
   OverloadPolicy on_overload = OverloadPolicy::kSlow;
   Duration max_stall{};
+  double journal_pressure = 0;  // The share in use of the fullest journal. Copying should yield above a half.
 };
 
 // Records with consecutive write ids, or none. Those that the log has already are not applied again.
@@ -106,6 +109,7 @@ struct WriteRequest {
   Session session;
   WriteId acknowledged;  // If the log lacks this one it has lost saved writes, and the answer is kInGap.
   std::vector<Record> records;
+  uint64_t sessions = 0;  // The volume's count when this session began. It tells a lost session from a fenced one.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

@@ -1,0 +1,18 @@
+// Which nodes should hold a log's copies.
+#pragma once
+
+#include "log/context.h"
+
+namespace varve {
+
+struct NodeWishes {
+  size_t count = 0;
+  std::vector<NodeName> given;    // Come first, unasked, and count.
+  std::vector<NodeName> current;  // Kept where they are fit.
+  std::set<NodeName> avoid;       // Taken only if there is no other.
+};
+
+// Up to `count` nodes that answer now: fit ones first, then in different zones, then the least loaded.
+Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes);
+
+}  // namespace varve

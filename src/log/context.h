@@ -1,0 +1,40 @@
+// The parts of a node that all of its logs share.
+#pragma once
+
+#include "log/cluster_clock.h"
+#include "log/copies.h"
+#include "log/peers.h"
+
+namespace varve {
+
+struct LogContext {
+  NodeName self;
+  Kv& kv;
+  Directory& directory;
+  Journal& journal;
+  RpcClient& rpc;
+  Copies copies{journal};
+  Peers peers{directory, rpc};
+  ClusterClock clock{self, directory, peers, rpc};
+
+  // Sends a request of peer_messages.h to a node, which may be this one.
+  template <class Request>
+  Task<typename Request::Reply> ask(NodeName node, Request request, Duration timeout, Lane lane) {
+    if (node == self) co_return co_await copies.handle(std::move(request));
+    co_return co_await rpc.call(directory.address_of(node), std::move(request), timeout, lane);
+  }
+
+  double fullness(const NodeName& node) const { return node == self ? copies.fullness() : peers.fullness(node); }
+
+  bool is_draining(const NodeName& node) const {
+    const NodeInfo* info = directory.nodes().find(node);
+    return info == nullptr || info->draining;
+  }
+
+  // Asks etcd: giving up on a node's records must not rest on a stale mirror.
+  Task<bool> was_removed(NodeName node) const {
+    co_return directory.nodes().find(node) == nullptr && !co_await kv.get(node_key(node));
+  }
+};
+
+}  // namespace varve

@@ -1,0 +1,77 @@
+// The sequencer of one group's log, for as long as this node leads it.
+#pragma once
+
+#include "log/epoch_change.h"
+#include "log/group_log.h"
+#include "log/replicator.h"
+
+namespace varve {
+
+class Leader : public GroupLog {
+ public:
+  Leader(LogContext& context, GroupInfo group, const NewEpoch& first);
+
+  const GroupInfo& group() const override { return group_; }
+  Epoch term() const override { return term_; }
+  bool deposed() const override { return deposed_; }
+  const GroupState& committed() const override { return committed_; }
+  const GroupState& released() const override { return released_; }
+  LogStatus status() const override;
+  Task<std::vector<Record>> read(Position from, size_t max_bytes) override;
+  Task<Timestamp> tick() override;
+  Task<> release(GroupState shipped) override;
+
+  // As of the last record appended, committed or not.
+  const GroupState& head() const { return head_; }
+
+  // append() may be called from the return of wait_for_room() until the caller next waits.
+  // Both waits throw kNotLeader, and the first throws kUnavailable at `deadline`.
+  Task<> wait_for_room(Instant deadline);
+  Position append(Record record);
+  Task<> wait_until_committed(Position position);
+
+  // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
+  Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
+
+  const Placement& placement() const { return placement_; }
+  double fullness() const;
+  double write_rate() const { return written_.rate(); }
+
+  void set_policy(const GroupPolicy& policy) { group_.policy = policy; }
+  void set_write_limit(std::function<std::optional<double>()> limit) { write_limit_ = std::move(limit); }
+  void set_missing_copies(bool missing) { missing_copies_ = missing; }
+
+  // For the supervisor. Once stopped, it commits nothing until it resumes in a new epoch.
+  std::optional<Replicator::Trouble> trouble() const;  // Not set while it is stopped.
+  const std::optional<Loss>& loss() const { return loss_; }
+  LogTail stop();
+  void resume(const NewEpoch& next);
+  void depose();
+
+ private:
+  void require_leading() const;
+  std::vector<Span> committed_spans() const;
+  Task<> note_loss(Position first);
+  Task<> send_trim(NodeName node);
+
+  LogContext& context_;
+  GroupInfo group_;
+  Epoch term_;
+  Placement placement_;
+  GroupState head_;
+  GroupState committed_;
+  GroupState released_;
+  bool deposed_ = false;
+  bool missing_copies_ = false;
+  std::optional<Loss> loss_;
+  std::vector<Record> stopped_tail_;
+  uint64_t since_snapshot_ = 0;
+  RateMeter written_{10s};
+  std::function<std::optional<double>()> write_limit_;
+  Semaphore placement_turn_{1};
+  Signal progress_;
+  std::unique_ptr<Replicator> replicator_;
+  Scope tasks_;
+};
+
+}  // namespace varve

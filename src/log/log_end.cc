@@ -1,0 +1,136 @@
+#include "log/log_end.h"
+
+#include "log/read_span.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kSealTimeout = 2s;
+constexpr size_t kReplayBytes = 8 * kMiB;
+
+using Answers = std::map<NodeName, SealReply>;
+
+// Stops at the first live copy, as one seal is enough: a commit needs every copy.
+Task<Answers> seal(LogContext& context, StreamId stream, const Span& open) {
+  Answers answers;
+  bool found_live = false;
+  Signal changed;
+  Scope asking;
+  std::vector<NodeName> nodes = open.nodes();
+  std::ranges::stable_partition(nodes, [&](const NodeName& node) { return node == context.self; });
+  for (const NodeName& node : nodes) {
+    if (found_live) break;
+    asking.spawn([&, node]() -> Task<> {
+      try {
+        SealReply reply = co_await context.ask(node, SealRequest{stream}, kSealTimeout, Lane::kControl);
+        found_live = found_live || reply.live.has_value();
+        answers[node] = std::move(reply);
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the caller sees who is missing.
+      }
+      changed.notify();
+    });
+  }
+  while (!found_live && asking.size() > 0) co_await changed.wait();
+  asking.cancel();
+  co_return answers;
+}
+
+// A wiped or damaged journal means "unknown", never "empty".
+bool is_believable(const Holder& holder, const SealReply& answer, const Span& open, Position released) {
+  return answer.journal == holder.journal && !answer.may_have_lost_records && (answer.extent || released >= open.first);
+}
+
+// Rebuilds the end from the journals, starting at the newest snapshot or the released state.
+Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement, const GroupState& released,
+                    const Answers& answers) {
+  Span open = placement.open;
+  open.last = {};
+  Position on_two_nodes;
+  Position next = released.position + 1;
+  for (const auto& [node, answer] : answers) {
+    if (!answer.extent) continue;
+    on_two_nodes = std::max(on_two_nodes, std::min(open.last, answer.extent->last));
+    open.last = std::max(open.last, answer.extent->last);
+    next = std::max(next, answer.extent->last_snapshot);
+  }
+  std::vector<Span> spans = placement.closed;
+  if (open.last >= open.first) spans.push_back(open);
+
+  LogEnd end{.tail = {.committed = released}, .from_disks = true};
+  std::deque<Record> tail;
+  bool skipped = next != released.position + 1;
+  while (const Span* span = span_reaching(spans, next)) {
+    auto records = co_await read_span(context, group, *span, std::max(next, span->first), kReplayBytes);
+    if (std::exchange(skipped, false) && records.empty()) {
+      next = released.position + 1;  // The snapshot is damaged, so take the long way up to it.
+      continue;
+    }
+    end.cut_short = records.empty();
+    if (end.cut_short) break;
+    next = records.back().position + 1;
+    const Position committed = std::max({records.back().position - records.back().uncommitted - 1, on_two_nodes,
+                                         placement.open.first});
+    std::ranges::move(records, std::back_inserter(tail));
+    for (; !tail.empty() && tail.front().position <= committed; tail.pop_front()) {
+      end.tail.committed.apply(tail.front());
+    }
+  }
+  end.tail.records.assign(tail.begin(), tail.end());
+  co_return end;
+}
+
+// Whether every splitter that could have been acknowledged has said that this end has all its writes.
+bool splitters_agree(const GroupState& state, const Placement& placement, const Testimonies& testimonies) {
+  return state.attachments == placement.attachments && std::ranges::all_of(state.volumes, [&](const auto& entry) {
+           const auto& [id, volume] = entry;
+           const auto said = testimonies.find(id);
+           return !volume.attached || (said != testimonies.end() && said->second.session == volume.session &&
+                                       said->second.acknowledged <= volume.last_write);
+         });
+}
+
+}  // namespace
+
+GroupState state_at_end(const LogTail& tail) {
+  GroupState state = tail.committed;
+  for (const Record& record : tail.records) state.apply(record);
+  return state;
+}
+
+Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
+                          const GroupState& released, Testimonies testimonies) {
+  const Span& open = placement.open;
+  if (open.epoch == Epoch{}) co_return LogEnd{};
+  Answers answers = co_await seal(context, {group, open.epoch}, open);
+  for (auto& [node, answer] : answers) {
+    if (answer.live) co_return LogEnd{.tail = std::move(*answer.live)};
+  }
+
+  size_t believable = 0;
+  std::optional<NodeName> awaited;
+  for (const Holder& holder : open.holders) {
+    if (const auto answer = answers.find(holder.node); answer != answers.end()) {
+      believable += is_believable(holder, answer->second, open, released.position) ? 1 : 0;
+    } else if (!co_await context.was_removed(holder.node)) {
+      awaited = holder.node;
+    }
+  }
+  const auto keep_waiting = [&] {
+    return Error(ErrorCode::kUnavailable,
+                 "the newest writes may be only on {}, which does not answer: bring it back, or remove it and "
+                 "accept a gap",
+                 awaited.value_or(""));
+  };
+  // Testimony counts only if it was given after the epoch was sealed, which this node's own restart did.
+  if (awaited && !open.is_held_by(context.self)) throw keep_waiting();
+
+  LogEnd end = co_await replay(context, group, placement, released, answers);
+  if (!awaited) {
+    end.doubt = believable >= 2 ? Doubt::kSlight : Doubt::kStrong;
+  } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, testimonies)) {
+    throw keep_waiting();
+  }
+  co_return end;
+}
+
+}  // namespace varve

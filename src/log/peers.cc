@@ -1,0 +1,95 @@
+#include "log/peers.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kPingInterval = 100ms;
+
+// Two timeouts in a row, not one long one, so that a node that was itself paused suspects nobody.
+constexpr Duration kPingTimeout = 500ms;
+constexpr int kFailuresToBeDown = 2;
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kWaitForStragglers = 20ms;
+
+}  // namespace
+
+void Peers::watch(const std::set<NodeName>& nodes) {
+  std::erase_if(watched_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (const NodeName& node : nodes) {
+    const auto [entry, is_new] = watched_.try_emplace(node);
+    if (is_new) entry->second.pinging.spawn(ping(node, entry->second));
+  }
+}
+
+Task<> Peers::ping(NodeName node, Peer& peer) {
+  while (true) {
+    try {
+      peer.health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kPingTimeout);
+      peer.fullness = peer.health->fullness();
+      peer.failures = 0;
+    } catch (const Error&) {
+      peer.failures = std::min(peer.failures + 1, kFailuresToBeDown);
+    }
+    if (peer.failures != 1) co_await sleep_for(kPingInterval);
+  }
+}
+
+bool Peers::is_down(const NodeName& node) const {
+  const auto found = watched_.find(node);
+  return found != watched_.end() && found->second.failures >= kFailuresToBeDown;
+}
+
+const NodeHealth* Peers::health(const NodeName& node) const {
+  const auto found = watched_.find(node);
+  if (found == watched_.end()) return nullptr;
+  const std::optional<NodeHealth>& health = found->second.health;
+  return health ? &*health : nullptr;
+}
+
+double Peers::fullness(const NodeName& node) const {
+  const auto found = watched_.find(node);
+  return found == watched_.end() ? 0 : found->second.fullness;
+}
+
+void Peers::note_fullness(const NodeName& node, double fullness) {
+  if (const auto found = watched_.find(node); found != watched_.end()) found->second.fullness = fullness;
+}
+
+Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough) {
+  std::vector<NodeHealth> answers;
+  size_t awaited = 0;
+  Signal changed;
+  Scope asking;
+  for (const NodeName& node : nodes) {
+    const size_t weight = is_down(node) ? 0 : 1;
+    awaited += weight;
+    asking.spawn([&, node, weight]() -> Task<> {
+      try {
+        NodeHealth health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kProbeTimeout);
+        if (health.name == node) answers.push_back(std::move(health));
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a node that does not answer is left out.
+      }
+      awaited -= weight;
+      changed.notify();
+    });
+  }
+  while (awaited > 0 && answers.size() < enough) co_await changed.wait();
+  const Instant deadline = now() + kWaitForStragglers;
+  while (asking.size() > 0 && (awaited > 0 || answers.size() < enough) && now() < deadline) {
+    co_await changed.wait_for(deadline - now());
+  }
+  asking.cancel();
+  co_return answers;
+}
+
+std::vector<NodeName> Peers::sample(size_t count) const {
+  std::vector<NodeName> nodes;
+  for (const auto& [name, info] : directory_.nodes().all()) nodes.push_back(name);
+  count = std::min(count, nodes.size());
+  for (size_t i = 0; i < count; ++i) std::swap(nodes[i], nodes[i + (runtime().random() % (nodes.size() - i))]);
+  nodes.resize(count);
+  return nodes;
+}
+
+}  // namespace varve

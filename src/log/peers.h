@@ -1,0 +1,49 @@
+// What one node knows of the others. It decides when a failover is tried, never whether one is safe.
+#pragma once
+
+#include <set>
+
+#include "control/directory.h"
+#include "log/health.h"
+#include "net/rpc.h"
+
+namespace varve {
+
+class Peers {
+ public:
+  Peers(Directory& directory, RpcClient& rpc) : directory_(directory), rpc_(rpc) {}
+
+  // Pings exactly these nodes from now on: those that this one shares an open epoch with.
+  void watch(const std::set<NodeName>& nodes);
+
+  // A watched node that has refused two pings, or has been silent for a second.
+  bool is_down(const NodeName& node) const;
+
+  // The last answer of a watched node, or null.
+  const NodeHealth* health(const NodeName& node) const;
+
+  double fullness(const NodeName& node) const;
+  void note_fullness(const NodeName& node, double fullness);
+
+  // Asks these nodes now. Returns soon after `enough` have answered, without waiting for a silent one.
+  Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough);
+
+  // Up to `count` of the listed nodes, at random.
+  std::vector<NodeName> sample(size_t count) const;
+
+ private:
+  struct Peer {
+    std::optional<NodeHealth> health;
+    double fullness = 0;
+    int failures = 0;
+    Scope pinging;
+  };
+
+  Task<> ping(NodeName node, Peer& peer);
+
+  Directory& directory_;
+  RpcClient& rpc_;
+  std::map<NodeName, Peer> watched_;
+};
+
+}  // namespace varve

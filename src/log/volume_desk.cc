@@ -1,0 +1,197 @@
+#include "log/volume_desk.h"
+
+#include "base/names.h"
+
+namespace varve {
+namespace {
+
+// A request that has waited this long is dropped, and its splitter sends it again. That bounds the queue.
+constexpr Duration kLongestWait = 5s;
+
+// How stale the time in an idle splitter's answer may be, if it vouches by that time.
+constexpr Duration kFreshTime = 250ms;
+
+Record about(VolumeId volume, RecordKind kind, Bytes payload = {}) {
+  Record record = make_record(kind, std::move(payload));
+  record.volume = volume;
+  return record;
+}
+
+}  // namespace
+
+VolumeDesk::VolumeDesk(LogContext& context, std::shared_ptr<Leader> leader)
+    : context_(context), leader_(std::move(leader)) {
+  leader_->set_write_limit([this] { return throttle_.limit(); });
+}
+
+VolumeView VolumeDesk::view(const GroupState& state, const Identity& caller, const std::string& name) const {
+  check_name("volume", name);
+  VolumeView result{.group = leader_->group(), .position = state.position, .time = state.time};
+  if (const auto id = state.find_volume(name)) {
+    result.id = *id;
+    result.state = state.volumes.at(*id);
+    if (caller.role == Role::kHost && result.state.host != caller.name) {
+      throw Error(ErrorCode::kDenied, "{}/{} belongs to another host: an administrator can `varve volume move` it",
+                  result.group.name, name);
+    }
+  }
+  return result;
+}
+
+Task<VolumeView> VolumeDesk::handle(Identity caller, DescribeVolumeRequest request) {
+  co_await leader_->tick();
+  co_return view(leader_->committed(), caller, request.volume);
+}
+
+Task<VolumeView> VolumeDesk::handle(Identity caller, AttachRequest request) {
+  const auto turn = co_await membership_turn_.acquire();
+  const auto current = [&] {
+    VolumeView found = view(leader_->head(), caller, request.volume);
+    if (found.state.session != request.replaces && found.state.session != request.session) {
+      throw Error(ErrorCode::kExists, "another splitter has attached {} meanwhile", request.volume);
+    }
+    return found;
+  };
+  if (request.size > kMaxVolumeSize || request.session == Session{}) {
+    throw Error(ErrorCode::kUsage, "{} is over the limit of {} bytes, or has no session", request.volume, kMaxVolumeSize);
+  }
+  if (current().id == VolumeId{} && leader_->head().volumes.size() >= kMaxVolumesInGroup) {
+    throw Error(ErrorCode::kUsage, "a group holds at most {} volumes", kMaxVolumesInGroup);
+  }
+
+  // A recovery from an old disk must know of every splitter that could have been acknowledged.
+  uint64_t attachments = 0;
+  co_await leader_->wait_for_room(now() + kLongestWait);
+  if (!current().state.attached && current().state.session != request.session) {
+    co_await leader_->update_placement([&](Placement& placement) {
+      attachments = ++placement.attachments;
+      return true;
+    });
+    co_await leader_->wait_for_room(now() + kLongestWait);
+  }
+  if (const VolumeView before = current(); before.state.session == request.session) {
+    leader_->append(make_record(RecordKind::kTick));
+  } else {
+    const VolumeId id = before.id == VolumeId{} ? VolumeId{static_cast<uint32_t>(attachments)} : before.id;
+    const Attach details{request.volume, caller.name, request.session, request.size,
+                         std::max(attachments, leader_->head().attachments)};
+    leader_->append(about(id, RecordKind::kAttach, encode(details)));
+  }
+  const VolumeView attached = current();
+  co_await leader_->wait_until_committed(attached.position);
+  co_return attached;
+}
+
+Task<Done> VolumeDesk::handle(Identity caller, ReassignVolumeRequest request) {
+  if (request.host) check_name("host", *request.host);
+  const auto turn = co_await membership_turn_.acquire();
+  co_await leader_->wait_for_room(now() + kLongestWait);
+  const VolumeId id = view(leader_->head(), caller, request.volume).id;
+  if (id == VolumeId{}) {
+    co_await leader_->tick();
+    throw Error(ErrorCode::kNotFound, "{} has no volume {}", leader_->group().name, request.volume);
+  }
+  const Record record = request.host ? about(id, RecordKind::kAssign, Bytes(*request.host)) : about(id, RecordKind::kRetire);
+  co_await leader_->wait_until_committed(leader_->append(record));
+  co_return Done{};
+}
+
+const VolumeState& VolumeDesk::session_of(const Identity& caller, const WriteRequest& request) const {
+  const GroupState& head = leader_->head();
+  const auto lost = [] { return Error(ErrorCode::kInGap, "the cluster has lost writes that it had acknowledged"); };
+  const auto found = head.volumes.find(request.volume);
+  if (found == head.volumes.end()) {
+    if (request.volume > head.last_volume) throw lost();
+    throw Error(ErrorCode::kFenced, "the volume has been retired");
+  }
+  const VolumeState& volume = found->second;
+  if (volume.host != caller.name) throw Error(ErrorCode::kFenced, "the volume belongs to another host");
+  if (volume.session == request.session) {
+    if (request.acknowledged > volume.last_write) throw lost();
+    return volume;
+  }
+  if (request.sessions > volume.sessions || (request.sessions == volume.sessions && volume.session == Session{})) {
+    throw lost();
+  }
+  throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
+}
+
+// Volumes queue here one request each, so they take turns at the group's limit.
+Task<> VolumeDesk::admit(uint64_t bytes, Instant deadline) {
+  const auto turn = co_await admission_turn_.acquire();
+  while (true) {
+    co_await leader_->wait_for_room(deadline);
+    const Duration pause = throttle_.admit(bytes, leader_->fullness(), context_.journal.capacity(),
+                                           leader_->group().policy.on_overload);
+    if (pause == Duration{}) co_return;
+    if (now() >= deadline) throw Error(ErrorCode::kUnavailable, "the journals of {} are full", leader_->group().name);
+    co_await sleep_for(pause);
+  }
+}
+
+// Appends what is new, and returns the answer to give once that is committed.
+Task<WriteReply> VolumeDesk::sequence(const Identity& caller, WriteRequest request) {
+  const Instant deadline = now() + kLongestWait;
+  session_of(caller, request);
+  const auto turn = co_await volume_turns_.try_emplace(request.volume, 1).first->second.acquire();
+
+  const bool is_resend = !request.records.empty();
+  const WriteId last_write = session_of(caller, request).last_write;
+  std::erase_if(request.records, [&](const Record& record) { return record.write <= last_write; });
+  uint64_t bytes = 0;
+  WriteId expected = last_write;
+  for (const Record& record : request.records) {
+    if (record.write != ++expected) throw Error(ErrorCode::kUnavailable, "earlier writes have not arrived");
+    if (record.changes_content()) bytes += record.footprint();
+  }
+  if (bytes > kMaxWriteSize + kMiB) throw Error(ErrorCode::kUsage, "a request holds too many bytes");
+  co_await (bytes > 0 ? admit(bytes, deadline) : leader_->wait_for_room(deadline));
+
+  const GroupState& head = leader_->head();
+  const bool vouches = session_of(caller, request).vouched_until.has_value();
+  for (Record& record : request.records) {
+    const VolumeState& volume = head.volumes.at(request.volume);
+    if (!volume.attached) throw Error(ErrorCode::kFenced, "the volume has been detached");
+    check_record(volume, record);
+    record.volume = request.volume;
+    leader_->append(std::move(record));
+  }
+  // Every acknowledgement rests on a commit made after its request, so a deposed leader gives none.
+  const bool acknowledges = is_resend || last_write > request.acknowledged;
+  if (request.records.empty() && (acknowledges || (vouches && context_.clock.time() - head.time > kFreshTime))) {
+    leader_->append(make_record(RecordKind::kTick));
+  }
+  const VolumeState& volume = head.volumes.at(request.volume);
+  const GroupPolicy& policy = leader_->group().policy;
+  co_return WriteReply{volume.last_write,  head.position,    head.time,          volume.doubt != Doubt::kNone,
+                       policy.on_overload, policy.max_stall, leader_->fullness()};
+}
+
+// The gap must not wait for the splitter to report it: the splitter may die first.
+Task<> VolumeDesk::record_lost_writes(VolumeId volume) {
+  co_await leader_->wait_for_room(now() + kLongestWait);
+  GroupState state = leader_->head();
+  if (!state.volumes.contains(volume) || state.volumes.at(volume).session == Session{}) co_return;
+  state.lose_volume(volume);
+  state.last_news = state.position + 1;
+  leader_->append(make_record(RecordKind::kSnapshot, encode(state)));
+}
+
+Task<WriteReply> VolumeDesk::handle(Identity caller, WriteRequest request) {
+  const VolumeId volume = request.volume;
+  std::optional<Error> verdict;
+  try {
+    const WriteReply reply = co_await sequence(caller, std::move(request));
+    co_await leader_->wait_until_committed(reply.position);
+    co_return reply;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInGap && error.code() != ErrorCode::kFenced) throw;
+    verdict = error;
+  }
+  // A verdict ends the attachment, so only a leader that is still current may give one.
+  if (verdict->code() == ErrorCode::kInGap) co_await record_lost_writes(volume);
+  co_await leader_->tick();
+  throw Error(*verdict);
+}
+
+}  // namespace varve
