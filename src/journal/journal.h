@@ -59,6 +59,9 @@ class Journal {
   // A write or a sync has failed. That is final for this process.
   virtual bool failed() const = 0;
 
+  // Drawn at random when the directory is first used, so a wiped disk shows.
+  virtual uint64_t identity() const = 0;
+
   virtual uint64_t capacity() const = 0;
 
   // What new records cannot use, queued ones included.

@@ -55,8 +55,10 @@ Task<> Attachment::run() {
   while (!failure_) {
     try {
       // No call is outstanding here, so no acknowledgement can contradict the testimony.
-      if (!at) at = co_await cluster_.locate(group_.name, kLocatePatience, {{volume_, session_, progress_.saved}});
-      if (at->group.id != group_.id) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group_.name);
+      if (!at)
+        at = co_await cluster_.locate(group_.name, kLocatePatience, {{volume_, session_, progress_.saved}});
+      if (at->group.id != group_.id)
+        throw Error(ErrorCode::kNotFound, "the group {} was deleted", group_.name);
       at = co_await stream_to(*at);
       continue;
     } catch (const Error& error) {
@@ -123,7 +125,9 @@ Task<> Attachment::send(Address leader, std::vector<Record> batch, Promise<Locat
 
 void Attachment::accept(const WriteReply& reply) {
   quiet_since_ = now();
-  if (reply.saved < progress_.saved || (reply.saved == progress_.saved && reply.position < progress_.position)) return;
+  if (reply.saved < progress_.saved ||
+      (reply.saved == progress_.saved && reply.position < progress_.position))
+    return;
   if (reply.saved - progress_.saved > unsaved_.size()) {
     throw Error(ErrorCode::kFenced, "the log holds writes of this session that it never made");
   }

@@ -38,11 +38,12 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
     return info == nullptr || info->zone.empty() ? "/" + node : info->zone;
   };
   const auto rank = [&](const NodeHealth& health) {
-    const bool unfit = wishes.avoid.contains(health.name) || health.disk_slow || health.fullness() > kNearlyFull;
-    const bool shares_zone =
-        std::ranges::any_of(chosen, [&](const NodeName& node) { return zone_of(node) == zone_of(health.name); });
-    return std::tuple(unfit, context.is_draining(health.name), shares_zone, !contains(wishes.current, health.name),
-                      load_of(health, chosen.empty()));
+    const bool unfit =
+        wishes.avoid.contains(health.name) || health.disk_slow || health.fullness() > kNearlyFull;
+    const bool shares_zone = std::ranges::any_of(
+        chosen, [&](const NodeName& node) { return zone_of(node) == zone_of(health.name); });
+    return std::tuple(unfit, context.is_draining(health.name), shares_zone,
+                      !contains(wishes.current, health.name), load_of(health, chosen.empty()));
   };
   while (chosen.size() < wishes.count && !alive.empty()) {
     const auto best = std::ranges::min_element(alive, {}, rank);

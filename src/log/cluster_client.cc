@@ -46,7 +46,8 @@ class ClusterClient::Search {
   };
 
   void ask(const Address& node) {
-    if (const auto [entry, is_new] = nodes_.try_emplace(node); is_new) tasks_.spawn(poll(node, entry->second));
+    if (const auto [entry, is_new] = nodes_.try_emplace(node); is_new)
+      tasks_.spawn(poll(node, entry->second));
   }
 
   Task<> widen() {
@@ -76,7 +77,8 @@ class ClusterClient::Search {
       } catch (const Error& error) {
         if (!is_passing(error)) found_.fail(std::current_exception());
         last_error_ = error.what();
-        node = {.failing_since = node.failing_since.value_or(asked), .failures = std::min(node.failures + 1, 2)};
+        node = {.failing_since = node.failing_since.value_or(asked),
+                .failures = std::min(node.failures + 1, 2)};
       }
       co_await sleep_for(pause);
     }
@@ -87,7 +89,8 @@ class ClusterClient::Search {
     if (answer.group.id == newest_.group.id && answer.epoch < newest_.epoch) return;
     newest_ = answer;
     if (!answer.leads) {
-      last_error_ = fmt::format("{} has no leader: it needs two nodes, and the nodes' logs say why", question_.group);
+      last_error_ =
+          fmt::format("{} has no leader: it needs two nodes, and the nodes' logs say why", question_.group);
       for (const Address& node : std::vector(answer.copies)) ask(node);
     }
     const bool is_current = current_ && answer.leader == current_->leader;
@@ -108,7 +111,8 @@ class ClusterClient::Search {
   Scope tasks_;
 };
 
-ClusterClient::ClusterClient(RpcClient& rpc, std::vector<Address> seeds) : rpc_(rpc), nodes_(std::move(seeds)) {
+ClusterClient::ClusterClient(RpcClient& rpc, std::vector<Address> seeds)
+    : rpc_(rpc), nodes_(std::move(seeds)) {
   if (nodes_.empty()) throw Error(ErrorCode::kUsage, "the configuration names no node of the cluster");
 }
 
@@ -122,7 +126,8 @@ std::vector<Address> ClusterClient::some_nodes(const std::string& group) const {
   const auto known = locations_.find(group);
   std::vector<Address> nodes = known == locations_.end() ? std::vector<Address>() : known->second.copies;
   const size_t start = runtime().random() % nodes_.size();
-  for (size_t i = 0; i < std::min(kNodesToAsk, nodes_.size()); ++i) nodes.push_back(nodes_[(start + i) % nodes_.size()]);
+  for (size_t i = 0; i < std::min(kNodesToAsk, nodes_.size()); ++i)
+    nodes.push_back(nodes_[(start + i) % nodes_.size()]);
   return nodes;
 }
 
@@ -204,7 +209,8 @@ Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Ad
     } catch (const Error& error) {
       if (!is_passing(error)) throw;
       if (last_live_ == node) last_live_.clear();
-      if (now() + pause >= deadline) throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", error.what());
+      if (now() + pause >= deadline)
+        throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", error.what());
     }
     co_await sleep_for(pause);
   }

@@ -15,7 +15,8 @@ class ClusterClient {
   // group, and kUnavailable after `patience`. A splitter passes its `testimony`.
   Task<Location> locate(std::string group, Duration patience, std::vector<Testimony> testimony = {});
 
-  // Returns once another node leads the group. If `current` stays silent, a host asks the others to take over.
+  // Returns once another node leads the group. If `current` stays silent, a host asks the others to take
+  // over.
   Task<Location> await_successor(Location current);
 
   // Sends `request` to the group's leader, with its `group` field filled in. It is sent again when the

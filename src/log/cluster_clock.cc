@@ -53,7 +53,8 @@ Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
 void ClusterClock::adjust(std::vector<Duration> offsets) {
   const Duration own = own_offset();
   offsets.push_back(own);
-  // A tie goes to the time kept so far, or at first to the earlier clock: a log never comes back from the future.
+  // A tie goes to the time kept so far, or at first to the earlier clock: a log never comes back from the
+  // future.
   if (checked_ && offsets.size() % 2 == 0) offsets.push_back(offset_);
   std::ranges::sort(offsets);
   const Duration median = offsets[(offsets.size() - 1) / 2];

@@ -24,7 +24,9 @@ struct LogContext {
     co_return co_await rpc.call(directory.address_of(node), std::move(request), timeout, lane);
   }
 
-  double fullness(const NodeName& node) const { return node == self ? copies.fullness() : peers.fullness(node); }
+  double fullness(const NodeName& node) const {
+    return node == self ? copies.fullness() : peers.fullness(node);
+  }
 
   bool is_draining(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);

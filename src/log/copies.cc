@@ -125,10 +125,12 @@ void Copies::tidy(GroupId group, const Placement& placement, Position released) 
            (epoch != placement.open.epoch && epoch_count(epoch) <= epoch_count(placement.open.epoch));
   };
   for (const StreamId stream : streams_of(group)) {
-    const bool listed = std::ranges::find(placement.closed, stream.epoch, &Span::epoch) != placement.closed.end();
+    const bool listed =
+        std::ranges::find(placement.closed, stream.epoch, &Span::epoch) != placement.closed.end();
     journal_.trim(stream, is_over(stream.epoch) && !listed ? kEveryPosition : released);
   }
-  std::erase_if(live_, [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
+  std::erase_if(live_,
+                [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
 }
 
 std::set<GroupId> Copies::groups() const {
@@ -142,7 +144,9 @@ double Copies::fullness() const {
   return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
 }
 
-bool Copies::disk_slow() const { return !syncing_since_.empty() && now() - *syncing_since_.begin() > kSlowSync; }
+bool Copies::disk_slow() const {
+  return !syncing_since_.empty() && now() - *syncing_since_.begin() > kSlowSync;
+}
 
 std::vector<StreamId> Copies::streams_of(GroupId group) const {
   std::vector<StreamId> streams;
@@ -154,7 +158,8 @@ std::vector<StreamId> Copies::streams_of(GroupId group) const {
 }
 
 void Copies::need_room(const std::vector<Record>& records, double limit) const {
-  if (static_cast<double>(journal_.used() + footprint(records)) > limit * static_cast<double>(journal_.capacity())) {
+  if (static_cast<double>(journal_.used() + footprint(records)) >
+      limit * static_cast<double>(journal_.capacity())) {
     throw Error(ErrorCode::kNoSpace, "the journal is full");
   }
 }

@@ -100,15 +100,18 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   NewEpoch next{.placement = old.value, .released = released.value};
   const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock.time());
   Span& open = next.placement.open;
-  open = {.epoch = epoch_after(change.from), .first = snapshot.position, .holders = std::vector<Holder>(copies.size())};
+  open = {.epoch = epoch_after(change.from),
+          .first = snapshot.position,
+          .holders = std::vector<Holder>(copies.size())};
   co_await parallel_for(copies.size(), copies.size(), [&](size_t index) -> Task<> {
     const OpenRequest request{{group.id, open.epoch}, snapshot, change.from, end.tail.records};
-    const OpenReply reply = co_await with_timeout(kOpenTimeout, "opening an epoch",
-                                                  context.ask(copies[index], request, kOpenTimeout, Lane::kWrites));
+    const OpenReply reply = co_await with_timeout(
+        kOpenTimeout, "opening an epoch", context.ask(copies[index], request, kOpenTimeout, Lane::kWrites));
     open.holders[index] = {copies[index], reply.journal};
     next.lives[copies[index]] = reply.life;
   });
-  next.placement.closed = close_spans(old.value, end.tail, open.holders, released.value.position, change.loss);
+  next.placement.closed =
+      close_spans(old.value, end.tail, open.holders, released.value.position, change.loss);
 
   const auto swapped = co_await context.kv.commit(
       {.expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
@@ -118,7 +121,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   next.state.apply(snapshot);
   next.continues = change.stop_leading && !change.loss;
   spdlog::info("{}: epoch {} on {}", group.name, epoch_count(open.epoch), fmt::join(copies, ", "));
-  if (change.loss || end.cut_short) spdlog::error("{}: every copy of some writes is lost, so a gap is open", group.name);
+  if (change.loss || end.cut_short)
+    spdlog::error("{}: every copy of some writes is lost, so a gap is open", group.name);
   co_return next;
 }
 

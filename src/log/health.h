@@ -24,7 +24,8 @@ struct NodeHealth {
   double led_rate = 0;  // The part of write_rate that it leads, and so has to ship.
 
   double fullness() const {
-    return journal_capacity == 0 ? 0 : static_cast<double>(journal_used) / static_cast<double>(journal_capacity);
+    return journal_capacity == 0 ? 0
+                                 : static_cast<double>(journal_used) / static_cast<double>(journal_capacity);
   }
 };
 

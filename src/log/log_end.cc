@@ -37,12 +37,13 @@ Task<Answers> seal(LogContext& context, StreamId stream, const Span& open) {
 
 // A wiped or damaged journal means "unknown", never "empty".
 bool is_believable(const Holder& holder, const SealReply& answer, const Span& open, Position released) {
-  return answer.journal == holder.journal && !answer.may_have_lost_records && (answer.extent || released >= open.first);
+  return answer.journal == holder.journal && !answer.may_have_lost_records &&
+         (answer.extent || released >= open.first);
 }
 
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
-Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement, const GroupState& released,
-                    const Answers& answers) {
+Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement,
+                    const GroupState& released, const Answers& answers) {
   Span open = placement.open;
   open.last = {};
   Position on_two_nodes;
@@ -68,8 +69,8 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
     end.cut_short = records.empty();
     if (end.cut_short) break;
     next = records.back().position + 1;
-    const Position committed = std::max({records.back().position - records.back().uncommitted - 1, on_two_nodes,
-                                         placement.open.first});
+    const Position committed = std::max(
+        {records.back().position - records.back().uncommitted - 1, on_two_nodes, placement.open.first});
     std::ranges::move(records, std::back_inserter(tail));
     for (; !tail.empty() && tail.front().position <= committed; tail.pop_front()) {
       end.tail.committed.apply(tail.front());
@@ -81,7 +82,8 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
 
 // Whether every splitter that could have been acknowledged has said that this end has all its writes.
 bool splitters_agree(const GroupState& state, const Placement& placement, const Testimonies& testimonies) {
-  return state.attachments == placement.attachments && std::ranges::all_of(state.volumes, [&](const auto& entry) {
+  return state.attachments == placement.attachments &&
+         std::ranges::all_of(state.volumes, [&](const auto& entry) {
            const auto& [id, volume] = entry;
            const auto said = testimonies.find(id);
            return !volume.attached || (said != testimonies.end() && said->second.session == volume.session &&
@@ -100,7 +102,7 @@ GroupState state_at_end(const LogTail& tail) {
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
                           const GroupState& released, Testimonies testimonies) {
   const Span& open = placement.open;
-  if (open.epoch == Epoch{}) co_return LogEnd{};
+  if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
   Answers answers = co_await seal(context, {group, open.epoch}, open);
   for (auto& [node, answer] : answers) {
     if (answer.live) co_return LogEnd{.tail = std::move(*answer.live)};
@@ -116,10 +118,11 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     }
   }
   const auto keep_waiting = [&] {
-    return Error(ErrorCode::kUnavailable,
-                 "the newest writes may be only on {}, which does not answer: bring it back, or remove it and "
-                 "accept a gap",
-                 awaited.value_or(""));
+    return Error(
+        ErrorCode::kUnavailable,
+        "the newest writes may be only on {}, which does not answer: bring it back, or remove it and "
+        "accept a gap",
+        awaited.value_or(""));
   };
   // Testimony counts only if it was given after the epoch was sealed, which this node's own restart did.
   if (awaited && !open.is_held_by(context.self)) throw keep_waiting();

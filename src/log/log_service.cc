@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kTidyInterval = 5s;
 constexpr size_t kNodesToSuggest = 4;
+constexpr size_t kScanStep = 8 * kMiB;
+constexpr Duration kLongestScan = 100ms;
 
 class RunningLogService : public LogService {
  public:
@@ -34,16 +36,20 @@ class RunningLogService : public LogService {
 
   Timestamp cluster_time() const override { return context_.clock.time(); }
 
-  Task<> create_group(GroupInfo group) override {
+  Task<> create_group(GroupInfo group) override { return continue_group(std::move(group), {}, {}); }
+
+  Task<> continue_group(GroupInfo group, GroupState shipped, KvTransaction also) override {
     check_name("group", group.name);
     const std::vector<NodeName> copies = co_await choose_nodes(context_, {.count = group.policy.copies});
     if (copies.empty()) throw Error(ErrorCode::kUnavailable, "no node can take the group");
-    Placement placement{.group = group.name};
+    Placement placement{.group = group.name, .attachments = shipped.attachments};
     for (const NodeName& node : copies) placement.open.holders.push_back({node});
     const std::string key = group_key(group.name);
-    const auto created =
-        co_await context_.kv.commit({.expect = {{key, {}}, {placement_key(group.id), {}}},
-                                     .changes = {{key, encode(group)}, {placement_key(group.id), encode(placement)}}});
+    also.expect.insert(also.expect.end(), {{key, {}}, {placement_key(group.id), {}}});
+    also.changes.insert(also.changes.end(), {{key, encode(group)},
+                                             {placement_key(group.id), encode(placement)},
+                                             {released_key(group.id), encode(shipped)}});
+    const auto created = co_await context_.kv.commit(std::move(also));
     if (!created && (co_await load<GroupInfo>(context_.kv, key)).value.id != group.id) {
       throw Error(ErrorCode::kExists, "there is already a group {}", group.name);
     }
@@ -60,7 +66,8 @@ class RunningLogService : public LogService {
     also.expect.emplace_back(group_key(group.name), listed.revision);
     also.changes.push_back({group_key(group.name)});
     also.changes.push_back({released_key(group.id)});
-    also.changes.push_back({placement_key(group.id), encode(Placement{.group = group.name, .deleted = true})});
+    also.changes.push_back(
+        {placement_key(group.id), encode(Placement{.group = group.name, .deleted = true})});
     if (!co_await context_.kv.commit(std::move(also))) {
       throw Error(ErrorCode::kUnavailable, "{} changed while it was being deleted: try again", group.name);
     }
@@ -69,21 +76,24 @@ class RunningLogService : public LogService {
  private:
   template <class... Request>
   void serve_copies(RpcServer& server) {
-    (server.handle<Request>({Role::kNode},
-                            [this](const Identity&, Request request) { return context_.copies.handle(std::move(request)); }),
+    (server.handle<Request>(
+         {Role::kNode},
+         [this](const Identity&, Request request) { return context_.copies.handle(std::move(request)); }),
      ...);
   }
 
   template <class Request>
   void serve_at_desk(RpcServer& server, Roles allowed) {
-    server.handle<Request>(std::move(allowed), [this](Identity caller, Request request) -> Task<typename Request::Reply> {
-      const auto desk = supervisor_.find(request.group).desk;
-      co_return co_await desk->handle(std::move(caller), std::move(request));
-    });
+    server.handle<Request>(std::move(allowed),
+                           [this](Identity caller, Request request) -> Task<typename Request::Reply> {
+                             const auto desk = supervisor_.find(request.group).desk;
+                             co_return co_await desk->handle(std::move(caller), std::move(request));
+                           });
   }
 
   void serve_peers(RpcServer& server) {
-    serve_copies<OpenRequest, AppendRequest, SealRequest, FetchRequest, StoreRequest, HoldsRequest, TrimRequest>(server);
+    serve_copies<OpenRequest, AppendRequest, SealRequest, FetchRequest, StoreRequest, HoldsRequest,
+                 TrimRequest>(server);
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
@@ -93,7 +103,8 @@ class RunningLogService : public LogService {
     const Roles readers = {Role::kNode, Role::kAdmin, Role::kOperator};
     const Roles viewers = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer};
     const Roles everyone = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost};
-    server.handle<HealthRequest>(everyone, [this](Identity, HealthRequest) -> Task<NodeHealth> { co_return health(); });
+    server.handle<HealthRequest>(everyone,
+                                 [this](Identity, HealthRequest) -> Task<NodeHealth> { co_return health(); });
     server.handle<LocateRequest>(everyone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(viewers, std::bind_front(&RunningLogService::status, this));
     server.handle<ReadLogRequest>(readers, std::bind_front(&RunningLogService::read, this));
@@ -128,7 +139,8 @@ class RunningLogService : public LogService {
 
   Task<Location> locate(Identity caller, LocateRequest request) {
     const GroupInfo* known = context_.directory.groups().find(request.group);
-    Location location{.group = known != nullptr ? *known : co_await context_.directory.find_group(request.group)};
+    Location location{.group =
+                          known != nullptr ? *known : co_await context_.directory.find_group(request.group)};
     const GroupId id = location.group.id;
     const Placement* placement = supervisor_.placement(id);
     const std::shared_ptr<Leader> leader = supervisor_.led(id).leader;
@@ -148,7 +160,8 @@ class RunningLogService : public LogService {
     }
     if (caller.role == Role::kHost && !location.leads) {
       for (const Testimony& testimony : request.testimony) supervisor_.hear(id, testimony);
-      if (!location.leader.empty() && request.unreachable == location.leader) supervisor_.take_over_unasked(id);
+      if (!location.leader.empty() && request.unreachable == location.leader)
+        supervisor_.take_over_unasked(id);
     }
     co_return location;
   }
@@ -161,9 +174,19 @@ class RunningLogService : public LogService {
 
   Task<std::vector<Record>> read(Identity /*caller*/, ReadLogRequest request) const {
     const auto log = find(request.group);
-    std::vector<Record> records = co_await log->read(request.from, request.max_bytes);
-    for (Record& record : records) {
-      if (request.without_writes && record.kind == RecordKind::kWrite) record.payload = {};
+    if (!request.without_writes) co_return co_await log->read(request.from, request.max_bytes);
+    std::vector<Record> records;
+    size_t bytes = 0;
+    for (const Instant deadline = now() + kLongestScan; bytes < std::min(request.max_bytes, kMaxWriteSize);) {
+      std::vector<Record> more = co_await log->read(request.from, kScanStep);
+      for (Record& record : more) {
+        // A slice would keep the whole of what was read in memory.
+        record.payload = record.kind == RecordKind::kWrite ? Bytes() : Bytes::copy_of(record.payload);
+        bytes += record.footprint();
+        request.from = record.position + 1;
+        records.push_back(std::move(record));
+      }
+      if (more.empty() || now() > deadline) break;
     }
     co_return records;
   }
@@ -186,6 +209,8 @@ class RunningLogService : public LogService {
 
 }  // namespace
 
-std::unique_ptr<LogService> LogService::start(Parts parts) { return std::make_unique<RunningLogService>(parts); }
+std::unique_ptr<LogService> LogService::start(Parts parts) {
+  return std::make_unique<RunningLogService>(parts);
+}
 
 }  // namespace varve

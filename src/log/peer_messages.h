@@ -43,7 +43,8 @@ struct LogTail {
 };
 
 struct SealReply {
-  std::optional<LogTail> live;  // Set if the node has not restarted in this epoch. Only then is its word final.
+  std::optional<LogTail>
+      live;  // Set if the node has not restarted in this epoch. Only then is its word final.
   std::optional<StreamExtent> extent;
   uint64_t journal = 0;
   bool may_have_lost_records = false;

@@ -87,7 +87,8 @@ std::vector<NodeName> Peers::sample(size_t count) const {
   std::vector<NodeName> nodes;
   for (const auto& [name, info] : directory_.nodes().all()) nodes.push_back(name);
   count = std::min(count, nodes.size());
-  for (size_t i = 0; i < count; ++i) std::swap(nodes[i], nodes[i + (runtime().random() % (nodes.size() - i))]);
+  for (size_t i = 0; i < count; ++i)
+    std::swap(nodes[i], nodes[i + (runtime().random() % (nodes.size() - i))]);
   nodes.resize(count);
   return nodes;
 }

@@ -43,7 +43,9 @@ struct Placement {
 // An epoch is a count and a random tag. Rivals may each prepare the next epoch, and the tag keeps their
 // streams apart until etcd has chosen one.
 inline uint64_t epoch_count(Epoch epoch) { return epoch.value >> 32; }
-inline Epoch epoch_after(Epoch epoch) { return {((epoch_count(epoch) + 1) << 32) | (runtime().random() >> 32)}; }
+inline Epoch epoch_after(Epoch epoch) {
+  return {((epoch_count(epoch) + 1) << 32) | (runtime().random() >> 32)};
+}
 
 constexpr std::string_view kPlacementPrefix = "placement/";
 inline std::string id_text(GroupId group) { return fmt::format("{:016x}", group); }

@@ -18,7 +18,8 @@ Task<> mend(LogContext& context, NodeName node, StreamId stream, std::vector<Rec
 
 }  // namespace
 
-Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span span, Position from, size_t max_bytes) {
+Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span span, Position from,
+                                    size_t max_bytes) {
   const StreamId stream{group, span.epoch};
   std::vector<NodeName> nodes = span.nodes();
   std::ranges::stable_sort(nodes, {}, [&](const NodeName& node) {
@@ -44,10 +45,11 @@ Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span spa
   }
   for (const NodeName& node : silent) {
     if (!co_await context.was_removed(node)) {
-      throw Error(ErrorCode::kUnavailable,
-                  "some unshipped writes are only on {}, which does not answer: bring it back, or remove it and "
-                  "accept a gap",
-                  node);
+      throw Error(
+          ErrorCode::kUnavailable,
+          "some unshipped writes are only on {}, which does not answer: bring it back, or remove it and "
+          "accept a gap",
+          node);
     }
   }
   co_return std::vector<Record>{};

@@ -29,7 +29,8 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
       // An append tells for certain whether a copy that seems to have restarted is still in the epoch.
       const NodeHealth* health = context_.peers.health(link.node);
       const bool restarted = health != nullptr && health->life != link.life;
-      if (uncommitted_.empty() && (link.told_committed < committed_ || restarted)) tasks_.spawn(send(link, {}));
+      if (uncommitted_.empty() && (link.told_committed < committed_ || restarted))
+        tasks_.spawn(send(link, {}));
     }
     co_return;
   }));
@@ -65,8 +66,8 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   const uint64_t round = link.round;
   link.told_committed = committed_;
   try {
-    const AppendReply reply = co_await context_.ask(link.node, AppendRequest{stream_, committed_, std::move(batch)},
-                                                    kAppendTimeout, Lane::kWrites);
+    const AppendReply reply = co_await context_.ask(
+        link.node, AppendRequest{stream_, committed_, std::move(batch)}, kAppendTimeout, Lane::kWrites);
     context_.peers.note_fullness(link.node, reply.fullness);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();

@@ -14,7 +14,8 @@ class Replicator {
     std::optional<Instant> sealed_at;
   };
 
-  // `opened` is the epoch's snapshot, and `lives` has its copies. `commit` is called for each record, in order.
+  // `opened` is the epoch's snapshot, and `lives` has its copies. `commit` is called for each record, in
+  // order.
   Replicator(LogContext& context, StreamId stream, Position opened, const std::map<NodeName, uint64_t>& lives,
              std::function<void(const Record&)> commit);
 

@@ -33,10 +33,11 @@ Task<std::optional<uint64_t>> copy_span(LogContext& context, Leader& leader, con
   for (Position next = first_unreleased(leader, span); next <= span.last;
        next = std::max(next, first_unreleased(leader, span))) {
     std::vector<Record> records = co_await read_span(context, leader.group().id, span, next, kCopyBytes);
-    if (records.empty()) co_return std::nullopt;  // Released meanwhile, or lost, which the shipper's read records.
+    if (records.empty())
+      co_return std::nullopt;  // Released meanwhile, or lost, which the shipper's read records.
     next = records.back().position + 1;
-    const uint64_t taker = co_await context.ask(to, StoreRequest{{leader.group().id, span.epoch}, std::move(records)},
-                                                kStoreTimeout, Lane::kBulk);
+    const uint64_t taker = co_await context.ask(
+        to, StoreRequest{{leader.group().id, span.epoch}, std::move(records)}, kStoreTimeout, Lane::kBulk);
     if (journal.value_or(taker) != taker) throw Error(ErrorCode::kUnavailable, "{} was wiped meanwhile", to);
     journal = taker;
   }
@@ -57,7 +58,8 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
     if (sound.size() >= wanted || span.last <= leader.released().position) continue;
     missing = true;
     leader.set_missing_copies(true);
-    const auto chosen = co_await choose_nodes(context, {sound.size() + 1, sound, leader.placement().open.nodes()});
+    const auto chosen =
+        co_await choose_nodes(context, {sound.size() + 1, sound, leader.placement().open.nodes()});
     if (chosen.size() == sound.size()) continue;
     const std::optional<uint64_t> journal = co_await copy_span(context, leader, span, chosen.back());
     if (!journal) continue;

@@ -20,7 +20,8 @@ GroupId id_from(const std::string& text) { return {std::stoull(text, nullptr, 16
 
 }  // namespace
 
-Supervisor::Supervisor(LogContext& context) : context_(context), placements_(context.kv, std::string(kPlacementPrefix)) {
+Supervisor::Supervisor(LogContext& context)
+    : context_(context), placements_(context.kv, std::string(kPlacementPrefix)) {
   for (Signal* changed : {&placements_.changed(), &context.directory.nodes().changed()}) {
     tasks_.spawn([this, changed]() -> Task<> {
       while (true) {
@@ -63,7 +64,8 @@ size_t Supervisor::groups_followed() const {
 
 void Supervisor::hear(GroupId group, const Testimony& testimony) {
   Testimonies& heard = groups_[group].testimonies;
-  if (heard.size() < kMaxVolumesInGroup || heard.contains(testimony.volume)) heard[testimony.volume] = testimony;
+  if (heard.size() < kMaxVolumesInGroup || heard.contains(testimony.volume))
+    heard[testimony.volume] = testimony;
 }
 
 Task<> Supervisor::run() {
@@ -91,7 +93,9 @@ void Supervisor::follow_placements() {
     groups_.try_emplace(id);
     for (const Holder& holder : open.holders) partners.insert(holder.node);
   };
-  const auto is_listed = [&](const Holder& holder) { return context_.directory.nodes().find(holder.node) != nullptr; };
+  const auto is_listed = [&](const Holder& holder) {
+    return context_.directory.nodes().find(holder.node) != nullptr;
+  };
   for (const auto& [key, current] : placements_.all()) {
     if (current.deleted) continue;
     if (current.open.is_held_by(context_.self) || std::ranges::none_of(current.open.holders, is_listed)) {
@@ -107,9 +111,11 @@ void Supervisor::review_led(GroupId id, Group& group) {
   const std::shared_ptr<Leader> leader = group.led.leader;
   const Span& open = leader->placement().open;
   if (const Placement* current = placement(id); current != nullptr) {
-    if (current->deleted || epoch_count(current->open.epoch) > epoch_count(open.epoch)) return stop_leading(group);
+    if (current->deleted || epoch_count(current->open.epoch) > epoch_count(open.epoch))
+      return stop_leading(group);
   }
-  if (const GroupInfo* info = context_.directory.groups().find(leader->group().name); info != nullptr && info->id == id) {
+  if (const GroupInfo* info = context_.directory.groups().find(leader->group().name);
+      info != nullptr && info->id == id) {
     leader->set_policy(info->policy);
   }
   if (now() < group.next_attempt) return;
@@ -125,8 +131,9 @@ void Supervisor::review_led(GroupId id, Group& group) {
 
   if (now() < group.next_improvement) return;
   const bool leaving = context_.is_draining(context_.self) || change.avoid.contains(context_.self);
-  const bool misplaced = !change.avoid.empty() || open.holders.size() != leader->group().policy.copies ||
-                         std::ranges::any_of(open.holders, [&](const Holder& h) { return context_.is_draining(h.node); });
+  const bool misplaced =
+      !change.avoid.empty() || open.holders.size() != leader->group().policy.copies ||
+      std::ranges::any_of(open.holders, [&](const Holder& h) { return context_.is_draining(h.node); });
   if (!leaving && !misplaced) return;
   group.next_improvement = now() + kImprovementInterval;
   change.optional = true;
@@ -137,7 +144,8 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
   const bool orphaned = placement.leader() == context_.self || context_.peers.is_down(placement.leader());
   if (!orphaned) return group.orphaned_at.reset();
   if (!group.orphaned_at) group.orphaned_at = now();
-  const auto place = std::ranges::find(placement.open.holders, context_.self, &Holder::node) - placement.open.holders.begin();
+  const auto place = std::ranges::find(placement.open.holders, context_.self, &Holder::node) -
+                     placement.open.holders.begin();
   if (now() < group.next_attempt || (place > 1 && now() - *group.orphaned_at < kRivalsHeadStart)) return;
   if (!context_.journal.failed()) return attempt(group, lead_next(id, {.from = placement.open.epoch}));
   // This node can still answer a seal, so it finds one that can lead.
@@ -151,7 +159,9 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
 void Supervisor::take_over_unasked(GroupId group) {
   const Placement* current = placement(group);
   Group& entry = groups_[group];
-  if (current == nullptr || entry.turn.in_use() > 0 || now() < entry.next_attempt || context_.journal.failed()) return;
+  if (current == nullptr || entry.turn.in_use() > 0 || now() < entry.next_attempt ||
+      context_.journal.failed())
+    return;
   attempt(entry, lead_next(group, {.from = current->open.epoch}));
 }
 
@@ -164,7 +174,8 @@ void Supervisor::attempt(Group& group, Task<> change) {
       of.last_complaint.clear();
     } catch (const Error& error) {
       const bool is_news = std::exchange(of.last_complaint, error.what()) != error.what();
-      if (is_news && error.code() != ErrorCode::kNotLeader) spdlog::warn("cannot open a new epoch: {}", error.what());
+      if (is_news && error.code() != ErrorCode::kNotLeader)
+        spdlog::warn("cannot open a new epoch: {}", error.what());
       const Duration pause = std::min<Duration>(10ms * ++of.attempts, 250ms);
       of.next_attempt = now() + (pause / 2) + Duration(runtime().random() % pause.count());
     }
@@ -173,10 +184,12 @@ void Supervisor::attempt(Group& group, Task<> change) {
 
 Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   Group& group = groups_.at(id);
-  const auto name = placement(id) != nullptr ? placement(id)->group
-                                             : (co_await load<Placement>(context_.kv, placement_key(id))).value.group;
+  const auto name = placement(id) != nullptr
+                        ? placement(id)->group
+                        : (co_await load<Placement>(context_.kv, placement_key(id))).value.group;
   const GroupInfo* known = context_.directory.groups().find(name);
-  const GroupInfo info = known != nullptr && known->id == id ? *known : co_await context_.directory.find_group(name);
+  const GroupInfo info =
+      known != nullptr && known->id == id ? *known : co_await context_.directory.find_group(name);
   if (info.id != id) throw Error(ErrorCode::kNotLeader, "the group was deleted");
 
   const std::shared_ptr<Leader> incumbent = group.led.leader;

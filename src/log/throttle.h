@@ -17,8 +17,8 @@ class Throttle {
   // Hosts are not slowed below this share of a journal.
   static constexpr double kSlowFrom = 0.6;
 
-  // Returns zero and charges `bytes` if they may be appended now, or else how long to wait before asking again.
-  // `fullness` is the share of the fullest journal in use, and `capacity` about its size.
+  // Returns zero and charges `bytes` if they may be appended now, or else how long to wait before asking
+  // again. `fullness` is the share of the fullest journal in use, and `capacity` about its size.
   Duration admit(uint64_t bytes, double fullness, uint64_t capacity, OverloadPolicy policy);
 
   // Bytes a second, while it holds the group back.

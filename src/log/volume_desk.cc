@@ -31,7 +31,8 @@ VolumeView VolumeDesk::view(const GroupState& state, const Identity& caller, con
     result.id = *id;
     result.state = state.volumes.at(*id);
     if (caller.role == Role::kHost && result.state.host != caller.name) {
-      throw Error(ErrorCode::kDenied, "{}/{} belongs to another host: an administrator can `varve volume move` it",
+      throw Error(ErrorCode::kDenied,
+                  "{}/{} belongs to another host: an administrator can `varve volume move` it",
                   result.group.name, name);
     }
   }
@@ -53,7 +54,8 @@ Task<VolumeView> VolumeDesk::handle(Identity caller, AttachRequest request) {
     return found;
   };
   if (request.size > kMaxVolumeSize || request.session == Session{}) {
-    throw Error(ErrorCode::kUsage, "{} is over the limit of {} bytes, or has no session", request.volume, kMaxVolumeSize);
+    throw Error(ErrorCode::kUsage, "{} is over the limit of {} bytes, or has no session", request.volume,
+                kMaxVolumeSize);
   }
   if (current().id == VolumeId{} && leader_->head().volumes.size() >= kMaxVolumesInGroup) {
     throw Error(ErrorCode::kUsage, "a group holds at most {} volumes", kMaxVolumesInGroup);
@@ -91,14 +93,17 @@ Task<Done> VolumeDesk::handle(Identity caller, ReassignVolumeRequest request) {
     co_await leader_->tick();
     throw Error(ErrorCode::kNotFound, "{} has no volume {}", leader_->group().name, request.volume);
   }
-  const Record record = request.host ? about(id, RecordKind::kAssign, Bytes(*request.host)) : about(id, RecordKind::kRetire);
+  const Record record =
+      request.host ? about(id, RecordKind::kAssign, Bytes(*request.host)) : about(id, RecordKind::kRetire);
   co_await leader_->wait_until_committed(leader_->append(record));
   co_return Done{};
 }
 
 const VolumeState& VolumeDesk::session_of(const Identity& caller, const WriteRequest& request) const {
   const GroupState& head = leader_->head();
-  const auto lost = [] { return Error(ErrorCode::kInGap, "the cluster has lost writes that it had acknowledged"); };
+  const auto lost = [] {
+    return Error(ErrorCode::kInGap, "the cluster has lost writes that it had acknowledged");
+  };
   const auto found = head.volumes.find(request.volume);
   if (found == head.volumes.end()) {
     if (request.volume > head.last_volume) throw lost();
@@ -110,7 +115,8 @@ const VolumeState& VolumeDesk::session_of(const Identity& caller, const WriteReq
     if (request.acknowledged > volume.last_write) throw lost();
     return volume;
   }
-  if (request.sessions > volume.sessions || (request.sessions == volume.sessions && volume.session == Session{})) {
+  if (request.sessions > volume.sessions ||
+      (request.sessions == volume.sessions && volume.session == Session{})) {
     throw lost();
   }
   throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
@@ -124,7 +130,8 @@ Task<> VolumeDesk::admit(uint64_t bytes, Instant deadline) {
     const Duration pause = throttle_.admit(bytes, leader_->fullness(), context_.journal.capacity(),
                                            leader_->group().policy.on_overload);
     if (pause == Duration{}) co_return;
-    if (now() >= deadline) throw Error(ErrorCode::kUnavailable, "the journals of {} are full", leader_->group().name);
+    if (now() >= deadline)
+      throw Error(ErrorCode::kUnavailable, "the journals of {} are full", leader_->group().name);
     co_await sleep_for(pause);
   }
 }
@@ -158,7 +165,8 @@ Task<WriteReply> VolumeDesk::sequence(const Identity& caller, WriteRequest reque
   }
   // Every acknowledgement rests on a commit made after its request, so a deposed leader gives none.
   const bool acknowledges = is_resend || last_write > request.acknowledged;
-  if (request.records.empty() && (acknowledges || (vouches && context_.clock.time() - head.time > kFreshTime))) {
+  if (request.records.empty() &&
+      (acknowledges || (vouches && context_.clock.time() - head.time > kFreshTime))) {
     leader_->append(make_record(RecordKind::kTick));
   }
   const VolumeState& volume = head.volumes.at(request.volume);
