@@ -80,8 +80,10 @@ class HttpWorker {
   // A token bucket, emptied by the most urgent and then the oldest transfer that can use it.
   void share_upload_rate() {
     const Instant time = std::chrono::steady_clock::now();
-    const double elapsed = to_seconds(time - std::exchange(refilled_, time));
     const auto rate = static_cast<double>(link_.upload_rate);
+    // Resuming a transfer ends the next poll at once, so smaller grants would spin.
+    if (rate != 0 && time - refilled_ < kCapTick) return;
+    const double elapsed = to_seconds(time - std::exchange(refilled_, time));
     const double burst = std::max(rate * to_seconds(10 * kCapTick), 16.0 * kKiB);
     tokens_ = std::min(tokens_ + rate * elapsed, burst);
     for (const Running& one : running_) {
