@@ -82,12 +82,13 @@ struct Activity {
 struct Span {
   Checkpoint base;
   std::vector<SegmentRef> segments;
-  // Set once it is closed: the base of the span that followed. Thinning may drop that span, and the last
+  // Once it is closed: the base of the span that followed. Thinning may drop that span, and the last
   // segments of this one.
   Mark end;
   std::map<VolumeId, Activity> activity;
 
-  bool is_whole() const { return end == Mark{} || (!segments.empty() && segments.back().last == end); }
+  bool is_open() const { return end == Mark{}; }
+  const Mark& last() const { return segments.empty() ? base.mark : segments.back().last; }
 };
 
 // An object that lists closed spans, in order.

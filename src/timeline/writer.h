@@ -18,8 +18,8 @@ struct TimelineChores {
   uint64_t span_weight = 256 * kKiB;
   size_t block_entries = 2048;
 
-  Semaphore checkpoints{2};
-  Semaphore small_merges{2};
+  Semaphore checkpoints{600 * kKiB};  // Counts extents, as does the next.
+  Semaphore small_merges{600 * kKiB};
   Semaphore large_merges{1};
 };
 
@@ -41,7 +41,8 @@ class TimelineWriter {
   // Keeps only the moments that both `timeline` and `keep` retain.
   Task<Timeline> thin(Timeline timeline, Retention keep);
 
-  // The first id drawn by background work that a later call may yet adopt. It and later ones are no orphans.
+  // The first id drawn by background work that the next call may adopt. It and later ones are no orphans,
+  // so ask before that call, and hold the answer until its result is committed or dropped.
   std::optional<ObjectId> first_pending() const;
 
  private:

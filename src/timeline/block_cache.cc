@@ -1,0 +1,84 @@
+#include "timeline/block_cache.h"
+
+#include "base/scope.h"
+#include "timeline/objects.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kBlocksInRequest = 32;
+
+bool follows(const BlockRef& next, const BlockRef& last) {
+  return next.object == last.object && next.offset == last.offset + last.length;
+}
+
+}  // namespace
+
+Task<BlockCache::Blocks> BlockCache::get(std::vector<BlockRef> refs, uint8_t height) {
+  Blocks blocks(refs.size());
+  while (true) {
+    std::vector<std::pair<size_t, size_t>> runs;  // The first and the count of the refs that this call loads.
+    bool missing = false;
+    for (size_t i = 0; i < refs.size(); ++i) {
+      if (!blocks[i]) blocks[i] = find(refs[i]);
+      missing = missing || !blocks[i];
+      if (blocks[i] || !loading_.insert(refs[i]).second) continue;
+      if (runs.empty() || runs.back().first + runs.back().second != i || !follows(refs[i], refs[i - 1]) ||
+          runs.back().second == kBlocksInRequest) {
+        runs.emplace_back(i, 0);
+      }
+      ++runs.back().second;
+    }
+    if (!missing) co_return blocks;
+    if (runs.empty()) {
+      co_await loaded_.wait();
+      continue;
+    }
+    const Defer release([&] {
+      for (const auto& [first, count] : runs) {
+        for (size_t i = first; i < first + count; ++i) loading_.erase(refs[i]);
+      }
+      loaded_.notify();
+    });
+    co_await parallel_for(runs.size(), runs.size(), [&](size_t run) -> Task<> {
+      size_t i = runs[run].first;
+      for (auto& block : co_await fetch(std::span(refs).subspan(i, runs[run].second), height)) {
+        keep(refs[i], block);
+        blocks[i++] = std::move(block);
+      }
+    });
+  }
+}
+
+Task<BlockCache::Blocks> BlockCache::fetch(std::span<const BlockRef> adjacent, uint8_t height) {
+  const uint32_t start = adjacent.front().offset;
+  const ByteRange range{start, adjacent.back().offset + adjacent.back().length - start};
+  const Bytes content = co_await get_object(bucket_, adjacent.front().object, range);
+  co_return co_await offload(Pool::kCompute, [&] {
+    Blocks blocks;
+    for (const BlockRef& ref : adjacent) {
+      const Bytes sealed = content.slice(ref.offset - start, ref.length);
+      blocks.push_back(
+          std::make_shared<Block>(decode_block(open_block(bucket_.key, ref.object, ref.offset, sealed), height)));
+    }
+    return blocks;
+  });
+}
+
+std::shared_ptr<const Block> BlockCache::find(const BlockRef& ref) {
+  const auto found = by_ref_.find(ref);
+  if (found == by_ref_.end()) return nullptr;
+  by_use_.splice(by_use_.begin(), by_use_, found->second);
+  return found->second->second;
+}
+
+void BlockCache::keep(const BlockRef& ref, std::shared_ptr<const Block> block) {
+  memory_ += block->memory();
+  by_ref_[ref] = by_use_.emplace(by_use_.begin(), ref, std::move(block));
+  for (; memory_ > capacity_ && by_use_.size() > 1; by_use_.pop_back()) {
+    memory_ -= by_use_.back().second->memory();
+    by_ref_.erase(by_use_.back().first);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,115 @@
+#include "timeline/changes.h"
+
+#include <bitset>
+
+namespace varve {
+namespace {
+
+// Of 256 random bytes about 162 differ, and fewer than 140 almost never. Text and tables have under 100.
+bool looks_random(ByteView content) {
+  constexpr size_t kSample = 256;
+  constexpr size_t kRun = 32;
+  if (content.size() < kSample) return false;
+  std::bitset<256> seen;
+  const size_t stride = content.size() / (kSample / kRun);
+  for (size_t i = 0; i < kSample; ++i) seen.set(content[(i / kRun * stride) + (i % kRun)]);
+  return seen.count() >= 140;
+}
+
+Change cut_off(Change::Kind kind, VolumeId volume, const Mark& mark, uint64_t size) {
+  return {.kind = kind, .volume = volume, .mark = mark, .offset = size, .length = kMaxVolumeSize - size};
+}
+
+// A snapshot that follows lost records may differ in any way.
+void add_differences(const GroupState& before, const GroupState& after, Changes& out) {
+  const Mark mark{after.time, after.position};
+  for (const auto& [id, volume] : before.volumes) {
+    if (!after.volumes.contains(id)) out.list.push_back(cut_off(Change::Kind::kRetire, id, mark, 0));
+  }
+  for (const auto& [id, volume] : after.volumes) {
+    const auto old = before.volumes.find(id);
+    if (old == before.volumes.end() || old->second.name != volume.name) {
+      out.list.push_back({.kind = Change::Kind::kAdd, .volume = id, .mark = mark, .length = volume.size});
+      out.names.push_back(volume.name);
+    } else if (old->second.size != volume.size) {
+      out.list.push_back(cut_off(Change::Kind::kResize, id, mark, volume.size));
+    }
+  }
+}
+
+}  // namespace
+
+void Changes::add(GroupState& state, const Record& record, std::span<const Piece> recipe) {
+  if (record.kind == RecordKind::kSnapshot || record.kind == RecordKind::kAttach ||
+      record.kind == RecordKind::kRetire) {
+    GroupState before;
+    before.volumes = state.volumes;
+    state.apply(record);
+    add_differences(before, state, *this);
+    return;
+  }
+  state.apply(record);
+  const Mark mark{record.time, record.position};
+  if (record.kind == RecordKind::kResize) {
+    list.push_back(cut_off(Change::Kind::kResize, record.volume, mark, record.length));
+  } else if (record.changes_content()) {
+    const bool is_write = record.kind == RecordKind::kWrite;
+    uint64_t covered = 0;
+    for (const Piece& piece : recipe) {
+      invariant(piece.length > 0, "no piece is empty");
+      pieces.push_back(piece.is_zeros() ? Piece{.length = piece.length} : piece);
+      covered += piece.length;
+    }
+    invariant(covered == (is_write ? record.length : 0), "a recipe covers its write");
+    list.push_back({.kind = is_write ? Change::Kind::kWrite : Change::Kind::kZero,
+                    .is_copy = record.is_copy,
+                    .looks_random = looks_random(record.payload),
+                    .volume = record.volume,
+                    .mark = mark,
+                    .offset = record.offset,
+                    .length = record.length,
+                    .pieces = static_cast<uint32_t>(recipe.size())});
+  }
+}
+
+void count_activity(const Change& change, Activity& activity) {
+  if (change.kind != Change::Kind::kWrite || change.is_copy) return;
+  ++activity.writes;
+  activity.bytes += change.length;
+  if (change.looks_random) activity.random_bytes += change.length;
+}
+
+void Replay::apply(const Changes& changes, const Mark& until, const Mark& after) {
+  std::span<const Piece> pieces = changes.pieces;
+  auto name = changes.names.begin();
+  for (const Change& change : changes.list) {
+    if (!until.includes(change.mark)) break;
+    if (!after.includes(change.mark)) {
+      if (change.kind == Change::Kind::kAdd) volumes_[change.volume] = {*name, change.length};
+      apply(change, pieces.first(change.pieces));
+    }
+    if (change.kind == Change::Kind::kAdd) ++name;
+    pieces = pieces.subspan(change.pieces);
+  }
+  constexpr size_t kSlack = 512 * kKiB;
+  if (extents_.size() > (2 * flat_size_) + kSlack) {
+    extents_ = flatten_extents(extents_);
+    flat_size_ = extents_.size();
+  }
+}
+
+void Replay::apply(const Change& change, std::span<const Piece> recipe) {
+  if (change.kind == Change::Kind::kResize) volumes_[change.volume].size = change.offset;
+  if (change.kind == Change::Kind::kRetire) volumes_.erase(change.volume);
+  Extent extent{.volume = change.volume, .offset = change.offset, .length = change.length};
+  if (change.kind == Change::Kind::kAdd) extent.length = kMaxVolumeSize;
+  if (change.kind != Change::Kind::kWrite && extent.length > 0) extents_.push_back(extent);
+  for (const Piece& piece : recipe) {
+    extent.length = piece.length;
+    extent.piece = piece.is_zeros() ? Piece{} : piece;
+    extents_.push_back(extent);
+    extent.offset += piece.length;
+  }
+}
+
+}  // namespace varve
