@@ -37,7 +37,7 @@ Extents flatten_extents(const Extents& oldest_first) {
   std::vector<Start> starts;
   starts.reserve(oldest_first.size());
   for (const Extent& extent : oldest_first) starts.push_back({extent.first(), starts.size()});
-  std::ranges::stable_sort(starts, {}, &Start::spot);
+  std::ranges::sort(starts, {}, &Start::spot);
 
   Extents flat;
   flat.reserve(oldest_first.size());
