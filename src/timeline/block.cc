@@ -50,7 +50,8 @@ Bytes encode_leaf(std::span<const Extent> extents) {
   for (const Extent& extent : extents) {
     const auto length = static_cast<int64_t>(extent.length);
     out.put(kVolume, extent.volume - last.volume);
-    out.put_size(kGap, static_cast<int64_t>(extent.offset - (extent.volume == last.volume ? last.offset : 0)));
+    out.put_size(kGap,
+                 static_cast<int64_t>(extent.offset - (extent.volume == last.volume ? last.offset : 0)));
     out.put_size(kLength, length);
     out.put_size(kSkip, extent.skip);
     out.put_size(kLeftOver, extent.is_zeros() ? 0 : extent.piece.length - extent.skip - length);

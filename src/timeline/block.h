@@ -16,7 +16,9 @@ struct Block {
   Extents extents;
   std::vector<Child> children;
 
-  size_t memory() const { return (extents.size() * sizeof(Extent)) + (children.size() * sizeof(Child)) + 256; }
+  size_t memory() const {
+    return (extents.size() * sizeof(Extent)) + (children.size() * sizeof(Child)) + 256;
+  }
 };
 
 Bytes encode_leaf(std::span<const Extent> extents);

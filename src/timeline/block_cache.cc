@@ -58,8 +58,8 @@ Task<BlockCache::Blocks> BlockCache::fetch(std::span<const BlockRef> adjacent, u
     Blocks blocks;
     for (const BlockRef& ref : adjacent) {
       const Bytes sealed = content.slice(ref.offset - start, ref.length);
-      blocks.push_back(
-          std::make_shared<Block>(decode_block(open_block(bucket_.key, ref.object, ref.offset, sealed), height)));
+      blocks.push_back(std::make_shared<Block>(
+          decode_block(open_block(bucket_.key, ref.object, ref.offset, sealed), height)));
     }
     return blocks;
   });

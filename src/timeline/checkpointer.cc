@@ -19,7 +19,8 @@ constexpr uint64_t kExtentsInScan = 256 * kKiB;
 constexpr uint64_t kLargeMerge = 16 * kMiB;
 
 // How many of the segments make `spans` full spans, if they do.
-std::optional<size_t> fill(const std::vector<SegmentRef>& segments, const TimelineChores& chores, size_t spans) {
+std::optional<size_t> fill(const std::vector<SegmentRef>& segments, const TimelineChores& chores,
+                           size_t spans) {
   uint64_t weight = 0;
   for (size_t count = 1; count <= segments.size(); ++count) {
     weight += segments[count - 1].weight;

@@ -11,7 +11,8 @@ constexpr size_t kObjectSize = 8 * kMiB;
 
 }  // namespace
 
-LayerWriter::LayerWriter(Bucket bucket, std::function<ObjectId()> next_id, size_t block_entries, bool is_bottom)
+LayerWriter::LayerWriter(Bucket bucket, std::function<ObjectId()> next_id, size_t block_entries,
+                         bool is_bottom)
     : bucket_(bucket), next_id_(std::move(next_id)), block_entries_(block_entries), is_bottom_(is_bottom) {}
 
 Task<> LayerWriter::add(const Extents& extents) {

@@ -22,7 +22,8 @@ class LayerWriter {
  private:
   Task<> write_leaves(bool all);
   Task<> write_branch(size_t height);
-  Task<> write_blocks(size_t height, std::vector<SpotRange> ranges, std::function<Bytes(size_t)> encode_block);
+  Task<> write_blocks(size_t height, std::vector<SpotRange> ranges,
+                      std::function<Bytes(size_t)> encode_block);
   Task<> put_object();
 
   Bucket bucket_;

@@ -63,8 +63,9 @@ Task<> for_each_segment(Bucket bucket, std::span<const SegmentRef> segments,
       weight += segments[sealed.size()].weight;
       sealed.emplace_back();
     }
-    co_await parallel_for(sealed.size(), sealed.size(),
-                          [&](size_t i) -> Task<> { sealed[i] = co_await get_object(bucket, segments[i].id); });
+    co_await parallel_for(sealed.size(), sealed.size(), [&](size_t i) -> Task<> {
+      sealed[i] = co_await get_object(bucket, segments[i].id);
+    });
     for (size_t i = 0; i < sealed.size(); ++i) {
       co_await offload(Pool::kCompute, [&] {
         use(unpack_segment(decode<Segment>(open_block(bucket.key, segments[i].id, 0, sealed[i]))));

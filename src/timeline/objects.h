@@ -19,14 +19,16 @@ Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<ByteRange> rang
 // An object that is one plain struct.
 template <class T>
 Task<> put_value(Bucket bucket, ObjectId id, const T& value) {
-  Chain sealed{co_await offload(Pool::kCompute, [&] { return seal_block(bucket.key, id, 0, encode(value), true); })};
+  Chain sealed{
+      co_await offload(Pool::kCompute, [&] { return seal_block(bucket.key, id, 0, encode(value), true); })};
   co_await bucket.store.put(timeline_key(id), std::move(sealed), Urgency::kMetadata);
 }
 
 template <class T>
 Task<T> get_value(Bucket bucket, ObjectId id) {
   const Bytes sealed = co_await get_object(bucket, id);
-  co_return co_await offload(Pool::kCompute, [&] { return decode<T>(open_block(bucket.key, id, 0, sealed)); });
+  co_return co_await offload(Pool::kCompute,
+                             [&] { return decode<T>(open_block(bucket.key, id, 0, sealed)); });
 }
 
 Task<SegmentRef> put_segment(Bucket bucket, ObjectId id, const Changes& changes);

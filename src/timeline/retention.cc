@@ -70,7 +70,8 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   for (const RetentionTier& tier : policy.keep) {
     if (tier.every <= 0s) continue;
     // A period's point stays until the whole period is too old.
-    auto point = point_at_or_after(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every), state, kept);
+    auto point =
+        point_at_or_after(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every), state, kept);
     for (; point && *point < plan.all_since;
          point = point_at_or_after(start_of_period(*point, tier.every) + tier.every, state, kept)) {
       plan.points.push_back(*point);

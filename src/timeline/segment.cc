@@ -43,7 +43,9 @@ class Streams {
   std::array<uint64_t, kNone> ends_{};
 };
 
-uint64_t nanoseconds_of(const Mark& mark) { return static_cast<uint64_t>(mark.time.time_since_epoch().count()); }
+uint64_t nanoseconds_of(const Mark& mark) {
+  return static_cast<uint64_t>(mark.time.time_since_epoch().count());
+}
 
 // Leaders stamp whole microseconds, and count up from one for records that share it.
 void put_mark(ColumnsWriter& out, const Mark& last, const Mark& mark) {

@@ -14,7 +14,8 @@ Task<> Touched::add_shipped(BlockCache& cache, const Timeline& timeline) {
   co_await for_each_span(cache.bucket(), timeline, after_, until_, [&](const Span& span) -> Task<> {
     if (!after_.includes(span.base.mark) && reached != span.base.mark) {
       const bool by_position = after_.time == Timestamp::max();
-      co_await add_layers(cache, span.base, std::max(reached.position, by_position ? after_.position : Position{}));
+      co_await add_layers(cache, span.base,
+                          std::max(reached.position, by_position ? after_.position : Position{}));
     }
     std::vector<SegmentRef> segments;
     std::ranges::copy_if(segments_between(span, after_, until_), std::back_inserter(segments),

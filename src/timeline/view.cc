@@ -52,8 +52,9 @@ Task<Scan> View::scan(BlockCache& cache, SpotRange range) const {
     co_return Scan{{top->cut_to(range)}, range.to};
 
   std::vector<std::vector<Child>> leaves(layers.size());
-  co_await parallel_for(layers.size(), layers.size(),
-                        [&](size_t i) -> Task<> { leaves[i] = co_await find_leaves(cache, layers[i], range); });
+  co_await parallel_for(layers.size(), layers.size(), [&](size_t i) -> Task<> {
+    leaves[i] = co_await find_leaves(cache, layers[i], range);
+  });
   limit_leaves(leaves, range);
   std::vector<BlockRef> refs;
   for (const auto& layer : leaves) {
@@ -68,7 +69,8 @@ Task<Scan> View::scan(BlockCache& cache, SpotRange range) const {
     append_within(recent, range, stacked);
     return Scan{flatten_extents(stacked), range.to};
   };
-  const bool is_small = range.from.volume == range.to.volume && range.to.offset - range.from.offset < kFewExtents * 512;
+  const bool is_small =
+      range.from.volume == range.to.volume && range.to.offset - range.from.offset < kFewExtents * 512;
   if (is_small) co_return merge();
   co_return co_await offload(Pool::kCompute, merge);
 }
@@ -82,7 +84,8 @@ Task<> View::scan_all(BlockCache& cache, SpotRange range, std::function<Task<>(E
 }
 
 Task<View> OpenView::finish() const {
-  co_return View{replay.volumes(), layers, co_await offload(Pool::kCompute, [&] { return replay.take_extents(); })};
+  co_return View{replay.volumes(), layers,
+                 co_await offload(Pool::kCompute, [&] { return replay.take_extents(); })};
 }
 
 Task<OpenView> open_view(BlockCache& cache, const Timeline& timeline, Mark mark) {
@@ -91,7 +94,9 @@ Task<OpenView> open_view(BlockCache& cache, const Timeline& timeline, Mark mark)
     span = holder;
     co_return;
   });
-  const auto reaches = [&](const Mark& last) { return last.time >= mark.time || last.position >= mark.position; };
+  const auto reaches = [&](const Mark& last) {
+    return last.time >= mark.time || last.position >= mark.position;
+  };
   if (!span || !(span->is_open() || reaches(span->last())))
     throw Error(ErrorCode::kNotRetained, "that moment has been thinned away");
 

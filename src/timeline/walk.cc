@@ -19,7 +19,8 @@ class Walk {
   Task<> visit(const Span& span) {
     for (const SegmentRef& segment : span.segments) visitor_.object(segment.id);
     for (const LayerRef& layer : span.base.layers) {
-      if (std::ranges::find(last_layers_, layer) == last_layers_.end()) co_await visit_tree(layer.root, layer.height);
+      if (std::ranges::find(last_layers_, layer) == last_layers_.end())
+        co_await visit_tree(layer.root, layer.height);
     }
     last_layers_ = span.base.layers;
     if (visitor_.pieces) co_await visit_pieces(span);
@@ -63,7 +64,8 @@ class Walk {
     Position reached = std::max(seen_, span.base.mark.position);
     co_await offload(Pool::kCompute, [&] {
       for (const Changes& changes : segments) {
-        const auto later = std::ranges::upper_bound(changes.list, time, {}, [](auto& c) { return c.mark.time; });
+        const auto later =
+            std::ranges::upper_bound(changes.list, time, {}, [](auto& c) { return c.mark.time; });
         if (later == changes.list.begin() || std::prev(later)->mark.position <= seen_) continue;
         opened.replay.apply(changes, {time}, seen());
         reached = std::prev(later)->mark.position;

@@ -62,7 +62,8 @@ Task<Timeline> TimelineWriter::thin(Timeline timeline, Retention keep) {
   const Retention had = co_await load_retention(work_->bucket, timeline);
   const Timestamp asked_since = keep.all_since;
   keep.all_since = std::max(had.all_since, std::min(keep.all_since, timeline.end.time));
-  std::ranges::copy_if(had.points, std::back_inserter(keep.points), [&](Timestamp at) { return at >= asked_since; });
+  std::ranges::copy_if(had.points, std::back_inserter(keep.points),
+                       [&](Timestamp at) { return at >= asked_since; });
   std::erase_if(keep.points, [&](Timestamp at) { return at >= keep.all_since || !had.keeps(at); });
   std::ranges::sort(keep.points);
   keep.points.erase(std::ranges::unique(keep.points).begin(), keep.points.end());
