@@ -1,0 +1,169 @@
+#include "net/tls_network.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/event_loop.h"
+#include "base/scope.h"
+#include "config/pki.h"
+
+namespace varve {
+namespace {
+
+using boost::asio::ip::tcp;
+
+Bytes pattern(size_t size) {
+  std::vector<uint8_t> bytes(size);
+  for (size_t i = 0; i < size; ++i) bytes[i] = (i * 31) + (i >> 9) + size;
+  return Bytes(std::move(bytes));
+}
+
+template <class T>
+Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
+  try {
+    co_await task;
+  } catch (const Error& error) {
+    co_return error.code();
+  }
+  co_return std::nullopt;
+}
+
+class Tls : public testing::Test {
+ protected:
+  TlsCredentials issue(const std::string& role, Duration lifetime = 1h) const {
+    return issue_by(authority, role, lifetime);
+  }
+
+  TlsCredentials issue_by(const KeyPair& signer, const std::string& role, Duration lifetime = 1h) const {
+    const KeyPair pair = issue_certificate(signer, {"the-" + role, role, {"127.0.0.1"}}, lifetime);
+    return {authority.certificate, pair.certificate, pair.key};
+  }
+
+  Task<> link() {
+    listener = server.listen(address);
+    near = co_await client.connect(address);
+    far = co_await listener->accept();
+  }
+
+  Task<std::optional<ErrorCode>> try_pair(TlsCredentials serving, TlsCredentials calling) const {
+    const auto other = TlsNetwork(serving).listen(address);
+    co_return co_await failure_of(TlsNetwork(calling).connect(address));
+  }
+
+  EventLoop loop;
+  const tcp::endpoint endpoint =
+      tcp::acceptor(loop.context(), {boost::asio::ip::address_v4::loopback(), 0}).local_endpoint();
+  const Address address = fmt::format("127.0.0.1:{}", endpoint.port());
+  const KeyPair authority = create_authority("test");
+  const TlsCredentials host = issue("host");
+  TlsNetwork server{issue("node")};
+  TlsNetwork client{host};
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Connection> near;
+  std::unique_ptr<Connection> far;
+};
+
+TEST_F(Tls, EachSideLearnsWhoTheOtherIs) {
+  loop.run([&] { return link(); });
+  EXPECT_EQ(near->peer().name, "the-node");
+  EXPECT_EQ(near->peer().role, Role::kNode);
+  EXPECT_EQ(far->peer().name, "the-host");
+  EXPECT_EQ(far->peer().role, Role::kHost);
+}
+
+TEST_F(Tls, CarriesMessagesOfEverySizeInOrderBothWaysAtOnce) {
+  std::vector<size_t> sizes{0, 1, 16379, 16380, 16384, 16385, 0, 33 * kMiB, 5, 300 * kKiB};
+  for (size_t i = 0; i < 3000; ++i) sizes.push_back(i * 7 % 9000);
+  loop.run([&]() -> Task<> {
+    co_await link();
+    for (const size_t size : sizes) {
+      const Bytes message = pattern(size);
+      near->send({message.slice(0, size / 3), {}, message.slice(size / 3)});
+      far->send({message});
+    }
+    co_await parallel_for(2, 2, [&](size_t side) -> Task<> {
+      for (const size_t size : sizes)
+        EXPECT_TRUE(co_await (side == 0 ? near : far)->receive() == pattern(size));
+    });
+    EXPECT_EQ(near->unsent_bytes(), 0U);
+  });
+}
+
+TEST_F(Tls, ACancelledReceiveLosesNothing) {
+  loop.run([&]() -> Task<> {
+    co_await link();
+    near->send({pattern(20 * kMiB)});
+    std::optional<Bytes> message;
+    while (!message) {
+      co_await failure_of(with_timeout(200us, "waiting", [](Connection& from, auto& into) -> Task<> {
+        into = co_await from.receive();
+      }(*far, message)));
+    }
+    EXPECT_TRUE(message == pattern(20 * kMiB));
+  });
+}
+
+TEST_F(Tls, AClosedPeerOrPortIsUnavailable) {
+  loop.run([&]() -> Task<> {
+    co_await link();
+    far.reset();
+    listener.reset();
+    near->send({pattern(10 * kMiB)});
+    EXPECT_EQ(co_await failure_of(near->receive()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(near->receive()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(client.connect(address)), ErrorCode::kUnavailable);
+  });
+}
+
+TEST_F(Tls, DeniesStrangersExpiredCertificatesAndServersThatAreNotNodes) {
+  const KeyPair stranger = create_authority("test");
+  loop.run([&]() -> Task<> {
+    EXPECT_EQ(co_await try_pair(issue("node"), issue("admin")), std::nullopt);
+    EXPECT_EQ(co_await try_pair(issue("node"), issue_by(stranger, "admin")), ErrorCode::kDenied);
+    EXPECT_EQ(co_await try_pair(issue_by(stranger, "node"), host), ErrorCode::kDenied);
+    EXPECT_EQ(co_await try_pair(issue("node"), issue("admin", -10s)), ErrorCode::kDenied);
+    EXPECT_EQ(co_await try_pair(issue("admin"), host), ErrorCode::kDenied);
+  });
+}
+
+TEST_F(Tls, RevokingBreaksOpenConnectionsUntilTheCertificateIsRenewed) {
+  loop.run([&]() -> Task<> {
+    co_await link();
+    server.refuse_revoked(
+        [&](const std::string& serial) { return serial == inspect_certificate(host.certificate).serial; });
+    near->send({pattern(10)});
+    EXPECT_EQ(co_await failure_of(far->receive()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(client.connect(address)), ErrorCode::kDenied);
+    client.renew(issue("host"));
+    EXPECT_EQ(co_await failure_of(client.connect(address)), std::nullopt);
+  });
+}
+
+TEST_F(Tls, SilentAndPlainTextPeersHoldUpNobody) {
+  loop.run([&]() -> Task<> {
+    listener = server.listen(address);
+    tcp::socket silent(loop.context());
+    tcp::socket plain(loop.context());
+    silent.connect(endpoint);
+    plain.connect(endpoint);
+    plain.send(boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+    near = co_await client.connect(fmt::format("localhost:{}", endpoint.port()));
+    EXPECT_EQ((co_await listener->accept())->peer().name, "the-host");
+  });
+}
+
+TEST_F(Tls, RefusesMalformedCredentialsAndAddresses) {
+  EXPECT_THROW(TlsNetwork({"", host.certificate, host.key}), Error);
+  EXPECT_THROW(TlsNetwork({host.authority, "nonsense", host.key}), Error);
+  EXPECT_THROW(TlsNetwork({host.authority, host.certificate, issue("host").key}), Error);
+  EXPECT_THROW(TlsNetwork{issue("gardener")}, Error);
+  for (const char* bad : {"", "127.0.0.1", "127.0.0.1:", ":80", "127.0.0.1:65536", "127.0.0.1:8x"}) {
+    EXPECT_THROW(server.listen(bad), Error) << bad;
+  }
+  listener = server.listen(address);
+  EXPECT_THROW(server.listen(address), Error);
+}
+
+}  // namespace
+}  // namespace varve
