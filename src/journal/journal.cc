@@ -73,6 +73,7 @@ class DiskJournal : public Journal {
   }
   bool may_have_lost_records() const override { return pool_.may_have_lost_records(); }
   bool failed() const override { return failure_.has_value(); }
+  uint64_t identity() const override { return pool_.identity(); }
   uint64_t capacity() const override { return pool_.capacity(); }
   uint64_t used() const override { return pool_.sealed_bytes() + head_end_ + queued_bytes_; }
 

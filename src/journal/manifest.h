@@ -20,6 +20,7 @@ struct SegmentInfo {
 
 struct Manifest {
   uint64_t revision = 0;
+  uint64_t identity = 0;
   uint64_t next_sequence = 1;
   uint64_t doubted_through = 0;  // Records may have been lost, until the segments up to this one are freed.
   std::vector<SegmentInfo> segments;

@@ -54,6 +54,7 @@ Task<std::vector<Pin>> SegmentPool::open() {
   co_await open_files(manifest.value_or(Manifest{}).segments);
   const bool manifest_lost = !manifest && !free_.empty();
   if (manifest_lost) spdlog::error("both copies of the journal's manifest are damaged: its records are lost");
+  identity_ = manifest ? manifest->identity : runtime().random();
   if (manifest) next_sequence_ = manifest->next_sequence;
   const bool damaged = co_await recover(segments_);
   may_have_lost_records_ = damaged || manifest_lost || (manifest && manifest->doubted_through != 0);
@@ -145,7 +146,8 @@ Task<> SegmentPool::maintain() {
 }
 
 Task<> SegmentPool::save_manifest() {
-  Manifest manifest{.next_sequence = next_sequence_, .doubted_through = doubted_through_};
+  Manifest manifest{
+      .identity = identity_, .next_sequence = next_sequence_, .doubted_through = doubted_through_};
   for (const Segment& segment : segments_) manifest.segments.push_back(segment.info());
   co_await manifest_files_.save(std::move(manifest));
 }

@@ -28,6 +28,7 @@ class SegmentPool {
   // All its batches are synced.
   void seal(Segment& segment, uint64_t length);
 
+  uint64_t identity() const { return identity_; }
   uint64_t segment_size() const { return segment_size_; }
   uint64_t sealed_bytes() const { return sealed_bytes_; }
   bool may_have_lost_records() const { return may_have_lost_records_; }
@@ -51,6 +52,7 @@ class SegmentPool {
   const uint64_t capacity_;
   const uint64_t segment_size_;
   ManifestFiles manifest_files_;
+  uint64_t identity_ = 0;
   uint64_t next_sequence_ = 1;
   uint64_t doubted_through_ = 0;
   bool may_have_lost_records_ = false;
