@@ -15,6 +15,7 @@ target_link_libraries(varve_core PUBLIC
   PkgConfig::xxhash
   PkgConfig::zstd
   pugixml::pugixml
+  roaring::roaring
   spdlog::spdlog
   Threads::Threads
   tomlplusplus::tomlplusplus)

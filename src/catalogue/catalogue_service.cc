@@ -1,0 +1,82 @@
+#include "catalogue/catalogue_service.h"
+
+#include "catalogue/records.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kEtcdPatience = 2s;
+constexpr size_t kMaxTimelinesInPin = 16;
+
+Task<Done> renew_pin(Kv& kv, PinId id) {
+  while (true) {
+    const auto pin = co_await load<Pin>(kv, pin_key(id));
+    if (!pin.exists()) throw Error(ErrorCode::kNotFound, "the pin was not renewed in time, and has been dropped");
+    if (co_await replace(kv, pin_key(id), pin.revision, pin.value)) co_return Done{};
+  }
+}
+
+Task<Done> release_pin(Kv& kv, PinId id) {
+  co_await kv.commit({.changes = {{pin_key(id), std::nullopt}}});
+  co_return Done{};
+}
+
+}  // namespace
+
+CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, RpcServer& server)
+    : kv_(kv), directory_(directory), bucket_(bucket) {
+  const Roles readers = {Role::kNode, Role::kAdmin, Role::kOperator};
+  server.handle<CatalogueRequest>(
+      {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
+      [this](const Identity& caller, CatalogueRequest request) {
+        if (request.pin != PinId{} && caller.role == Role::kViewer)
+          throw Error(ErrorCode::kDenied, "a viewer may not pin history");
+        return get(std::move(request.group), request.pin);
+      });
+  server.handle<RenewPinRequest>(
+      readers, [this](const Identity&, RenewPinRequest request) { return renew_pin(kv_, request.pin); });
+  server.handle<ReleasePinRequest>(
+      readers, [this](const Identity&, ReleasePinRequest request) { return release_pin(kv_, request.pin); });
+}
+
+Task<Catalogue> CatalogueService::get(std::string group, PinId pin) {
+  const GroupInfo info = co_await directory_.find_group(std::move(group));
+  try {
+    co_return co_await with_timeout(kEtcdPatience, "asking etcd", get_committed(info, pin));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+  co_return co_await get_published(info);
+}
+
+Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin) {
+  while (true) {
+    const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(group.name));
+    Catalogue catalogue = record.value.catalogue.group.id == group.id ? record.value.catalogue : Catalogue{};
+    catalogue.group = group;
+    catalogue.bookmarks = (co_await load<BookmarkList>(kv_, bookmarks_key(group.id))).value.bookmarks;
+    if (pin == PinId{}) co_return catalogue;
+
+    // A collector reads the catalogues and then the pins, so it sees this timeline in one or the other.
+    auto held = co_await load<Pin>(kv_, pin_key(pin));
+    auto& timelines = held.value.timelines;
+    if (timelines.size() >= kMaxTimelinesInPin) timelines.erase(timelines.begin() + 1);
+    timelines.emplace_back(group, catalogue.timeline);
+    if (co_await kv_.commit(
+            {.expect = {{catalogue_key(group.name), record.revision}, {pin_key(pin), held.revision}},
+             .changes = {{pin_key(pin), encode(held.value)}}}))
+      co_return catalogue;
+  }
+}
+
+Task<Catalogue> CatalogueService::get_published(GroupInfo group) {
+  try {
+    Catalogue catalogue = co_await find_catalogue(bucket_, group.name);
+    if (catalogue.group.id == group.id) co_return catalogue;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+  }
+  co_return Catalogue{.group = group};
+}
+
+}  // namespace varve

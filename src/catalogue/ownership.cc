@@ -1,0 +1,78 @@
+#include "catalogue/ownership.h"
+
+#include <set>
+
+namespace varve {
+namespace {
+
+Task<Versioned<Owner>> load_owner(Kv& kv) {
+  while (true) {
+    const auto owner = co_await load<Owner>(kv, std::string(kOwnerKey));
+    if (owner.exists()) co_return owner;
+    co_await replace(kv, std::string(kOwnerKey), {}, Owner{.cluster = runtime().random()});
+  }
+}
+
+// `stored` must have been read before `decided`, or a commit in between would look like this.
+void require_current(const std::optional<Series::Version>& stored, uint64_t decided, std::string_view what) {
+  if (stored && stored->sequence > decided) {
+    throw Error(ErrorCode::kFailed,
+                "the bucket has a newer {} than etcd knows, so etcd is an old copy or another cluster has "
+                "taken over; nothing is written or collected: start a new cluster and run `varve adopt`",
+                what);
+  }
+}
+
+}  // namespace
+
+Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
+  auto [owner, revision] = co_await load_owner(kv);
+  std::array<std::optional<Label>, 2> labels;
+  co_await parallel_for(2, 2, [&](size_t later) -> Task<> {
+    labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));
+  });
+  const auto& [ours, successor] = labels;
+  if (ours && ours->cluster != owner.cluster) {
+    throw Error(ErrorCode::kFailed,
+                "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
+                "with `varve adopt`");
+  }
+  if (successor) throw Error(ErrorCode::kFailed, "another cluster has adopted the bucket");
+  if (!ours && owner.labelled) {
+    throw Error(ErrorCode::kFailed,
+                "the bucket has lost this cluster's label: it was emptied, or the store's address has changed");
+  }
+  if (!ours) co_await write_label(bucket, owner.era, {owner.cluster});
+  if (!std::exchange(owner.labelled, true)) co_await replace(kv, std::string(kOwnerKey), revision, owner);
+  co_return owner.era;
+}
+
+Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group) {
+  const Series series = catalogue_series(bucket, group);
+  const auto stored = co_await series.newest_unopened();
+  auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
+  require_current(stored, record.value.catalogue.sequence, fmt::format("catalogue of {}", group));
+  co_return record;
+}
+
+Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names) {
+  const Series series = roster_series(bucket);
+  const auto stored = co_await series.newest_unopened();
+  while (true) {
+    const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
+    require_current(stored, roster.sequence, "list of groups");
+    if (roster.sequence > (stored ? stored->sequence : 0)) co_await series.publish(roster.sequence, encode(roster));
+    std::set<std::string> all(roster.names.begin(), roster.names.end());
+    all.insert(names.begin(), names.end());
+    if (all.size() == roster.names.size()) co_return roster;
+    co_await replace(kv, std::string(kRosterKey), revision,
+                     Roster{next_sequence(roster.sequence, era), {all.begin(), all.end()}});
+  }
+}
+
+Task<size_t> publish(const Bucket& bucket, const Catalogue& catalogue) {
+  const Series series = catalogue_series(bucket, catalogue.group.name);
+  co_return co_await series.publish(catalogue.sequence, encode(catalogue));
+}
+
+}  // namespace varve

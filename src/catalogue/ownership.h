@@ -1,0 +1,34 @@
+// Keeps a cluster from writing to, or collecting in, a bucket that it does not know.
+#pragma once
+
+#include "catalogue/layout.h"
+#include "catalogue/records.h"
+#include "control/directory.h"
+
+namespace varve {
+
+// In etcd.
+struct Owner {
+  uint64_t cluster = 0;
+  uint32_t era = 0;
+  bool labelled = false;  // The bucket has been seen to say so too.
+};
+
+constexpr std::string_view kOwnerKey = "bucket/owner";
+constexpr std::string_view kRosterKey = "bucket/roster";
+
+// Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's,
+// has been adopted by one, or has lost its label.
+Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
+
+// A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it
+// does when etcd was restored from a backup.
+Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group);
+
+// Returns once the bucket's roster has all of `names`, with that roster.
+Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);
+
+// Copies a committed catalogue to the bucket. Safe to repeat, by anyone. Returns the bytes that it took.
+Task<size_t> publish(const Bucket& bucket, const Catalogue& catalogue);
+
+}  // namespace varve
