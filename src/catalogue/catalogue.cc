@@ -4,6 +4,7 @@
 
 #include "base/names.h"
 #include "catalogue/layout.h"
+#include "timeline/retention.h"
 
 namespace varve {
 namespace {
@@ -22,18 +23,8 @@ const Bookmark* Catalogue::find_bookmark(std::string_view name) const {
   return found == bookmarks.end() ? nullptr : &*found;
 }
 
-std::optional<Timestamp> Catalogue::newest_point() const {
-  Timestamp point = state.settled_until();
-  for (Timestamp before = Timestamp::max(); point != before;) {
-    before = point;
-    for (const auto* outages : {&state.gaps, &state.first_copies}) {
-      for (const Outage& outage : *outages) {
-        if (outage.contains(point)) point = outage.from;
-      }
-    }
-  }
-  if (!state.first_point || point < *state.first_point) return std::nullopt;
-  return point;
+std::optional<Timestamp> newest_point(const GroupState& state) {
+  return point_at_or_before(state.settled_until(), state, Retention{});
 }
 
 Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {

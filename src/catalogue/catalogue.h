@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "catalogue/retention_clock.h"
 #include "format/bucket.h"
 #include "format/group.h"
 #include "format/group_state.h"
@@ -30,12 +31,13 @@ struct Catalogue {
   std::vector<Bookmark> bookmarks;  // In order of time.
   std::optional<Timestamp> first_change;
   std::optional<Timestamp> last_change;  // Of the records that change a volume's content.
+  RetentionClock clock;
 
   const Bookmark* find_bookmark(std::string_view name) const;
-
-  // The newest moment that this catalogue can restore, if there is one.
-  std::optional<Timestamp> newest_point() const;
 };
+
+// The newest moment that can be restored from a log that has reached `state`, if there is one.
+std::optional<Timestamp> newest_point(const GroupState& state);
 
 // The newest catalogue that was published before the call, usually in two round trips. Call it again
 // when an object that it names is missing: a collection may have passed. Throws kNotFound for an unknown

@@ -11,7 +11,8 @@ constexpr size_t kMaxTimelinesInPin = 16;
 Task<Done> renew_pin(Kv& kv, PinId id) {
   while (true) {
     const auto pin = co_await load<Pin>(kv, pin_key(id));
-    if (!pin.exists()) throw Error(ErrorCode::kNotFound, "the pin was not renewed in time, and has been dropped");
+    if (!pin.exists())
+      throw Error(ErrorCode::kNotFound, "the pin was not renewed in time, and has been dropped");
     if (co_await replace(kv, pin_key(id), pin.revision, pin.value)) co_return Done{};
   }
 }
@@ -26,13 +27,12 @@ Task<Done> release_pin(Kv& kv, PinId id) {
 CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, RpcServer& server)
     : kv_(kv), directory_(directory), bucket_(bucket) {
   const Roles readers = {Role::kNode, Role::kAdmin, Role::kOperator};
-  server.handle<CatalogueRequest>(
-      {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
-      [this](const Identity& caller, CatalogueRequest request) {
-        if (request.pin != PinId{} && caller.role == Role::kViewer)
-          throw Error(ErrorCode::kDenied, "a viewer may not pin history");
-        return get(std::move(request.group), request.pin);
-      });
+  server.handle<CatalogueRequest>({Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
+                                  [this](const Identity& caller, CatalogueRequest request) {
+                                    if (request.pin != PinId{} && caller.role == Role::kViewer)
+                                      throw Error(ErrorCode::kDenied, "a viewer may not pin history");
+                                    return get(std::move(request.group), request.pin);
+                                  });
   server.handle<RenewPinRequest>(
       readers, [this](const Identity&, RenewPinRequest request) { return renew_pin(kv_, request.pin); });
   server.handle<ReleasePinRequest>(

@@ -39,8 +39,9 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   }
   if (successor) throw Error(ErrorCode::kFailed, "another cluster has adopted the bucket");
   if (!ours && owner.labelled) {
-    throw Error(ErrorCode::kFailed,
-                "the bucket has lost this cluster's label: it was emptied, or the store's address has changed");
+    throw Error(
+        ErrorCode::kFailed,
+        "the bucket has lost this cluster's label: it was emptied, or the store's address has changed");
   }
   if (!ours) co_await write_label(bucket, owner.era, {owner.cluster});
   if (!std::exchange(owner.labelled, true)) co_await replace(kv, std::string(kOwnerKey), revision, owner);
@@ -61,7 +62,8 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
   while (true) {
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
     require_current(stored, roster.sequence, "list of groups");
-    if (roster.sequence > (stored ? stored->sequence : 0)) co_await series.publish(roster.sequence, encode(roster));
+    if (roster.sequence > (stored ? stored->sequence : 0))
+      co_await series.publish(roster.sequence, encode(roster));
     std::set<std::string> all(roster.names.begin(), roster.names.end());
     all.insert(names.begin(), names.end());
     if (all.size() == roster.names.size()) co_return roster;

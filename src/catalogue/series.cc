@@ -1,5 +1,6 @@
 #include "catalogue/series.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <map>
@@ -81,7 +82,8 @@ Task<std::optional<Series::Version>> Series::search_from(uint64_t start) const {
     }
     if (!best) co_return best;
     start = best->sequence;
-    if (std::ranges::all_of(kWeights, [&](uint64_t weight) { return probed.contains(round_up(start, weight)); }))
+    if (std::ranges::all_of(kWeights,
+                            [&](uint64_t weight) { return probed.contains(round_up(start, weight)); }))
       co_return best;
   }
 }

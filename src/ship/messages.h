@@ -1,6 +1,8 @@
 // What commands ask of shippers. Requests with a `group` go to its leader, and all are safe to repeat.
 #pragma once
 
+#include <set>
+
 #include "catalogue/catalogue.h"
 #include "net/rpc.h"
 
@@ -40,9 +42,9 @@ struct ShipCountersRequest {
   using Reply = ShipCounters;
 };
 
-// Ships at once. Returns when the store alone knows the moment `until`, and has today's bookmarks.
-// Without `until` it is the time of the call. Throws kUnavailable after `patience`, saying why; kInGap if
-// the moment turns out to be inside a gap, and kNotRetained if inside a first copy. Returns the moment.
+// Ships at once. Returns when the store alone can restore a point at or after `until`, and has today's
+// bookmarks. Without `until` it is the time of the call. Throws kUnavailable after `patience`, saying why.
+// Returns that point.
 struct WaitShippedRequest {
   static constexpr std::string_view kMethod = "ship.wait";
   using Reply = Timestamp;
@@ -60,6 +62,7 @@ struct CreateBookmarkRequest {
   std::string name;
   bool pinned = false;
   uint64_t token = 0;  // Random, and the same for each repeat.
+  bool scheduled = false;
 };
 
 struct ListBookmarksRequest {
@@ -84,6 +87,25 @@ struct DeleteBookmarkRequest {
   GroupId group;
   std::string name;
   uint64_t token = 0;
+};
+
+// Applies the group's retention, and returns the timeline that is left. A dry run commits nothing.
+struct ThinRequest {
+  static constexpr std::string_view kMethod = "ship.thin";
+  using Reply = Timeline;
+  GroupId group;
+  bool dry_run = false;
+};
+
+// What a node may yet commit, so that a collector does not take it for an orphan.
+struct OpenObjects {
+  PackId first;  // This one, and all later ones of its writer,
+  std::set<ObjectId> others;
+};
+
+struct OpenObjectsRequest {
+  static constexpr std::string_view kMethod = "ship.open_objects";
+  using Reply = OpenObjects;
 };
 
 }  // namespace varve

@@ -16,6 +16,7 @@ struct ShipOptions {
   uint64_t upload_bytes = 256 * kMiB;  // Of packs on their way to the store.
   size_t cache_size = 768 * kMiB;      // The reducer's.
   std::optional<int> effort;           // The reducer's.
+  uint64_t journal_size = UINT64_MAX;  // A batch is at most a small share of it.
 };
 
 class Shipper {

@@ -1,0 +1,37 @@
+// Decides which writes go next, oldest first, and keeps the reducer and the uplink fed with them.
+#pragma once
+
+#include "ship/group_shipper.h"
+#include "ship/shipper.h"
+
+namespace varve {
+
+using GroupShippers = std::map<GroupId, std::shared_ptr<GroupShipper>>;
+
+class Batcher {
+ public:
+  Batcher(GroupShipper::Shared& shared, const GroupShippers& groups, const ShipOptions& options);
+
+ private:
+  struct Share {
+    std::shared_ptr<GroupShipper> group;
+    uint64_t bytes = 0;
+  };
+
+  Task<> run();
+  bool has_room() const;
+  std::vector<Share> choose() const;
+  Task<> take(Share share);
+  Task<> reduce(std::vector<std::shared_ptr<Window>> windows);
+
+  GroupShipper::Shared& shared_;
+  const GroupShippers& groups_;
+  uint64_t batch_bytes_;
+  Duration batch_age_;
+  std::set<GroupId> reading_;
+  uint64_t reading_bytes_ = 0;
+  size_t reducing_ = 0;
+  Scope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,167 @@
+#include "ship/shipper.h"
+
+#include "ship/batcher.h"
+#include "ship/bookmarks.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kPollEvery = 200ms;
+constexpr Duration kBookmarkShipsWithin = 2s;
+
+class NodeShipper : public Shipper {
+ public:
+  explicit NodeShipper(Parts parts)
+      : parts_(std::move(parts)),
+        tenancy_(parts_.kv, parts_.directory, parts_.bucket),
+        condemned_(parts_.kv, [this](const ObjectSet& packs) { forget(packs); }),
+        uploader_(parts_.bucket, parts_.options.upload_bytes, [this](PackId) { wake_all(); }),
+        reducer_(parts_.bucket.store, parts_.bucket.key, parts_.index,
+                 {.next_pack = [this] { return uploader_.next_pack(); },
+                  .is_condemned = [this](PackId pack) { return condemned_.objects().contains(pack); },
+                  .cache_size = parts_.options.cache_size,
+                  .effort = parts_.options.effort}),
+        bookmarks_(parts_.kv, parts_.bucket),
+        shared_{{parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs},
+                parts_.directory,
+                uploader_,
+                reducer_},
+        batcher_(shared_, groups_, parts_.options) {
+    handle_shipping();
+    handle_bookmarks();
+    tasks_.spawn(repeat("following the logs", kPollEvery, [this] { return poll(); }));
+    tasks_.spawn(repeat("reading the condemned list", 1s, [this] { return condemned_.refresh(); }));
+  }
+
+  ShipCounters counters() const override {
+    ShipCounters counters = shared_.counters;
+    for (const auto& [id, group] : groups_) {
+      counters.backlog_bytes += group->backlog_bytes();
+      counters.drain_rate += group->drain_rate();
+    }
+    counters.trouble = tenancy_.refusal().empty() ? uploader_.trouble() : tenancy_.refusal();
+    return counters;
+  }
+
+ private:
+  std::shared_ptr<GroupShipper> shipper_of(const std::shared_ptr<GroupLog>& log) {
+    auto& group = groups_[log->group().id];
+    if (group && &group->log() != log.get()) std::exchange(group, nullptr)->stop();
+    if (!group) group = std::make_shared<GroupShipper>(shared_, log);
+    return group;
+  }
+
+  std::shared_ptr<GroupShipper> find(GroupId group) { return shipper_of(parts_.logs.find(group)); }
+
+  Task<> poll() {
+    for (const auto& log : parts_.logs.all()) shipper_of(log)->poll();
+    std::erase_if(groups_, [](const auto& entry) {
+      const bool is_over = entry.second->log().deposed();
+      if (is_over) entry.second->stop();
+      return is_over;
+    });
+    shared_.wake_batcher.notify();
+    co_return;
+  }
+
+  void wake_all() {
+    for (const auto& [id, group] : groups_) group->wake();
+    shared_.wake_batcher.notify();
+  }
+
+  void forget(const ObjectSet& packs) {
+    for (const uint64_t writer : packs.writers()) {
+      for (const PackId pack : packs.of_writer(writer)) reducer_.forget(pack);
+    }
+  }
+
+  // The change is made, so a tick that fails only delays its way to the store.
+  static Task<> publish_soon(GroupShipper& group) {
+    try {
+      co_await group.log().tick();
+    } catch (const Error&) {
+      co_return;
+    }
+    group.hurry(kBookmarkShipsWithin);
+  }
+
+  void handle_shipping() {
+    RpcServer& server = parts_.server;
+    const Roles everyone = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost};
+    server.handle<ShipStatusRequest>(everyone,
+                                     [this](Identity, ShipStatusRequest request) -> Task<ShipStatus> {
+                                       co_return co_await find(request.group)->status();
+                                     });
+    server.handle<ShipCountersRequest>(
+        everyone, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
+    server.handle<WaitShippedRequest>(
+        everyone, [this](Identity, WaitShippedRequest request) -> Task<Timestamp> {
+          co_return co_await find(request.group)
+              ->wait_shipped(request.until, std::min<Duration>(request.patience, 24h));
+        });
+    server.handle<ThinRequest>({Role::kNode}, [this](Identity, ThinRequest request) -> Task<Timeline> {
+      const auto group = find(request.group);
+      Timeline timeline = co_await group->thin(request.dry_run);
+      if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
+      co_return timeline;
+    });
+    server.handle<OpenObjectsRequest>({Role::kNode},
+                                      [this](Identity, OpenObjectsRequest) -> Task<OpenObjects> {
+                                        OpenObjects open{.first = uploader_.first_open()};
+                                        for (const auto& [id, group] : groups_)
+                                          open.others.merge(group->open_objects());
+                                        co_return open;
+                                      });
+  }
+
+  void handle_bookmarks() {
+    RpcServer& server = parts_.server;
+    const Roles operators = {Role::kNode, Role::kAdmin, Role::kOperator};
+    server.handle<CreateBookmarkRequest>(
+        operators, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
+          const auto group = find(request.group);
+          Bookmark bookmark = co_await bookmarks_.create(group->log(), request);
+          group->hurry(kBookmarkShipsWithin);
+          co_return bookmark;
+        });
+    server.handle<ListBookmarksRequest>(
+        {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
+        [this](const Identity&, ListBookmarksRequest request) { return bookmarks_.list(request.group); });
+    server.handle<PinBookmarkRequest>(
+        operators, [this](Identity caller, PinBookmarkRequest request) -> Task<Bookmark> {
+          if (!request.pinned && caller.role == Role::kOperator)
+            throw Error(ErrorCode::kDenied,
+                        "only an administrator may unpin a bookmark, as its point may then expire");
+          const auto group = find(request.group);
+          Bookmark bookmark = co_await bookmarks_.pin(group->log().group(), request);
+          co_await publish_soon(*group);
+          co_return bookmark;
+        });
+    server.handle<DeleteBookmarkRequest>(operators,
+                                         [this](Identity, DeleteBookmarkRequest request) -> Task<Done> {
+                                           const auto group = find(request.group);
+                                           co_await bookmarks_.remove(group->log().group(), request);
+                                           co_await publish_soon(*group);
+                                           co_return Done{};
+                                         });
+  }
+
+  Parts parts_;
+  Tenancy tenancy_;
+  Condemned condemned_;
+  Uploader uploader_;
+  Reducer reducer_;
+  Bookmarks bookmarks_;
+  GroupShipper::Shared shared_;
+  GroupShippers groups_;
+  Batcher batcher_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Shipper> Shipper::start(Parts parts) {
+  return std::make_unique<NodeShipper>(std::move(parts));
+}
+
+}  // namespace varve

@@ -1,0 +1,42 @@
+// A group's TimelineWriter, and the objects that it has named but that no commit has yet.
+#pragma once
+
+#include "catalogue/object_set.h"
+#include "ship/uploader.h"
+#include "timeline/writer.h"
+
+namespace varve {
+
+class TimelineDraft {
+ public:
+  TimelineDraft(Bucket bucket, Uploader& uploader, TimelineChores& chores)
+      : bucket_(bucket), uploader_(uploader), chores_(chores) {}
+
+  // The last result has been committed or dropped. Returns the writer, for one call.
+  TimelineWriter& begin() {
+    if (!writer_)
+      writer_.emplace(bucket_, [this] { return drawn_.emplace_back(uploader_.next_id()); }, chores_);
+    const std::optional<ObjectId> pending = writer_->first_pending();
+    drawn_.erase(drawn_.begin(), std::ranges::find(drawn_, pending.value_or(ObjectId{})));
+    return *writer_;
+  }
+
+  // Every new object that the result of that call, or of a later one, may name.
+  std::set<ObjectId> drawn() const { return {drawn_.begin(), drawn_.end()}; }
+
+  // Background work whose objects are condemned can never be committed.
+  void drop_if_condemned(const ObjectSet& condemned) {
+    if (std::ranges::none_of(drawn_, [&](ObjectId id) { return condemned.contains(id); })) return;
+    writer_.reset();
+    drawn_.clear();
+  }
+
+ private:
+  Bucket bucket_;
+  Uploader& uploader_;
+  TimelineChores& chores_;
+  std::deque<ObjectId> drawn_;
+  std::optional<TimelineWriter> writer_;
+};
+
+}  // namespace varve

@@ -1,0 +1,78 @@
+#include "ship/uploader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalogue/writer_id.h"
+#include "pack/pack_file.h"
+
+namespace varve {
+namespace {
+
+// It bounds the list of one writer's condemned packs, which is one value in etcd.
+constexpr uint32_t kPacksOfWriter = 1 << 20;
+
+// More than this on its way only makes journals free their space later, and in larger lumps.
+constexpr double kSecondsPending = 4;
+
+PackId first_of_new_writer(const Key& key) { return {make_writer_id(key, runtime().random()), 1}; }
+
+}  // namespace
+
+Uploader::Uploader(Bucket bucket, uint64_t max_bytes, std::function<void(PackId)> on_stored)
+    : bucket_(bucket),
+      max_bytes_(max_bytes),
+      on_stored_(std::move(on_stored)),
+      next_(first_of_new_writer(bucket.key)) {}
+
+PackId Uploader::next_id() {
+  const PackId id = next_;
+  if (++next_.serial > kPacksOfWriter) next_ = first_of_new_writer(bucket_.key);
+  return id;
+}
+
+PackId Uploader::next_pack() {
+  const PackId pack = next_id();
+  unstored_.insert(pack);
+  return pack;
+}
+
+Uploader::Hold Uploader::hold() {
+  first_open();
+  auto hold = std::make_shared<const PackId>(next_);
+  holds_.push_back(hold);
+  return hold;
+}
+
+PackId Uploader::first_open() {
+  while (!holds_.empty() && holds_.front().expired()) holds_.pop_front();
+  return holds_.empty() ? next_ : *holds_.front().lock();
+}
+
+bool Uploader::has_room() const {
+  const auto wanted = static_cast<uint64_t>(sent_.rate() * kSecondsPending);
+  return pending_bytes_ < std::clamp(wanted, max_bytes_ / 16, max_bytes_);
+}
+
+void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
+
+Task<> Uploader::send(NewPack pack) {
+  const uint64_t size = size_of(pack.content);
+  pending_bytes_ += size;
+  while (true) {
+    try {
+      co_await bucket_.store.put(pack_key(pack.id), pack.content, Urgency::kData);
+      break;
+    } catch (const Error& error) {
+      if (trouble_.empty()) spdlog::warn("uploading a pack: {}", error.what());
+      trouble_ = error.what();
+    }
+    co_await sleep_for(250ms);
+  }
+  trouble_.clear();
+  pending_bytes_ -= size;
+  sent_.add(size);
+  unstored_.erase(pack.id);
+  on_stored_(pack.id);
+}
+
+}  // namespace varve

@@ -1,0 +1,52 @@
+// Names this node's objects, and gets its packs into the store however long that takes.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "base/scope.h"
+#include "format/bucket.h"
+#include "reduce/reducer.h"
+#include "ship/rate_meter.h"
+
+namespace varve {
+
+class Uploader {
+ public:
+  // While it lives, the packs named since it was made count as open: collectors leave them alone.
+  using Hold = std::shared_ptr<const PackId>;
+
+  // `on_stored` is called for each pack that has arrived.
+  Uploader(Bucket bucket, uint64_t max_bytes, std::function<void(PackId)> on_stored);
+
+  PackId next_id();
+  PackId next_pack();
+  Hold hold();
+  PackId first_open();
+
+  void upload(NewPack pack);
+
+  // False from next_pack() until the pack has arrived. True for the packs of others.
+  bool is_stored(PackId pack) const { return !unstored_.contains(pack); }
+
+  // Whether the uplink will want more by the time that another batch has been reduced.
+  bool has_room() const;
+
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  Task<> send(NewPack pack);
+
+  Bucket bucket_;
+  uint64_t max_bytes_;
+  std::function<void(PackId)> on_stored_;
+  PackId next_;
+  std::deque<std::weak_ptr<const PackId>> holds_;
+  std::set<PackId> unstored_;
+  uint64_t pending_bytes_ = 0;
+  RateMeter sent_{5s};
+  std::string trouble_;
+  Scope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,36 @@
+// The units that move through the shipper.
+#pragma once
+
+#include "format/record.h"
+#include "ship/uploader.h"
+
+namespace varve {
+
+// The windows of several groups that were reduced together.
+struct Batch {
+  Uploader::Hold hold;
+  std::vector<PackId> packs;  // Its own.
+  std::set<PackId> needs;     // Those, and all that they lean on.
+  bool announced = false;     // Other nodes have been told of its packs.
+};
+
+// Consecutive records of one log.
+struct Window {
+  GroupId group;
+  Position after;
+  Position last;
+  Timestamp since;  // No change in it is older.
+  std::optional<Timestamp> first_change;
+  std::optional<Timestamp> last_change;
+  uint64_t write_bytes = 0;
+  std::vector<Record> records;
+
+  // Set once it is reduced, if it has writes.
+  std::vector<Recipe> recipes;
+  std::shared_ptr<Batch> batch;
+};
+
+// About what a record and its recipe take in memory, without the payload.
+constexpr uint64_t kRecordMemory = 256;
+
+}  // namespace varve
