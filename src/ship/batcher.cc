@@ -104,7 +104,6 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
       for (Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
         writes.push_back({window->group, record.volume, record.offset, record.payload});
-        record = slim(std::move(record));
       }
     }
   });
