@@ -44,7 +44,7 @@ Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
       const Duration took = now() - asked;
       if (took > kLongestUsefulReading) co_return;
       offsets.push_back(health.wall_time.time_since_epoch() - (asked + (took / 2)).time_since_epoch());
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the other clocks decide.
+    } catch (const Error&) {  // The other clocks decide.
     }
   });
   co_return offsets;

@@ -13,12 +13,27 @@ constexpr Duration kOpenTimeout = 3s;
 // Where committed records may be missing, their positions may be in the store already, so none is used again.
 constexpr uint64_t kPositionJump = uint64_t{1} << 32;
 
-void cast_doubt(GroupState& state, Doubt doubt, bool attachments_known, Timestamp recovered) {
+void cast_doubt(GroupState& state, Doubt doubt, const Placement& placement, Timestamp recovered) {
   for (auto& [id, volume] : state.volumes) {
-    if (attachments_known && !volume.attached) continue;
+    const auto announced = placement.announced.find(id);
+    const bool attached_since =
+        announced != placement.announced.end() && announced->second.attachments > state.attachments;
+    if (!volume.attached && !attached_since) continue;
     if (volume.doubt == Doubt::kNone) volume.doubted_since = state.time;
     volume.doubt = std::max(volume.doubt, doubt);
     volume.doubted_at = recovered;
+  }
+}
+
+// A volume whose very attachment is lost still belongs to the group, and holds a gap open until it is copied.
+void add_lost_volumes(GroupState& state, const Placement& placement) {
+  for (const auto& [id, attach] : placement.announced) {
+    if (attach.attachments <= state.attachments || state.volumes.contains(id)) continue;
+    if (const auto namesake = state.find_volume(attach.volume)) state.volumes.erase(*namesake);
+    state.volumes[id] = {
+        .name = attach.volume, .host = attach.host, .size = attach.size, .phase = VolumePhase::kResync};
+    state.last_volume = std::max(state.last_volume, id);
+    state.lose_volume(id);
   }
 }
 
@@ -27,15 +42,17 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
   const Timestamp time = std::max(cluster_time, end_time + 1ns);
-  const bool attachments_known = state.attachments == placement.attachments;
-  if (end.doubt != Doubt::kNone) cast_doubt(state, end.doubt, attachments_known, time);
+  if (end.doubt != Doubt::kNone) {
+    cast_doubt(state, end.doubt, placement, time);
+    add_lost_volumes(state, placement);
+  }
 
   const bool unusual = end.from_disks || loss.has_value();
   state.position = std::max(state.position, placement.open.first) + (unusual ? kPositionJump : 1);
   state.time = time;
   state.attachments = placement.attachments;
   if (unusual) state.last_news = state.position;
-  if (end.cut_short || (end.doubt == Doubt::kStrong && !attachments_known)) state.lose_history(end_time);
+  if (end.cut_short) state.lose_history(end_time);
   if (loss) state.lose_history(loss->after);
 
   Record snapshot = make_record(RecordKind::kSnapshot, encode(state));

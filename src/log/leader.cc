@@ -188,8 +188,11 @@ Task<> Leader::release(GroupState shipped) {
   if (recorded.value.position > shipped.position) shipped = recorded.value;
   co_await update_placement(
       [&](Placement& placement) {
-        return std::erase_if(placement.closed,
-                             [&](const Span& span) { return span.last <= shipped.position; }) > 0;
+        const auto is_shipped = [&](const Span& span) { return span.last <= shipped.position; };
+        const auto is_known = [&](const auto& entry) {
+          return entry.second.attachments <= shipped.attachments;
+        };
+        return std::erase_if(placement.closed, is_shipped) + std::erase_if(placement.announced, is_known) > 0;
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
@@ -200,7 +203,7 @@ Task<> Leader::release(GroupState shipped) {
 Task<> Leader::send_trim(NodeName node) {
   try {
     co_await context_.ask(node, TrimRequest{group_.id, released_.position}, 5s, Lane::kControl);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its own tidying will read the release from etcd.
+  } catch (const Error&) {  // Its own tidying will read the release from etcd.
   }
 }
 

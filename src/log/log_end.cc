@@ -25,7 +25,7 @@ Task<Answers> seal(LogContext& context, StreamId stream, const Span& open) {
         SealReply reply = co_await context.ask(node, SealRequest{stream}, kSealTimeout, Lane::kControl);
         found_live = found_live || reply.live.has_value();
         answers[node] = std::move(reply);
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the caller sees who is missing.
+      } catch (const Error&) {  // The caller sees who is missing.
       }
       changed.notify();
     });

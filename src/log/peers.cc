@@ -68,7 +68,7 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
       try {
         NodeHealth health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kProbeTimeout);
         if (health.name == node) answers.push_back(std::move(health));
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a node that does not answer is left out.
+      } catch (const Error&) {  // A node that does not answer is left out.
       }
       awaited -= weight;
       changed.notify();

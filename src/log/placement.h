@@ -36,6 +36,7 @@ struct Placement {
   Span open;                 // Its first holder leads. Its epoch is zero until the log has begun.
   uint64_t attachments = 0;  // Raised before a volume that was not attached is attached.
   bool deleted = false;      // The key stays, so that a node drops records only on a positive word.
+  std::map<VolumeId, Attach> announced;  // Those attachments, until they are released.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };

@@ -21,7 +21,7 @@ Task<std::vector<NodeName>> sound_holders(LogContext& context, const Leader& lea
     const HoldsRequest request{{leader.group().id, span.epoch}, first_unreleased(leader, span), span.last};
     try {
       if (co_await context.ask(node, request, kAskTimeout, Lane::kControl)) sound.push_back(node);
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a silent holder is not sound.
+    } catch (const Error&) {  // A silent holder is not sound.
     }
   });
   co_return sound;

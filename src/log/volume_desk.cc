@@ -62,23 +62,21 @@ Task<VolumeView> VolumeDesk::handle(Identity caller, AttachRequest request) {
   }
 
   // A recovery from an old disk must know of every splitter that could have been acknowledged.
-  uint64_t attachments = 0;
-  co_await leader_->wait_for_room(now() + kLongestWait);
+  VolumeId id = current().id;
+  Attach details{request.volume, caller.name, request.session, request.size, leader_->head().attachments};
   if (!current().state.attached && current().state.session != request.session) {
     co_await leader_->update_placement([&](Placement& placement) {
-      attachments = ++placement.attachments;
+      details.attachments = ++placement.attachments;
+      if (id == VolumeId{}) id = {codec::narrow<uint32_t>(details.attachments)};
+      placement.announced[id] = details;
       return true;
     });
-    co_await leader_->wait_for_room(now() + kLongestWait);
   }
-  if (const VolumeView before = current(); before.state.session == request.session) {
-    leader_->append(make_record(RecordKind::kTick));
-  } else {
-    const VolumeId id = before.id == VolumeId{} ? VolumeId{static_cast<uint32_t>(attachments)} : before.id;
-    const Attach details{request.volume, caller.name, request.session, request.size,
-                         std::max(attachments, leader_->head().attachments)};
-    leader_->append(about(id, RecordKind::kAttach, encode(details)));
-  }
+  co_await leader_->wait_for_room(now() + kLongestWait);
+  details.attachments = std::max(details.attachments, leader_->head().attachments);
+  const bool is_repeat = current().state.session == request.session;
+  leader_->append(is_repeat ? make_record(RecordKind::kTick)
+                            : about(id, RecordKind::kAttach, encode(details)));
   const VolumeView attached = current();
   co_await leader_->wait_until_committed(attached.position);
   co_return attached;

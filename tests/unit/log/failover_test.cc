@@ -1,0 +1,199 @@
+// One fault while a host writes: it waits a little, and loses nothing.
+#include "log_cluster.h"
+
+namespace varve {
+namespace {
+
+struct Fault {
+  std::string name;
+  Duration longest_wait;
+  std::function<void(LogCluster&, const NodeName& leader, const NodeName& follower)> strike;
+};
+
+using Node = const NodeName&;
+
+const std::vector<Fault> kFaults = {
+    {"LeaderKilled", 250ms, [](LogCluster& c, Node leader, Node) { c.kill(leader); }},
+    {"FollowerKilled", 250ms, [](LogCluster& c, Node, Node follower) { c.kill(follower); }},
+    {"LeaderPaused", 1500ms, [](LogCluster& c, Node leader, Node) { c.machine(leader).process.pause(); }},
+    {"FollowerPaused", 1500ms,
+     [](LogCluster& c, Node, Node follower) { c.machine(follower).process.pause(); }},
+    {"LeaderIsolated", 1500ms, [](LogCluster& c, Node leader, Node) { c.isolate(leader); }},
+    {"FollowerIsolated", 1500ms, [](LogCluster& c, Node, Node follower) { c.isolate(follower); }},
+    {"LeaderMuteToFollower", 2s,
+     [](LogCluster& c, Node leader, Node follower) { c.network.cut(leader, follower); }},
+    {"FollowerMuteToLeader", 2s,
+     [](LogCluster& c, Node leader, Node follower) { c.network.cut(follower, leader); }},
+    {"LeaderMuteToHost", 2s, [](LogCluster& c, Node leader, Node) { c.network.cut(leader, "host"); }},
+    {"LeaderDiskFails", 250ms,
+     [](LogCluster& c, Node leader, Node) { c.machine(leader).disk.fail_syncs(true); }},
+    {"FollowerDiskFails", 250ms,
+     [](LogCluster& c, Node, Node follower) { c.machine(follower).disk.fail_syncs(true); }},
+    {"LeaderDiskHangs", 2s,
+     [](LogCluster& c, Node leader, Node) { c.machine(leader).disk.set_sync_time(8s, 8s); }},
+    {"FollowerDiskHangs", 2s,
+     [](LogCluster& c, Node, Node other) { c.machine(other).disk.set_sync_time(8s, 8s); }},
+    {"ConnectionsReset", 250ms,
+     [](LogCluster& c, Node leader, Node) { c.network.reset_connections(leader); }},
+    {"EtcdDown", 10ms, [](LogCluster& c, Node, Node) { c.etcd.faults().down = true; }},
+    {"EtcdDownAndConnectionsReset", 250ms,
+     [](LogCluster& c, Node leader, Node) {
+       c.etcd.faults().down = true;
+       c.network.reset_connections(leader);
+     }},
+};
+
+class Failover : public testing::TestWithParam<Fault> {};
+
+TEST_P(Failover, CostsLittleTimeAndNoWrite) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus before = co_await cluster.status();
+    host.keep_writing();
+    co_await sleep_for(cluster.world.between(200ms, 400ms));
+    GetParam().strike(cluster, before.copies[0], before.copies[1]);
+    co_await sleep_for(3s);
+    const uint64_t sent_during = host.sent;
+    cluster.heal();
+    for (const NodeName& node : before.copies) cluster.machine(node).process.resume();
+    co_await sleep_for(1s);
+    co_await host.stop();
+    EXPECT_GT(sent_during, 200);
+    EXPECT_LT(to_seconds(host.longest_wait), to_seconds(GetParam().longest_wait));
+    host.expect_all_in(co_await cluster.read_all());
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Log, Failover, testing::ValuesIn(kFaults),
+                         [](const auto& test) { return test.param.name; });
+
+TEST(Log, AHealthyClusterKeepsItsEpoch) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    cluster.network.set_latency(1ms, 40ms);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    co_await sleep_for(30s);
+    co_await host.stop();
+    EXPECT_EQ((co_await cluster.status()).epoch, Epoch{1});
+  });
+}
+
+TEST(Log, NothingIsAcknowledgedWithOneNodeAlive) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    const NodeName follower = (co_await cluster.status()).copies[1];
+    cluster.kill(follower);
+    const WriteId write = host.send();
+    co_await sleep_for(30s);
+    EXPECT_LT(host.attachment->progress().saved, write);
+    co_await cluster.start(follower);
+    co_await host.attachment->wait_until_saved(write);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Log, ThreeCopiesOutliveTwoNodesAndComeBackToThree) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4, {.copies = 3});
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus before = co_await cluster.status();
+    host.keep_writing();
+    co_await sleep_for(cluster.world.between(200ms, 400ms));
+    const std::vector<NodeName> victims = {before.copies[0], before.copies[1 + cluster.world.below(2)]};
+    for (const NodeName& node : victims) cluster.kill(node);
+    co_await sleep_for(2s);
+    EXPECT_TRUE((co_await cluster.status()).degraded);
+    for (const NodeName& node : victims) {
+      cluster.machine(node).disk.wipe();
+      co_await cluster.start(node);
+    }
+    co_await sleep_for(6s);
+    co_await host.stop();
+    EXPECT_LT(host.longest_wait, 1s);
+    EXPECT_FALSE((co_await cluster.status()).degraded);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Log, TheUnshippedTailGetsItsSecondCopyBack) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 50; ++i) co_await host.write(64 * kKiB);
+    for (const NodeName& node : (co_await cluster.status()).copies) {
+      cluster.kill(node);
+      co_await sleep_for(3s);
+    }
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Log, AMoveDelaysWritesBriefly) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    for (const std::vector<NodeName>& copies :
+         {std::vector<NodeName>{"n1", "n2"}, {"n3", "n4"}, {"n4", "n3"}, {"n4", "n1"}}) {
+      co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = copies}, 5s);
+      co_await sleep_for(300ms);
+      EXPECT_EQ((co_await cluster.status()).copies, copies);
+    }
+    co_await host.stop();
+    EXPECT_LT(host.longest_wait, 100ms);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Log, ADrainingNodeEndsUpEmpty) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    const NodeName node = (co_await cluster.status()).copies[cluster.world.below(2)];
+    co_await cluster.kv->commit(
+        {.changes = {{node_key(node), encode(NodeInfo{node, node + ":1", "", true})}}});
+    co_await sleep_for(1s);
+    co_await cluster.drain();
+    co_await sleep_for(6s);
+    EXPECT_EQ((co_await cluster.admin_rpc.call(node + ":1", HealthRequest{}, 1s)).streams_held, 0);
+    EXPECT_LT(host.longest_wait, 100ms);
+  });
+}
+
+TEST(Log, OneWildClockDoesNotMoveTheLog) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    const NodeName leader = (co_await cluster.status()).leader;
+    for (const Duration jump : {24h * 365, -48h * 365}) {
+      cluster.machine(leader).process.shift_wall_clock(jump);
+      co_await sleep_for(3s);
+      cluster.kill(leader);
+      co_await cluster.start(leader);
+      co_await sleep_for(3s);
+      EXPECT_LT(std::chrono::abs((co_await cluster.status()).state.time - cluster.world.true_time()), 10ms);
+      EXPECT_GT(
+          std::chrono::abs((co_await cluster.admin_rpc.call(leader + ":1", HealthRequest{}, 1s)).clock_error),
+          24h);
+    }
+    co_await host.stop();
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,71 @@
+// Hosts write faster than their logs are drained.
+#include "log_cluster.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kJournalSize = 128 * kMiB;
+constexpr double kDrainRate = 4e6;
+constexpr size_t kBlock = 64 * kKiB;
+
+// Frees the log in steps, as a shipper does.
+Task<> drain_slowly(LogCluster& cluster, std::vector<std::string> groups) {
+  while (true) {
+    size_t bytes = 0;
+    for (const std::string& group : groups) bytes += co_await cluster.drain(group, 4 * kMiB);
+    co_await sleep_for(std::max<Duration>(100ms, from_seconds(static_cast<double>(bytes) / kDrainRate)));
+  }
+}
+
+TEST(Overload, SlowHoldsALoudGroupAtTheDrainRateAndSparesAQuietOne) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(2);
+        co_await cluster.add_group("quiet");
+        TestHost loud(cluster);
+        TestHost quiet(cluster, "other", "quiet");
+        co_await loud.attach();
+        co_await quiet.attach();
+        Scope draining;
+        draining.spawn(drain_slowly(cluster, {"g", "quiet"}));
+        loud.keep_writing(0ms, kBlock);
+        quiet.keep_writing(50ms, 4 * kKiB);
+        co_await sleep_for(25s);
+        loud.longest_wait = {};
+        const uint64_t sent_before = loud.sent;
+        for (int second = 0; second < 20; ++second) {
+          const uint64_t before = loud.sent;
+          co_await sleep_for(1s);
+          EXPECT_NEAR(static_cast<double>((loud.sent - before) * kBlock), kDrainRate, kDrainRate / 3);
+        }
+        EXPECT_GT(static_cast<double>((loud.sent - sent_before) * kBlock) / 20, 0.9 * kDrainRate);
+        EXPECT_LT(loud.longest_wait, 100ms);
+        EXPECT_LT(quiet.longest_wait, 20ms);
+        EXPECT_TRUE((co_await cluster.status()).write_limit.has_value());
+        EXPECT_FALSE((co_await cluster.status("quiet")).write_limit.has_value());
+      },
+      1, kJournalSize);
+}
+
+TEST(Overload, AFullJournalStopsHostsAndStillFailsOver) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3);
+        TestHost host(cluster);
+        co_await host.attach();
+        host.keep_writing(0ms, kBlock);
+        co_await sleep_for(1min);
+        const uint64_t stalled_at = host.sent;
+        co_await sleep_for(20s);
+        EXPECT_EQ(host.sent, stalled_at);
+        cluster.kill((co_await cluster.status()).leader);
+        host.expect_all_in((co_await cluster.read_all()), 1);
+        co_await cluster.drain();
+        co_await sleep_for(10s);
+        EXPECT_GT(host.sent, stalled_at);
+      },
+      1);
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,212 @@
+// Every copy of the open epoch has restarted, with its own, an old or an empty disk.
+#include "log_cluster.h"
+
+namespace varve {
+namespace {
+
+// A host has written 20 blocks, the copies' disks were saved, and it has written 20 more. Both copies are
+// off.
+struct Blackout {
+  explicit Blackout(LogCluster& in) : cluster(in), host(in) {}
+
+  Task<> happen() {
+    co_await cluster.begin(3);
+    co_await host.attach();
+    copies = (co_await cluster.status()).copies;
+    if (cluster.world.chance(0.5)) std::swap(copies[0], copies[1]);
+    for (int i = 0; i < 20; ++i) co_await host.write();
+    for (const NodeName& node : copies) old_disks[node] = cluster.machine(node).disk.take_copy();
+    before_lost_writes = cluster.world.true_time();
+    for (int i = 0; i < 20; ++i) co_await host.write();
+    host.send();
+    co_await sleep_for(cluster.world.between(0ms, 2ms));
+    for (const NodeName& node : copies) cluster.power_cut(node);
+  }
+
+  void age(size_t copy) { cluster.machine(copies[copy]).disk.put_back(old_disks[copies[copy]]); }
+  void wipe(size_t copy) { cluster.machine(copies[copy]).disk.wipe(); }
+  Task<> start(size_t copy) { return cluster.start(copies[copy]); }
+
+  Task<> expect_no_loss() {
+    co_await host.write();
+    co_await host.attachment->wait_until_saved(
+        host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{}))));
+    host.expect_all_in(co_await cluster.read_all());
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_TRUE(state.gaps.empty());
+    EXPECT_EQ(state.settled_until(), state.time);
+  }
+
+  Task<> expect_gap() {
+    EXPECT_EQ(co_await failure_of(host.write()), ErrorCode::kInGap);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_EQ(state.gaps.size(), 1);
+    EXPECT_TRUE(state.gaps.at(0).contains(before_lost_writes + 1ms));
+    EXPECT_FALSE(state.gaps.at(0).to.has_value());
+    co_await host.attach();
+    EXPECT_TRUE((co_await cluster.status()).state.is_protected());
+  }
+
+  Task<> expect_waiting() {
+    co_await sleep_for(20s);
+    EXPECT_EQ(co_await failure_of(cluster.status()), ErrorCode::kUnavailable);
+  }
+
+  LogCluster& cluster;
+  TestHost host;
+  std::vector<NodeName> copies;
+  std::map<NodeName, sim::SimDisk::Image> old_disks;
+  Timestamp before_lost_writes;
+};
+
+void after_blackout(const std::function<Task<>(Blackout&)>& body) {
+  simulate(
+      [&](LogCluster& cluster) -> Task<> {
+        Blackout blackout(cluster);
+        co_await blackout.happen();
+        co_await body(blackout);
+      },
+      10);
+}
+
+TEST(Recovery, BothCopiesComeBack) {
+  after_blackout([](Blackout& test) -> Task<> {
+    for (const size_t copy : {0, 1}) co_await test.start(copy);
+    co_await test.expect_no_loss();
+  });
+}
+
+TEST(Recovery, OneCopyIsEnoughWhenTheSplitterAgrees) {
+  after_blackout([](Blackout& test) -> Task<> {
+    co_await test.start(0);
+    co_await test.expect_no_loss();
+  });
+}
+
+TEST(Recovery, OneRestartedCopyAloneDoesNotEndTheLog) {
+  after_blackout([](Blackout& test) -> Task<> {
+    test.host.attachment.reset();
+    co_await test.start(0);
+    co_await test.expect_waiting();
+  });
+}
+
+TEST(Recovery, AnOldDiskWaitsForTheOtherCopy) {
+  after_blackout([](Blackout& test) -> Task<> {
+    test.age(0);
+    co_await test.start(0);
+    co_await test.expect_waiting();
+    co_await test.start(1);
+    co_await test.expect_no_loss();
+  });
+}
+
+TEST(Recovery, AWipedDiskSaysUnknownNotEmpty) {
+  after_blackout([](Blackout& test) -> Task<> {
+    test.wipe(0);
+    co_await test.start(0);
+    co_await test.expect_waiting();
+    co_await test.start(1);
+    co_await test.expect_no_loss();
+  });
+}
+
+TEST(Recovery, TwoOldDisksAreAGap) {
+  after_blackout([](Blackout& test) -> Task<> {
+    for (const size_t copy : {0, 1}) test.age(copy);
+    for (const size_t copy : {0, 1}) co_await test.start(copy);
+    co_await test.expect_gap();
+  });
+}
+
+TEST(Recovery, TwoWipedDisksAreAGap) {
+  after_blackout([](Blackout& test) -> Task<> {
+    for (const size_t copy : {0, 1}) test.wipe(copy);
+    for (const size_t copy : {0, 1}) co_await test.start(copy);
+    co_await test.expect_gap();
+  });
+}
+
+TEST(Recovery, RemovingBothNodesAcceptsAGap) {
+  after_blackout([](Blackout& test) -> Task<> {
+    co_await test.cluster.start("n4");
+    co_await test.expect_waiting();
+    for (const NodeName& node : test.copies) co_await test.cluster.unlist(node);
+    co_await test.expect_gap();
+  });
+}
+
+TEST(Recovery, WithoutTheSplitterADoubtfulEndSettlesNothingLater) {
+  after_blackout([](Blackout& test) -> Task<> {
+    test.host.attachment.reset();
+    test.age(0);
+    test.wipe(1);
+    for (const size_t copy : {0, 1}) co_await test.start(copy);
+    co_await sleep_for(1min);
+    EXPECT_LE((co_await test.cluster.status()).state.settled_until(), test.before_lost_writes);
+  });
+}
+
+TEST(Recovery, AnOldDiskKnowsThatItMissesALaterSplitter) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost first(cluster);
+    co_await first.attach();
+    const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+    const auto old_disk = cluster.machine(copies[0]).disk.take_copy();
+    TestHost second(cluster, "other");
+    co_await second.attach("w");
+    co_await second.write();
+    second.attachment.reset();
+    for (const NodeName& node : copies) cluster.power_cut(node);
+    cluster.machine(copies[0]).disk.put_back(old_disk);
+    co_await cluster.start(copies[0]);
+    EXPECT_EQ(co_await failure_of(cluster.status()), ErrorCode::kUnavailable);
+    co_await cluster.start(copies[1]);
+    second.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Recovery, LosingEveryCopyOfAnEarlierEpochIsAGap) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+    co_await cluster.drain();
+    for (int i = 0; i < 10; ++i) co_await host.write();
+    const Timestamp lost = cluster.world.true_time();
+    co_await sleep_for(1s);
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n3", "n4"}}, 5s);
+    for (const NodeName node : {"n1", "n2"}) {
+      cluster.kill(node);
+      cluster.machine(node).disk.wipe();
+    }
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+    GroupState state = (co_await cluster.log())->released();
+    for (const Record& record : co_await cluster.read_all()) state.apply(record);
+    EXPECT_TRUE(state.gaps.at(0).contains(lost));
+    EXPECT_EQ(co_await failure_of(host.write()), ErrorCode::kInGap);
+  });
+}
+
+TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 200; ++i) co_await host.write(32 * kKiB);
+    const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+    for (const NodeName& node : copies) {
+      for (int i = 0; i < 5; ++i) cluster.machine(node).disk.flip_bit();
+      host.expect_all_in(co_await cluster.read_all());
+      cluster.kill(node);
+      co_await cluster.start(node);
+      co_await sleep_for(3s);
+    }
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+}  // namespace
+}  // namespace varve
