@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "lab/check/command.h"
+#include "lab/estate/commands.h"
 #include "lab/load/command.h"
 #include "lab/store/server.h"
 
@@ -19,6 +20,7 @@ constexpr int kWrongUsage = 2;
 int run(int argc, char** argv) {
   CLI::App app("A whole Varve estate on one machine: cluster, store, hosts and a judge.", "varve-lab");
   app.require_subcommand(1);
+  varve::lab::add_estate_commands(app);
   varve::lab::add_store_server_command(app);
   varve::lab::add_load_command(app);
   varve::lab::add_check_command(app);

@@ -23,4 +23,4 @@ target_link_libraries(varve_core PUBLIC
 file(GLOB_RECURSE commands CONFIGURE_DEPENDS cli/*.cc)
 add_executable(varve ${commands})
 target_compile_definitions(varve PRIVATE VARVE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(varve PRIVATE varve_core CLI11::CLI11)
+target_link_libraries(varve PRIVATE varve_core CLI11::CLI11 PkgConfig::systemd)

@@ -5,14 +5,11 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/event_loop.h"
 #include "cli/output.h"
 #include "config/config.h"
 #include "format/bucket.h"
 #include "log/cluster_client.h"
-
-namespace varve {
-class EventLoop;
-}
 
 namespace varve::cli {
 
@@ -27,15 +24,15 @@ struct GlobalOptions {
 
 class Invocation {
  public:
-  Invocation(EventLoop& loop, GlobalOptions options);
-  ~Invocation();
+  Invocation(EventLoop& loop, GlobalOptions options) : loop_(loop), options_(std::move(options)) {}
 
   EventLoop& loop() { return loop_; }
   const Config& config();
+  const GlobalOptions& options() const { return options_; }
 
   // Who the config's certificate says that we are.
-  Identity identity();
-  Network& network();
+  Identity identity() { return network().identity(); }
+  TlsNetwork& network();
   ClusterClient& cluster();
 
   // The store that a recovery kit names. It lasts as long as the invocation.
@@ -44,7 +41,7 @@ class Invocation {
 
   // SIGINT or SIGTERM cancels the command's task, and it fails. A server calls this once it is up: from then
   // on the first signal only ends this wait, so that it can stop cleanly and succeed.
-  Task<> wait_for_stop();
+  Task<> wait_for_stop() { return loop_.stop_requested(); }
 
   bool json() const { return options_.json; }
 
@@ -53,12 +50,14 @@ class Invocation {
   bool has_printed() const { return has_printed_; }
 
  private:
-  struct Parts;
-
   EventLoop& loop_;
   GlobalOptions options_;
   bool has_printed_ = false;
-  std::unique_ptr<Parts> parts_;
+  std::optional<Config> config_;
+  std::optional<TlsNetwork> network_;
+  std::optional<RpcClient> rpc_;
+  std::optional<ClusterClient> cluster_;
+  std::list<S3Store> stores_;
 };
 
 }  // namespace varve::cli

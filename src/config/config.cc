@@ -28,6 +28,7 @@ void at(const std::string& where, const auto& action) {
 std::string text_of(const toml::node& value) {
   if (const auto* text = value.as_string()) return text->get();
   if (const auto* number = value.as_integer()) return std::to_string(number->get());
+  if (const auto* truth = value.as_boolean()) return fmt::to_string(truth->get());
   throw Error(ErrorCode::kUsage, "the value must be text in quotes");
 }
 
@@ -140,8 +141,22 @@ Config load_config(const Path& file, const Overrides& flags) {
   return config;
 }
 
-StoreConfig load_recovery_kit(const Path& file) {
-  StoreConfig store = load_config(file).store;
+Overrides parse_overrides(const std::vector<std::string>& assignments) {
+  Overrides overrides;
+  for (const std::string& assignment : assignments) {
+    const size_t equals = assignment.find('=');
+    if (equals == std::string::npos) throw Error(ErrorCode::kUsage, "write --set like node.zone=rack1");
+    overrides[assignment.substr(0, equals)] = assignment.substr(equals + 1);
+  }
+  return overrides;
+}
+
+void apply_overrides(Config& config, const Overrides& overrides) {
+  for (const auto& [name, text] : overrides) at(name, [&] { find_setting(name).parse(config, text, "."); });
+}
+
+StoreConfig load_recovery_kit(const Path& file, const Overrides& flags) {
+  StoreConfig store = load_config(file, flags).store;
   at(file.string() + " is not a whole recovery kit", [&] { require_store(store); });
   return store;
 }
@@ -154,6 +169,31 @@ void require_node(const Config& config) {
   require(config, {"node.address", "tls.ca", "tls.certificate", "tls.key"});
   require(config, {"etcd.endpoints", "etcd.ca", "etcd.certificate", "etcd.key"});
   require_store(config.store);
+  check_node_settings(config.node);
+}
+
+void check_node_settings(const NodeConfig& node) {
+  if (node.journal_size < 64 * kMiB) throw Error(ErrorCode::kUsage, "a journal must be at least 64MiB");
+  if (std::min(node.cache_size, node.index_memory) < 16 * kMiB) {
+    throw Error(ErrorCode::kUsage, "node.cache_size and node.index_memory must each be at least 16MiB");
+  }
+}
+
+void require_etcd_member(const Config& config) {
+  require(config, {"etcd.member", "etcd.peers", "etcd.endpoints", "etcd.ca", "etcd.certificate", "etcd.key"});
+  const EtcdConfig& etcd = config.etcd;
+  if (etcd.peers.size() != etcd.endpoints.size() || std::ranges::count(etcd.peers, etcd.member) != 1) {
+    throw Error(ErrorCode::kUsage,
+                "etcd.peers must hold etcd.member, and one address for each of etcd.endpoints");
+  }
+}
+
+void require_authorities(const Config& config) {
+  if (config.authorities.cluster.key.empty()) {
+    throw Error(
+        ErrorCode::kUsage,
+        "this needs the cluster file: give --config the cluster.toml that `varve cluster create` wrote");
+  }
 }
 
 void require_store(const StoreConfig& store) {

@@ -1,5 +1,6 @@
 // Settings. A flag beats the environment, which beats the TOML file.
 // The setting `store.secret_key` is `secret_key` under `[store]`, and VARVE_STORE_SECRET_KEY.
+// A certificate or key is given as PEM text, or as a path relative to the file.
 // To add one, give it a field here and a line in settings.cc.
 #pragma once
 
@@ -10,25 +11,16 @@
 #include <vector>
 
 #include "base/time.h"
+#include "config/pki.h"
 #include "format/cipher.h"
-#include "net/network.h"
+#include "net/tls_network.h"
+#include "store/s3_store.h"
 
 namespace varve {
 
-// All in PEM. The file gives either the text itself, or a path relative to the file.
-struct Credentials {
-  std::string ca;
-  std::string certificate;
-  std::string key;
-};
-
 // A recovery kit is a file with this section alone.
 struct StoreConfig {
-  std::string url;  // http[s]://HOST[:PORT]/BUCKET[/PREFIX]
-  std::string region = "us-east-1";
-  std::string access_key;
-  std::string secret_key;
-  std::string ca;  // PEM, for a store that the system's authorities have not signed.
+  S3Options s3;
   std::optional<Key> encryption_key;
   uint64_t uplink = 0;  // The whole cluster's cap, in bytes a second. Zero for none.
 };
@@ -39,11 +31,25 @@ struct NodeConfig {
   std::filesystem::path data_dir = "/var/lib/varve/node";
   std::string zone;
   uint64_t journal_size = 64 * kGiB;
+  uint64_t cache_size = 768 * kMiB;  // Recent data that new writes are compared with.
+  uint64_t index_memory = 4 * kGiB;
+  std::optional<int> effort;  // Of compression. Without one it follows the backlog.
 };
 
 struct EtcdConfig {
   std::vector<Address> endpoints;
-  Credentials credentials;
+  TlsCredentials credentials;
+
+  // The rest is for `varve etcd`.
+  std::vector<Address> peers;  // Where the members talk to each other, in the order of `endpoints`.
+  Address member;              // Ours, among `peers`.
+  std::filesystem::path data_dir = "/var/lib/varve/etcd";
+};
+
+// Only in the cluster file, from which all other configs are made.
+struct Authorities {
+  KeyPair cluster;
+  KeyPair etcd;
 };
 
 // Shell commands that a host runs around an application bookmark: `[hooks.GROUP]`, in its file only.
@@ -55,10 +61,11 @@ struct Hooks {
 
 struct Config {
   std::vector<Address> nodes;  // Any few of the cluster's nodes.
-  Credentials credentials;     // The certificate gives this host, node or person a name and a role.
+  TlsCredentials credentials;  // The certificate gives this host, node or person a name and a role.
   StoreConfig store;
   NodeConfig node;
   EtcdConfig etcd;
+  Authorities authorities;
   std::map<std::string, Hooks> hooks;  // By group.
 };
 
@@ -68,16 +75,25 @@ std::string host_of(const Address& address);
 // Values from flags, by the setting's name.
 using Overrides = std::map<std::string, std::string>;
 
+// From texts like "node.zone=rack1".
+Overrides parse_overrides(const std::vector<std::string>& assignments);
+void apply_overrides(Config& config, const Overrides& overrides);
+
 // `file` may be empty. Throws kUsage, naming the line, for a setting that is unknown or malformed.
 Config load_config(const std::filesystem::path& file, const Overrides& flags = {});
 
 // Throws kUsage unless the file and the environment give all that reading the store needs.
-StoreConfig load_recovery_kit(const std::filesystem::path& file);
+StoreConfig load_recovery_kit(const std::filesystem::path& file, const Overrides& flags = {});
 
 // Each throws kUsage, saying which setting is missing.
 void require_cluster(const Config& config);
 void require_node(const Config& config);
+void require_etcd_member(const Config& config);
+void require_authorities(const Config& config);
 void require_store(const StoreConfig& store);
+
+// Throws kUsage for values that no node can run with.
+void check_node_settings(const NodeConfig& node);
 
 // Writes the settings that differ from their defaults, atomically, for the file's owner alone to read.
 void save_config(const std::filesystem::path& file, const Config& config, std::string_view comment);

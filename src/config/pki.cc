@@ -21,7 +21,6 @@ using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Number = Owned<BIGNUM, BN_free>;
 using Names = Owned<GENERAL_NAMES, GENERAL_NAMES_free>;
 
-constexpr Duration kAuthorityLifetime = std::chrono::days(30 * 365);
 // A machine whose clock is behind must still accept a new certificate.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
 

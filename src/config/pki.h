@@ -29,6 +29,7 @@ struct CertificateFacts {
   Timestamp expires;
 };
 
+constexpr Duration kAuthorityLifetime = std::chrono::days(30 * 365);
 constexpr Duration kCertificateLifetime = std::chrono::days(2 * 365);
 
 KeyPair create_authority(const std::string& name);

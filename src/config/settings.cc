@@ -46,6 +46,24 @@ struct Rate {
   }
 };
 
+struct Switch {
+  static bool parse(const std::string& text, const Path& /*base*/) {
+    if (text != "true" && text != "false") throw Error(ErrorCode::kUsage, "it must be true or false");
+    return text == "true";
+  }
+  static std::string format(bool value) { return fmt::to_string(value); }
+};
+
+struct Effort {
+  static std::optional<int> parse(const std::string& text, const Path& /*base*/) {
+    if (text == "auto") return std::nullopt;
+    if (text.size() != 1 || text < "1" || text > "5")
+      throw Error(ErrorCode::kUsage, "it must be 1 to 5, or auto");
+    return std::stoi(text);
+  }
+  static std::string format(std::optional<int> value) { return value ? std::to_string(*value) : "auto"; }
+};
+
 struct OneAddress : Text {
   static Address parse(const std::string& text, const Path& /*base*/) {
     host_of(text);
@@ -99,19 +117,25 @@ Setting setting(std::string_view name, std::string_view help) {
 const std::vector<Setting>& all_settings() {
   constexpr auto kTls = &Config::credentials;
   constexpr auto kStore = &Config::store;
+  constexpr auto kS3 = &StoreConfig::s3;
+  constexpr auto kAuthority = &Config::authorities;
   constexpr auto kNode = &Config::node;
   constexpr auto kEtcd = &Config::etcd;
   constexpr auto kEtcdTls = &EtcdConfig::credentials;
   static const std::vector<Setting> kSettings = {
       setting<Addresses, &Config::nodes>("cluster.nodes", "HOST:PORT of any few of the nodes"),
-      setting<Pem, kTls, &Credentials::ca>("tls.ca", "The cluster's authority: PEM text, or a file"),
-      setting<Pem, kTls, &Credentials::certificate>("tls.certificate", "Our name and role"),
-      setting<Pem, kTls, &Credentials::key>("tls.key", "The certificate's private key"),
-      setting<Text, kStore, &StoreConfig::url>("store.url", "http[s]://HOST[:PORT]/BUCKET[/PREFIX]"),
-      setting<Text, kStore, &StoreConfig::region>("store.region", "The region to sign requests for"),
-      setting<Text, kStore, &StoreConfig::access_key>("store.access_key", "The store's access key id"),
-      setting<Text, kStore, &StoreConfig::secret_key>("store.secret_key", "The store's secret key"),
-      setting<Pem, kStore, &StoreConfig::ca>("store.ca", "The store's authority, if the system lacks it"),
+      setting<Pem, kTls, &TlsCredentials::authority>("tls.ca",
+                                                     "The cluster's authority: PEM text, or a file"),
+      setting<Pem, kTls, &TlsCredentials::certificate>("tls.certificate", "Our name and role"),
+      setting<Pem, kTls, &TlsCredentials::key>("tls.key", "The certificate's private key"),
+      setting<Text, kStore, kS3, &S3Options::url>("store.url", "http[s]://HOST[:PORT]/BUCKET[/PREFIX]"),
+      setting<Text, kStore, kS3, &S3Options::region>("store.region", "The region to sign requests for"),
+      setting<Text, kStore, kS3, &S3Options::access_key>("store.access_key", "The store's access key id"),
+      setting<Text, kStore, kS3, &S3Options::secret_key>("store.secret_key", "The store's secret key"),
+      setting<Pem, kStore, kS3, &S3Options::ca>("store.ca", "The store's authority, if the system lacks it"),
+      setting<Text, kStore, kS3, &S3Options::session_token>("store.session_token", "For temporary keys"),
+      setting<Text, kStore, kS3, &S3Options::proxy>("store.proxy", "The URL of an HTTP proxy"),
+      setting<Switch, kStore, kS3, &S3Options::virtual_host>("store.virtual_host", "Use BUCKET.HOST"),
       setting<SecretKey, kStore, &StoreConfig::encryption_key>("store.encryption_key", "Encrypts the bucket"),
       setting<Rate, kStore, &StoreConfig::uplink>("store.uplink", "The whole cluster's cap on uploads"),
       setting<OneAddress, kNode, &NodeConfig::address>("node.address", "HOST:PORT at which others reach it"),
@@ -119,10 +143,23 @@ const std::vector<Setting>& all_settings() {
       setting<Folder, kNode, &NodeConfig::data_dir>("node.data_dir", "Holds the journal and the index"),
       setting<Text, kNode, &NodeConfig::zone>("node.zone", "Its failure domain, such as a rack"),
       setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
+      setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
+      setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),
+      setting<Effort, kNode, &NodeConfig::effort>("node.effort", "Of compression: 1 to 5, or auto"),
       setting<Addresses, kEtcd, &EtcdConfig::endpoints>("etcd.endpoints", "HOST:PORT of each etcd member"),
-      setting<Pem, kEtcd, kEtcdTls, &Credentials::ca>("etcd.ca", "The authority of etcd and its clients"),
-      setting<Pem, kEtcd, kEtcdTls, &Credentials::certificate>("etcd.certificate", "Ours, for etcd"),
-      setting<Pem, kEtcd, kEtcdTls, &Credentials::key>("etcd.key", "That certificate's private key"),
+      setting<Pem, kEtcd, kEtcdTls, &TlsCredentials::authority>("etcd.ca",
+                                                                "The authority of etcd and its clients"),
+      setting<Pem, kEtcd, kEtcdTls, &TlsCredentials::certificate>("etcd.certificate", "Ours, for etcd"),
+      setting<Pem, kEtcd, kEtcdTls, &TlsCredentials::key>("etcd.key", "That certificate's private key"),
+      setting<Addresses, kEtcd, &EtcdConfig::peers>("etcd.peers", "HOST:PORT where the members meet"),
+      setting<OneAddress, kEtcd, &EtcdConfig::member>("etcd.member", "Which of the peers this one is"),
+      setting<Folder, kEtcd, &EtcdConfig::data_dir>("etcd.data_dir", "Holds this member's data"),
+      setting<Pem, kAuthority, &Authorities::cluster, &KeyPair::certificate>("authority.certificate",
+                                                                             "Signs nodes, hosts and people"),
+      setting<Pem, kAuthority, &Authorities::cluster, &KeyPair::key>("authority.key", "Its private key"),
+      setting<Pem, kAuthority, &Authorities::etcd, &KeyPair::certificate>("authority.etcd_certificate",
+                                                                          "Signs etcd and its clients"),
+      setting<Pem, kAuthority, &Authorities::etcd, &KeyPair::key>("authority.etcd_key", "Its private key"),
   };
   return kSettings;
 }

@@ -58,6 +58,10 @@ void write_private_file(const std::filesystem::path& file, std::string_view cont
   }
 }
 
+void require_absent(const std::filesystem::path& file) {
+  if (exists(file)) throw Error(ErrorCode::kExists, "{} exists already, and is left as it is", file.string());
+}
+
 std::string suggestion(std::string_view typed, const std::vector<std::string>& candidates) {
   const auto last_part = [](std::string_view name) { return name.substr(name.rfind('.') + 1); };
   std::string best;

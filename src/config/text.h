@@ -13,6 +13,9 @@ std::string read_text_file(const std::filesystem::path& file);
 // Atomic and durable. Only the owner may read the result.
 void write_private_file(const std::filesystem::path& file, std::string_view content);
 
+// Throws kExists, so that a file of keys is never replaced by mistake.
+void require_absent(const std::filesystem::path& file);
+
 // "; did you mean X?" for the candidate that `typed` is a slip of, or nothing.
 std::string suggestion(std::string_view typed, const std::vector<std::string>& candidates);
 

@@ -61,23 +61,24 @@ TEST_F(ConfigTest, MistakesNameTheLineAndTheFix) {
 TEST_F(ConfigTest, TakesAFileSavedOnWindows) {
   write_private_file(folder_ / "ca.pem", "pem");
   const Config config = load("\xEF\xBB\xBF[tls]\r\nca = 'ca.pem'\r\n[node]\r\njournal_size = 4096\r\n");
-  EXPECT_EQ(config.credentials.ca, "pem");
+  EXPECT_EQ(config.credentials.authority, "pem");
   EXPECT_EQ(config.node.journal_size, 4096U);
 }
 
 TEST_F(ConfigTest, WhatIsSavedLoadsAgain) {
-  Config saved{.nodes = {"a:1", "[::1]:2"}, .credentials = {.ca = create_authority("test").certificate}};
-  saved.store = {
-      .url = "http://a/b", .access_key = "id", .secret_key = "\"'\\é", .encryption_key = Key{1, 2}};
-  saved.hooks["a.b"].freeze = "sync; echo \"$x\"";
-  save_config(file_, saved, "Two\nlines");
-  const Config loaded = load_config(file_);
-  EXPECT_EQ(loaded.nodes, saved.nodes);
-  EXPECT_EQ(loaded.credentials.ca, saved.credentials.ca);
-  EXPECT_EQ(loaded.hooks.at("a.b").freeze, saved.hooks["a.b"].freeze);
-  EXPECT_EQ(load_recovery_kit(file_).secret_key, saved.store.secret_key);
-  EXPECT_EQ(load_recovery_kit(file_).encryption_key, saved.store.encryption_key);
-  EXPECT_EQ(status(file_).permissions(), std::filesystem::perms(0600));
+  Config saved{.nodes = {"a:1", "[::1]:2"},
+               .credentials = {.authority = create_authority("test").certificate}};
+  saved.store = {.url = "http://a/b", .access_key = "id", .secret_key = "\"'\\é"}, .encryption_key = Key{1, 2}
+};
+saved.hooks["a.b"].freeze = "sync; echo \"$x\"";
+save_config(file_, saved, "Two\nlines");
+const Config loaded = load_config(file_);
+EXPECT_EQ(loaded.nodes, saved.nodes);
+EXPECT_EQ(loaded.credentials.authority, saved.credentials.authority);
+EXPECT_EQ(loaded.hooks.at("a.b").freeze, saved.hooks["a.b"].freeze);
+EXPECT_EQ(load_recovery_kit(file_).s3.secret_key, saved.store.s3.secret_key);
+EXPECT_EQ(load_recovery_kit(file_).encryption_key, saved.store.encryption_key);
+EXPECT_EQ(status(file_).permissions(), std::filesystem::perms(0600));
 }
 
 }  // namespace

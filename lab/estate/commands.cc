@@ -1,0 +1,183 @@
+#include "lab/estate/commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "base/event_loop.h"
+#include "base/units.h"
+#include "config/enrolment.h"
+#include "config/text.h"
+#include "lab/estate/lifecycle.h"
+#include "lab/store/shelf.h"
+#include "net/role.h"
+
+namespace varve::lab {
+namespace {
+
+using nlohmann::json;
+
+struct Arguments {
+  std::filesystem::path folder;
+  bool json = false;
+  std::string name;
+  std::string role = "host";
+  std::optional<size_t> nodes;
+  std::string store_url;
+  std::vector<std::string> settings;
+  StoreOptions store;
+};
+
+json describe(const Estate& estate) {
+  json result = {{"processes", json::array()}, {"store", nullptr}};
+  for (const Process& process : estate.processes()) {
+    const auto pid = estate.daemon(process).pid();
+    json& entry = result["processes"].emplace_back(json{{"name", process.name},
+                                                        {"role", process.role},
+                                                        {"pid", pid ? json(*pid) : json()},
+                                                        {"data_dir", estate.data_dir(process)},
+                                                        {"address", process.address()},
+                                                        {"ports", process.ports}});
+    if (process.role != "store") entry["config"] = estate.config_file(process);
+  }
+  if (const Process* store = estate.find("store")) {
+    const auto dials = estate.store_dials();
+    result["store"] = {{"stored_bytes", Shelf::stored_bytes(estate.data_dir(*store))},
+                       {"uploaded_bytes", dials->uploaded_bytes.load()},
+                       {"downloaded_bytes", dials->downloaded_bytes.load()},
+                       {"requests", dials->requests.load()},
+                       {"injected_faults", dials->injected_faults.load()},
+                       {"url", estate.cluster().store.s3.url},
+                       {"options", describe_store_options(*dials)}};
+  }
+  return result;
+}
+
+void status(Estate& estate, const Arguments& arguments) {
+  if (arguments.json) return;
+  const json facts = describe(estate);
+  for (const json& process : facts["processes"]) {
+    fmt::print("{:8} {:16} {}\n", process["name"].get<std::string>(), process["address"].get<std::string>(),
+               process["pid"].is_null() ? "stopped" : "pid " + process["pid"].dump());
+  }
+  if (const json& store = facts["store"]; !store.is_null()) {
+    fmt::print("The store holds {}; {} went up and {} down, in {} requests.\n",
+               format_size(store["stored_bytes"]), format_size(store["uploaded_bytes"]),
+               format_size(store["downloaded_bytes"]), store["requests"].dump());
+  }
+}
+
+void up(Estate& estate, const Arguments& arguments) {
+  if (!estate.exists()) {
+    estate.create({arguments.nodes.value_or(3), arguments.store_url, parse_overrides(arguments.settings)});
+  } else {
+    estate.open();
+    const Config before = estate.cluster();
+    const size_t nodes = std::ranges::count(estate.processes(), "node", &Process::role);
+    if (arguments.nodes.value_or(nodes) != nodes ||
+        (!arguments.store_url.empty() && arguments.store_url != before.store.s3.url)) {
+      throw Error(ErrorCode::kExists,
+                  "this folder holds a lab with other nodes or another store; use a new one");
+    }
+    estate.change_node_settings(parse_overrides(arguments.settings));
+  }
+  if (estate.find("store") != nullptr) {
+    arguments.store.apply_to(*estate.store_dials());
+  } else {
+    EventLoop().run([&]() -> Task<> {
+      S3Store store(estate.cluster().store.s3);
+      co_await store.create_bucket();
+    });
+  }
+  bring_up(estate);
+  if (!arguments.json)
+    fmt::print("The lab is up. Use it with: export VARVE_CONFIG={}\n", estate.path("admin.toml").string());
+}
+
+void start(Estate& estate, const Arguments& arguments) {
+  const Process* process = estate.find(arguments.name);
+  if (process == nullptr) {
+    throw Error(ErrorCode::kUsage, "the lab has no process {:?}: see `varve-lab status`", arguments.name);
+  }
+  start_process(estate, *process);
+}
+
+void change_store(Estate& estate, const Arguments& arguments) {
+  if (estate.find("store") == nullptr)
+    throw Error(ErrorCode::kUsage, "this lab uses a store that is not its own");
+  arguments.store.apply_to(*estate.store_dials());
+}
+
+void add_node(Estate& estate, const Arguments& arguments) {
+  const Process& node = estate.add_node();
+  start_process(estate, node);
+  if (!arguments.json) fmt::print("{}\n", node.name);
+}
+
+void credentials(Estate& estate, const Arguments& arguments) {
+  const Config config = enrol(estate.cluster(), {parse_role(arguments.role).value(), arguments.name});
+  const auto file = estate.path(arguments.name + ".toml");
+  require_absent(file);
+  save_config(file, config, fmt::format("The lab's {} {}.", arguments.role, arguments.name));
+  if (!arguments.json) fmt::print("{}\n", file.string());
+}
+
+void down(Estate& estate, const Arguments& /*arguments*/) { bring_down(estate, estate.processes()); }
+
+}  // namespace
+
+void add_estate_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* summary,
+                       void (*run)(Estate&, const Arguments&)) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, summary);
+    command.add_option("DIR", arguments->folder, "The lab's folder")->required();
+    command.add_flag("--json", arguments->json, "Print the lab's status as JSON");
+    command.callback([arguments, run] {
+      Estate estate(arguments->folder);
+      if (run != up) estate.open();
+      run(estate, *arguments);
+      if (arguments->json) fmt::print("{}\n", describe(estate).dump(2));
+    });
+    return command;
+  };
+
+  CLI::App& start_all =
+      add("up", "Start etcd, the nodes and the store; or start again a lab that is down", up);
+  start_all.add_option("--nodes", arguments->nodes, "How many appliance nodes [3]")
+      ->check(CLI::Range(2, 500));
+  const auto add_setting = [&](const char* flag, const std::string& setting, const char* help) {
+    start_all.add_option_function<std::string>(
+        flag,
+        [arguments, setting](const std::string& text) {
+          arguments->settings.push_back(setting + "=" + text);
+        },
+        help);
+  };
+  add_setting("--journal-size", "node.journal_size", "For each node [1GiB]");
+  add_setting("--uplink", "store.uplink", "The cluster's own cap on its uploads [none]");
+  start_all
+      .add_option_function<std::vector<std::string>>(
+          "--set",
+          [arguments](const auto& texts) {
+            std::ranges::copy(texts, std::back_inserter(arguments->settings));
+          },
+          "Any setting of the nodes, such as node.effort=1")
+      ->allow_extra_args(false);
+  start_all.add_option(
+      "--store", arguments->store_url,
+      "Use http://HOST:PORT/BUCKET, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  arguments->store.add_to(start_all);
+
+  add("status", "List the processes, and what the store has counted", status);
+  add("start", "Start a stopped process, on whatever its data_dir holds now", start)
+      .add_option("NAME", arguments->name, "Such as node1, etcd2 or store")
+      ->required();
+  arguments->store.add_to(add("store", "Change the store's behaviour while it runs", change_store));
+  add("add-node", "Start one more node, and print its name", add_node);
+  CLI::App& issue = add("credentials", "Write DIR/NAME.toml, for another host or person", credentials);
+  issue.add_option("NAME", arguments->name, "The host or person")->required();
+  issue.add_option("--role", arguments->role, "[host]")
+      ->check(CLI::IsMember({"host", "viewer", "operator", "admin"}));
+  add("down", "Stop all of the lab's processes, and leave the files", down);
+}
+
+}  // namespace varve::lab

@@ -1,0 +1,182 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/report_text.h"
+#include "node/admin_service.h"
+#include "node/report_json.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string group;
+  std::function<void(GroupPolicy&)> change;  // Applies the policy flags that were given.
+  std::vector<NodeName> nodes;
+  bool yes = false;
+};
+
+std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
+  std::vector<RetentionTier> tiers;
+  if (texts == std::vector<std::string>{"none"}) return tiers;
+  for (const std::string& text : texts) {
+    const size_t colon = text.find(':');
+    if (colon == std::string::npos) {
+      throw Error(ErrorCode::kUsage, "--keep takes EVERY:FOR, such as 1h:30d, or else none alone; not {:?}",
+                  text);
+    }
+    tiers.push_back({parse_duration(text.substr(0, colon)), parse_duration(text.substr(colon + 1))});
+  }
+  return tiers;
+}
+
+void add_policy_options(CLI::App& command, Options& options) {
+  struct Typed {
+    GroupPolicy policy;
+    std::vector<std::string> keep;
+    std::string on_overload;
+  };
+  const auto typed = std::make_shared<Typed>();
+  add_duration(command, "--keep-all", typed->policy.keep_all, "Keep every write for this long");
+  command
+      .add_option("--keep", typed->keep, "Then keep a point EVERY so often, FOR so long; or none. Repeatable")
+      ->type_name("EVERY:FOR")
+      ->default_str("1h:30d")
+      ->allow_extra_args(false);
+  command
+      .add_option("--on-overload", typed->on_overload, "When journals fill: slow the hosts, or record a gap")
+      ->check(CLI::IsMember({"slow", "gap"}))
+      ->default_str("slow");
+  add_duration(command, "--max-stall", typed->policy.max_stall, "With gap: how long a write may wait");
+  command.add_option("--copies", typed->policy.copies, "Nodes that sync each write")->capture_default_str();
+  options.change = [typed, &command](GroupPolicy& policy) {
+    if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
+    if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
+    if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
+    if (command.count("--copies") > 0) policy.copies = typed->policy.copies;
+    if (command.count("--on-overload") > 0) {
+      policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
+    }
+    check_policy(policy);
+  };
+}
+
+bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
+  const auto is_covered = [&](const RetentionTier& old) {
+    return old.span <= next.keep_all || std::ranges::any_of(next.keep, [&](const RetentionTier& tier) {
+             return tier.span >= old.span && old.every % tier.every == 0s;
+           });
+  };
+  return next.keep_all < before.keep_all || !std::ranges::all_of(before.keep, is_covered);
+}
+
+std::string describe_loss(const GroupReport& report, const GroupPolicy& next) {
+  std::string text = fmt::format("This shortens the retention of {}.\n  Now:   {}\n  After: {}",
+                                 report.group.name, format_policy(report.group.policy), format_policy(next));
+  if (!report.log || !report.stored) return text;
+  const Retention& kept = report.stored->retention;
+  const Retention left = plan_retention(next, report.state(), kept, report.state().time, {});
+  const auto first = point_at_or_after(kept.all_since, report.state(), kept);
+  const size_t points_lost =
+      std::ranges::count_if(kept.points, [&](Timestamp point) { return !left.keeps(point); });
+  if (first && *first < left.all_since) {
+    text += fmt::format("\nThe moments from {} to {} are thinned out for good.", format_time(*first),
+                        format_time(left.all_since));
+  }
+  if (points_lost > 0) text += fmt::format("\n{} older points are lost for good.", points_lost);
+  return text + "\nPinned bookmarks stay.";
+}
+
+Task<ClusterReport> survey_group(Invocation& invocation, const std::string& group) {
+  check_name("group", group);
+  return survey(invocation.cluster(), {.group = group, .with_history = true, .patience = kPatience});
+}
+
+void print_policy(Invocation& invocation, const std::string& group, const GroupPolicy& policy) {
+  invocation.print({{"name", group}, {"policy", describe(policy)}},
+                   fmt::format("{} keeps {}.", group, format_policy(policy)));
+}
+
+Task<> create(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  GroupInfo group{.id = {runtime().random() | 1}, .name = options.group};
+  options.change(group.policy);
+  co_await invocation.cluster().call_any(CreateGroupRequest{group}, kPatience);
+  print_policy(invocation, group.name, group.policy);
+}
+
+Task<> set(Invocation& invocation, const Options& options) {
+  const GroupReport report = (co_await survey_group(invocation, options.group)).groups.at(0);
+  GroupPolicy policy = report.group.policy;
+  options.change(policy);
+  if (keeps_less(policy, report.group.policy)) confirm(describe_loss(report, policy), options.yes);
+  co_await invocation.cluster().call_any(SetPolicyRequest{report.group, policy}, kPatience);
+  print_policy(invocation, options.group, policy);
+}
+
+Task<> remove(Invocation& invocation, const Options& options) {
+  const ClusterReport report = co_await survey_group(invocation, options.group);
+  const GroupReport& group = report.groups.at(0);
+  confirm(fmt::format("{}\n\nThis deletes {} with all of its history and bookmarks, for good, and ends the "
+                      "protection of its volumes.",
+                      format_group(group, report), options.group),
+          options.yes);
+  co_await invocation.cluster().call_any(DeleteGroupRequest{group.group}, kPatience);
+  invocation.print({{"name", options.group}, {"deleted", true}}, fmt::format("Deleted {}.", options.group));
+}
+
+Task<> show(Invocation& invocation, const Options& options) {
+  const ClusterReport report = co_await survey_group(invocation, options.group);
+  invocation.print(describe(report.groups.at(0), report), format_group(report.groups.at(0), report));
+}
+
+Task<> list(Invocation& invocation) {
+  const ClusterReport report =
+      co_await survey(invocation.cluster(), {.with_history = invocation.json(), .patience = kPatience});
+  invocation.print(describe(report)["groups"], format_groups(report));
+}
+
+Task<> move(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  co_await invocation.cluster().call_leader(options.group, MoveLogRequest{.copies = options.nodes},
+                                            kPatience);
+  invocation.print({{"name", options.group}, {"journal_nodes", options.nodes}},
+                   fmt::format("{} is now on {}.", options.group, fmt::join(options.nodes, ", ")));
+}
+
+const Registration kGroup([](CLI::App& varve) {
+  CLI::App& family = add_family(varve, "group", "Create, inspect, change and delete consistency groups");
+  const auto add = [&](const char* name, const char* summary, Task<> (*run)(Invocation&, const Options&)) {
+    const auto added = add_command(family, name, summary, run);
+    added.first.add_option("GROUP", added.second.group, "The group's name")->required();
+    return added;
+  };
+  {
+    auto [command, options] =
+        add("create", "Create a group, whose volumes are restored to one moment", create);
+    add_policy_options(command, options);
+    add_examples(command, {"varve group create orders",
+                           "varve group create mail --keep-all 24h --keep 1h:7d --keep 1d:365d",
+                           "varve group create scratch --on-overload gap --max-stall 2s --keep none"});
+  }
+  add_runner(family, "list", "List the groups", list);
+  add("show", "Show a group's state, lag, restorable times, gaps and volumes", show);
+  {
+    auto [command, options] = add("set", "Change the parts of a group's policy that are named", set);
+    add_policy_options(command, options);
+    for (CLI::Option* option : command.get_options()) option->default_str("");
+    command.add_flag("-y,--yes", options.yes, "Shorten retention without asking");
+    add_examples(command,
+                 {"varve group set orders --copies 3", "varve group set orders --keep-all 24h --yes"});
+  }
+  {
+    auto [command, options] = add("move", "Move a group's log to other nodes, while hosts write", move);
+    command.add_option("NODE", options.nodes, "One for each copy. The first leads")->required();
+  }
+  {
+    auto [command, options] = add("delete", "Delete a group and all of its history", remove);
+    command.add_flag("-y,--yes", options.yes, "Do not ask");
+  }
+});
+
+}  // namespace
+}  // namespace varve::cli

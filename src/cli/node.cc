@@ -1,0 +1,58 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include "base/local_disk.h"
+#include "cli/command.h"
+#include "node/etcd_member.h"
+
+namespace varve::cli {
+namespace {
+
+Task<> serve(Invocation& invocation) {
+  const Config& config = invocation.config();
+  require_node(config);
+  TlsNetwork network(config.credentials);
+  const Identity self = network.identity();
+  if (self.role != Role::kNode) {
+    throw Error(ErrorCode::kUsage,
+                "the certificate of {} is not a node's: `varve node add` makes a node's config", self.name);
+  }
+  LocalDisk journal_disk(config.node.data_dir / "journal");
+  LocalDisk index_disk(config.node.data_dir / "index");
+  Etcd etcd(etcd_options(config.etcd));
+  S3Store store(config.store.s3);
+  const auto node =
+      co_await Node::start({.self = {self.name, config.node.address, config.node.zone},
+                            .listen = config.node.listen,
+                            .network = network,
+                            .kv = etcd,
+                            .bucket = {store, *config.store.encryption_key},
+                            .journal_disk = journal_disk,
+                            .index_disk = index_disk,
+                            .journal_size = config.node.journal_size,
+                            .index_memory = config.node.index_memory,
+                            .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort}});
+  spdlog::info("{} is ready at {}", self.name, config.node.address);
+  sd_notify(0, "READY=1");
+  co_await node->wait_until_removed();
+  spdlog::info("{} has been removed from the cluster", self.name);
+}
+
+// A node is built to be killed at any moment, so stopping needs no steps of its own.
+Task<> run(Invocation& invocation) { return race(invocation.wait_for_stop(), serve(invocation)); }
+
+const Registration kNode([](CLI::App& varve) {
+  CLI::App& command =
+      add_runner(varve, "node", "Run one appliance node; or list, add, drain and remove nodes", run);
+  add_setting(command, "--data-dir", "node.data_dir");
+  add_setting(command, "--journal-size", "node.journal_size");
+  add_setting(command, "--listen", "node.listen");
+  add_setting(command, "--zone", "node.zone");
+  add_setting(command, "--uplink", "store.uplink");
+  add_examples(command, {"varve node --config /etc/varve/node.toml", "varve node drain node7"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,127 @@
+// varve node list, add, drain and remove.
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/report_text.h"
+#include "config/enrolment.h"
+#include "config/text.h"
+#include "node/report_json.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  NodeName node;
+  Address address;
+  std::filesystem::path out;
+  Duration timeout = 30min;
+  bool yes = false;
+};
+
+Task<ClusterReport> survey_nodes(Invocation& invocation) {
+  return survey(invocation.cluster(), {.with_groups = false, .patience = kPatience});
+}
+
+Task<NodeReport> look_up(Invocation& invocation, const NodeName& name) {
+  for (const NodeReport& node : (co_await survey_nodes(invocation)).nodes) {
+    if (node.info.name == name) co_return node;
+  }
+  throw Error(ErrorCode::kNotFound, "there is no node {}: see `varve node list`", name);
+}
+
+Task<> change(Invocation& invocation, const NodeName& node, NodeChange change) {
+  check_name("node", node);
+  co_await invocation.cluster().call_any(ChangeNodeRequest{node, change}, kPatience);
+}
+
+Task<> list(Invocation& invocation) {
+  const ClusterReport report = co_await survey_nodes(invocation);
+  invocation.print(describe(report)["nodes"], format_nodes(report));
+}
+
+Task<> add(Invocation& invocation, const Options& options) {
+  if (options.address.empty()) {
+    co_await change(invocation, options.node, NodeChange::kAdmit);
+    co_return invocation.print({{"name", options.node}}, options.node + " takes copies whenever it runs.");
+  }
+  const Config config = enrol_node(invocation.config(), options.node, options.address);
+  const std::filesystem::path file = options.out.empty() ? options.node + ".toml" : options.out.string();
+  require_absent(file);
+  co_await change(invocation, options.node, NodeChange::kAdmit);
+  save_config(file, config, "For `varve node`, as /etc/varve/node.toml.");
+  invocation.print(
+      {{"name", options.node}, {"config", file}},
+      fmt::format("Copy {} to /etc/varve/node.toml on {}, and there run: systemctl enable --now varve-node",
+                  file.string(), host_of(options.address)));
+}
+
+Task<> hand_over(Invocation& invocation, const Options& options) {
+  co_await change(invocation, options.node, NodeChange::kDrain);
+  const Instant deadline = now() + options.timeout;
+  Progress progress("Draining " + options.node);
+  uint64_t most = 0;
+  // It must look empty twice, as a log may have been on its way to it when the drain began.
+  for (int times_empty = 0; times_empty < 2; co_await sleep_for(500ms)) {
+    const auto health = (co_await look_up(invocation, options.node)).health;
+    times_empty = health && health->streams_held + health->groups_led + health->groups_followed == 0
+                      ? times_empty + 1
+                      : 0;
+    if (health) {
+      most = std::max(most, health->journal_used);
+      progress.update(most - health->journal_used, most);
+    }
+    if (times_empty == 0 && now() > deadline) {
+      throw Error(ErrorCode::kUnavailable, "timed out: {} {}. It goes on draining", options.node,
+                  health ? "still holds writes that are not shipped" : "does not answer");
+    }
+  }
+}
+
+Task<> drain(Invocation& invocation, const Options& options) {
+  co_await hand_over(invocation, options);
+  invocation.print({{"name", options.node}, {"state", "drained"}},
+                   fmt::format("{0} holds nothing, and may be stopped. `varve node add {0}` ends the drain.",
+                               options.node));
+}
+
+Task<> remove(Invocation& invocation, const Options& options) {
+  const NodeReport node = co_await look_up(invocation, options.node);
+  if (node.health && !node.health->disk_failed) {
+    co_await hand_over(invocation, options);
+  } else {
+    confirm(options.node +
+                " cannot hand over its copies, so its disk will count as lost. If it holds the last copy of "
+                "any unshipped writes, those groups get a gap.",
+            options.yes);
+  }
+  co_await change(invocation, options.node, NodeChange::kRemove);
+  invocation.print({{"name", options.node}, {"state", "removed"}}, fmt::format("Removed {}.", options.node));
+}
+
+const Registration kNodeMembers([](CLI::App& varve) {
+  CLI::App& family = add_family(varve, "node", "");
+  const auto add_one = [&](const char* name, const char* summary,
+                           Task<> (*run)(Invocation&, const Options&)) {
+    const auto added = add_command(family, name, summary, run);
+    added.first.add_option("NODE", added.second.node, "The node's name")->required();
+    if (run != add) add_duration(added.first, "--timeout", added.second.timeout, "Then exit with 3");
+    return added;
+  };
+  add_runner(family, "list", "List the nodes", list);
+  {
+    auto [command, options] =
+        add_one("add", "Make a new node's config; or take back a drained or removed node", add);
+    CLI::Option* address =
+        command.add_option("ADDRESS", options.address, "HOST:PORT of a new node. Needs the cluster file");
+    command.add_option("-o,--out", options.out, "Where to write its config [NODE.toml]")->needs(address);
+    add_examples(command,
+                 {"varve --config cluster.toml node add node4 10.0.0.14:7400", "varve node add node2"});
+  }
+  add_one("drain", "Move every log off a node while hosts write, and wait until it holds nothing", drain);
+  auto [command, options] =
+      add_one("remove", "Drain a node if it answers, and take it out of the cluster", remove);
+  command.add_flag("-y,--yes", options.yes, "Give up a dead node's disk without asking");
+});
+
+}  // namespace
+}  // namespace varve::cli

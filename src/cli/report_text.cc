@@ -1,0 +1,111 @@
+#include "cli/report_text.h"
+
+#include "base/units.h"
+#include "cli/output.h"
+#include "node/report_json.h"
+
+namespace varve::cli {
+namespace {
+
+std::string format_lag(const GroupReport& group) {
+  return group.ship.lag ? format_rough_duration(*group.ship.lag) : "unknown";
+}
+
+std::string format_outlook(const GroupReport& group, const ClusterReport& cluster) {
+  if (group.log && group.log->write_limit) return "hosts are held to " + format_rate(*group.log->write_limit);
+  const Forecast forecast = cluster.forecast(group);
+  if (forecast.drained_in) return "drained in " + format_rough_duration(*forecast.drained_in);
+  if (forecast.full_in) return "journals full in " + format_rough_duration(*forecast.full_in);
+  return "";
+}
+
+// The newest few.
+void add_ranges(Table& rows, std::string title, const auto& ranges) {
+  constexpr size_t kMostShown = 8;
+  const size_t hidden = ranges.size() - std::min(ranges.size(), kMostShown);
+  if (ranges.empty()) rows.push_back({title, "none"});
+  if (hidden > 0) {
+    rows.push_back({std::exchange(title, ""),
+                    fmt::format("{} earlier, from {}: see --json", hidden, format_time(ranges[0].from))});
+  }
+  for (const auto& range : std::span(ranges).subspan(hidden)) {
+    std::string text = format_time(range.from);
+    if (range.to != range.from) text += " to " + (range.to ? format_time(*range.to) : "now");
+    rows.push_back({std::exchange(title, ""), text});
+  }
+}
+
+}  // namespace
+
+std::string format_policy(const GroupPolicy& policy) {
+  std::string text = "every write for " + format_duration(policy.keep_all);
+  for (const RetentionTier& tier : policy.keep) {
+    text += fmt::format(", a point each {} for {}", format_duration(tier.every), format_duration(tier.span));
+  }
+  return fmt::format("{}; {} copies; on overload, {}", text, policy.copies,
+                     policy.on_overload == OverloadPolicy::kGap
+                         ? "a gap after " + format_duration(policy.max_stall)
+                         : "slow the hosts");
+}
+
+std::string format_nodes(const ClusterReport& cluster) {
+  Table rows = {{"NODE", "STATE", "ADDRESS", "JOURNAL", "WRITES", "LEADS", "CLOCK ERROR", ""}};
+  for (const NodeReport& node : cluster.nodes) {
+    auto& row =
+        rows.emplace_back(std::vector{node.info.name, std::string(node.condition()), node.info.address});
+    if (const auto& health = node.health) {
+      row.insert(row.end(), {fmt::format("{:.0f}% of {}", 100 * health->fullness(),
+                                         format_size(health->journal_capacity)),
+                             format_rate(health->write_rate), std::to_string(health->groups_led),
+                             format_rough_duration(health->clock_error), node.shipped.trouble});
+    }
+  }
+  return format_table(rows);
+}
+
+std::string format_groups(const ClusterReport& cluster) {
+  if (cluster.groups.empty()) return "There are no groups: `varve group create` makes one.";
+  Table rows = {{"GROUP", "STATE", "VOLUMES", "LEADER", "WRITES", "LAG", "BACKLOG", "GAPS", ""}};
+  for (const GroupReport& group : cluster.groups) {
+    if (!group.log) {
+      rows.push_back(
+          {group.group.name, std::string(group.condition()), "?", "none", "?", "unknown", "?", "?"});
+      continue;
+    }
+    rows.push_back(
+        {group.group.name, std::string(group.condition()), std::to_string(group.state().volumes.size()),
+         group.log->leader, format_rate(group.ship.write_rate), format_lag(group),
+         group.ship.lag ? format_size(group.ship.backlog_bytes) : "?", std::to_string(group.gaps().size()),
+         group.ship.trouble.empty() ? format_outlook(group, cluster) : group.ship.trouble});
+  }
+  return format_table(rows);
+}
+
+std::string format_group(const GroupReport& group, const ClusterReport& cluster) {
+  Table rows = {{"Group", group.group.name},
+                {"State", std::string(group.condition())},
+                {"Policy", format_policy(group.group.policy)}};
+  if (group.log)
+    rows.push_back(
+        {"Journals", fmt::format("{} ({} leads)", fmt::join(group.log->copies, ", "), group.log->leader)});
+  rows.push_back({"Lag", format_lag(group)});
+  if (group.ship.lag) {
+    rows.push_back(
+        {"Backlog", fmt::format("{}; {} in, {} out", format_size(group.ship.backlog_bytes),
+                                format_rate(group.ship.write_rate), format_rate(group.ship.drain_rate))});
+  }
+  if (const std::string outlook = format_outlook(group, cluster); !outlook.empty())
+    rows.push_back({"Outlook", outlook});
+  if (!group.ship.trouble.empty()) rows.push_back({"Trouble", group.ship.trouble});
+  add_ranges(rows, "Restorable", group.restorable());
+  add_ranges(rows, "Gaps", group.gaps());
+
+  Table volumes = {{"VOLUME", "SIZE", "HOST", "STATE"}};
+  for (const auto& [id, volume] : group.state().volumes) {
+    volumes.push_back({volume.name, format_size(volume.size), volume.host,
+                       std::string(phase_name(volume.phase)) + (volume.attached ? "" : ", detached")});
+  }
+  return format_table(rows) + (volumes.size() > 1 ? "\n\n" + format_table(volumes) : "");
+}
+
+}  // namespace varve::cli

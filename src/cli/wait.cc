@@ -1,0 +1,84 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "node/report.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string group;
+  bool until_protected = false;
+  bool until_shipped = false;
+  Duration timeout = 60s;
+};
+
+// Even with --timeout 0, the cluster gets time to answer once.
+constexpr Duration kOneAnswer = 2s;
+
+Duration left_until(Instant deadline) { return std::max<Duration>(deadline - now(), 0s); }
+
+std::string obstacle(const GroupState& state) {
+  if (state.volumes.empty()) return "it has no volumes: start `varve protect` on its hosts";
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume.phase == VolumePhase::kProtected) continue;
+    return fmt::format("the {} of {} on {} is not over",
+                       volume.phase == VolumePhase::kResync ? "resync" : "first copy", volume.name,
+                       volume.host);
+  }
+  return "a splitter has not vouched for its latest writes; is it running, and can it reach the nodes?";
+}
+
+Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& group, Instant deadline) {
+  std::optional<Timestamp> whole_since;
+  for (Duration pause = 10ms;; pause = std::min<Duration>(pause * 3 / 2, 250ms)) {
+    const LogStatus status =
+        co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+    whole_since =
+        status.state.is_protected() ? whole_since.value_or(status.state.time) : std::optional<Timestamp>();
+    // A splitter that has gone on alone shows only by not vouching.
+    if (whole_since && status.state.settled_until() >= *whole_since) co_return *whole_since;
+    if (now() >= deadline + (whole_since ? kOneAnswer : 0s)) {
+      throw Error(ErrorCode::kUnavailable, "timed out: {} is not protected, as {}", group,
+                  obstacle(status.state));
+    }
+    co_await sleep_for(pause);
+  }
+}
+
+Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& group, Instant deadline) {
+  // Fixed first, so that a failover does not move the goal.
+  const LogStatus status =
+      co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
+  const WaitShippedRequest request{.patience = left_until(deadline), .until = status.state.time};
+  co_return co_await cluster.call_leader(group, request, request.patience + kOneAnswer);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  if (!options.until_protected && !options.until_shipped) {
+    throw Error(ErrorCode::kUsage, "say what to wait for: --protected or --shipped");
+  }
+  const Instant deadline = now() + std::min<Duration>(options.timeout, std::chrono::years(1));
+  Timestamp time;
+  if (options.until_protected)
+    time = co_await wait_until_protected(invocation.cluster(), options.group, deadline);
+  if (options.until_shipped)
+    time = co_await wait_until_shipped(invocation.cluster(), options.group, deadline);
+  const std::string_view state = options.until_shipped ? "shipped" : "protected";
+  invocation.print({{"group", options.group}, {"state", state}, {"time", format_time(time)}},
+                   fmt::format("{} is {} as of {}.", options.group, state, format_time(time)));
+}
+
+const Registration kWait([](CLI::App& varve) {
+  auto [command, options] = add_command(varve, "wait", "Wait until a group is protected, or shipped", run);
+  command.add_option("GROUP", options.group, "The group's name")->required();
+  command.add_flag("--protected", options.until_protected, "Until first copies and gaps are over");
+  command.add_flag("--shipped", options.until_shipped,
+                   "Until the store alone can restore all that is saved now");
+  add_duration(command, "--timeout", options.timeout, "Then exit with 3");
+  add_examples(command, {"varve wait orders --protected --timeout 2d", "varve wait orders --shipped"});
+});
+
+}  // namespace
+}  // namespace varve::cli

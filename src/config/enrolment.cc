@@ -1,0 +1,69 @@
+#include "config/enrolment.h"
+
+#include <openssl/rand.h>
+
+#include "base/error.h"
+#include "base/names.h"
+#include "net/role.h"
+
+namespace varve {
+namespace {
+
+TlsCredentials issue(const KeyPair& authority, const Identity& who, std::vector<std::string> hosts = {},
+                     Duration lifetime = kCertificateLifetime) {
+  check_name(role_name(who.role), who.name);
+  const KeyPair issued =
+      issue_certificate(authority, {who.name, std::string(role_name(who.role)), std::move(hosts)}, lifetime);
+  return {authority.certificate, issued.certificate, issued.key};
+}
+
+}  // namespace
+
+Config create_cluster(Config layout) {
+  layout.authorities = {create_authority("Varve cluster"), create_authority("Varve etcd")};
+  if (!layout.store.encryption_key) {
+    Key& key = layout.store.encryption_key.emplace();
+    invariant(RAND_priv_bytes(key.data(), sizeof key) == 1, "the system gives random bytes");
+  }
+  layout.credentials = issue(layout.authorities.cluster, {Role::kAdmin, "founder"}, {}, kAuthorityLifetime);
+  return layout;
+}
+
+Config enrol(const Config& cluster, const Identity& who, Duration lifetime) {
+  require_authorities(cluster);
+  return {.nodes = cluster.nodes, .credentials = issue(cluster.authorities.cluster, who, {}, lifetime)};
+}
+
+Config enrol_node(const Config& cluster, const NodeName& name, const Address& address) {
+  require_authorities(cluster);
+  const Identity who{Role::kNode, name};
+  Config config{
+      .nodes = cluster.nodes,
+      .credentials = issue(cluster.authorities.cluster, who, {host_of(address)}),
+      .store = cluster.store,
+      .node = cluster.node,
+      .etcd = {.endpoints = cluster.etcd.endpoints, .credentials = issue(cluster.authorities.etcd, who)}};
+  config.node.address = address;
+  return config;
+}
+
+Config enrol_etcd_member(const Config& cluster, size_t index) {
+  require_authorities(cluster);
+  Config config{.etcd = cluster.etcd};
+  config.etcd.member = cluster.etcd.peers.at(index);
+  // etcd's JSON gateway reaches its own server through the loopback address.
+  config.etcd.credentials =
+      issue(cluster.authorities.etcd, {Role::kNode, fmt::format("etcd{}", index + 1)},
+            {host_of(config.etcd.member), host_of(cluster.etcd.endpoints.at(index)), "127.0.0.1"});
+  return config;
+}
+
+void save_recovery_kit(const std::filesystem::path& file, const Config& cluster) {
+  save_config(
+      file, {.store = {.s3 = cluster.store.s3, .encryption_key = cluster.store.encryption_key}},
+      "Varve recovery kit. With this file and nothing else, any group can be restored:\n"
+      "  varve restore GROUP@latest --to DIR --from-store THIS-FILE\n"
+      "Without its encryption key, nothing can. Keep a copy away from this site, and keep it secret.");
+}
+
+}  // namespace varve

@@ -1,0 +1,24 @@
+// The cluster file holds a cluster's authorities, store and addresses. Every other config is cut from it, as
+// one self-contained file with no more secrets than its holder needs.
+#pragma once
+
+#include "base/ids.h"
+#include "config/config.h"
+
+namespace varve {
+
+// Gives `layout` new authorities and, unless it has one, a new encryption key. It can also administer.
+Config create_cluster(Config layout);
+
+// For a host or a person.
+Config enrol(const Config& cluster, const Identity& who, Duration lifetime = kCertificateLifetime);
+
+// Takes the node's other settings from `cluster.node`.
+Config enrol_node(const Config& cluster, const NodeName& name, const Address& address);
+
+// For the member at `cluster.etcd.peers[index]`.
+Config enrol_etcd_member(const Config& cluster, size_t index);
+
+void save_recovery_kit(const std::filesystem::path& file, const Config& cluster);
+
+}  // namespace varve

@@ -1,0 +1,19 @@
+// Starts an etcd member safely, on its own disk, an old copy or an empty one. See etcd_rule.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "config/config.h"
+#include "control/etcd.h"
+
+namespace varve {
+
+EtcdOptions etcd_options(const EtcdConfig& config);
+
+// Waits until this member can start, makes its data directory ready, and returns etcd's command line.
+// With `alone` it returns at once, and the member starts a cluster of one from its own disk.
+Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config, bool alone);
+
+}  // namespace varve

@@ -1,0 +1,64 @@
+#include "node/node.h"
+
+#include "catalogue/catalogue_service.h"
+#include "index/cluster_index.h"
+#include "log/cluster_client.h"
+#include "log/log_service.h"
+#include "node/admin_service.h"
+#include "node/membership.h"
+
+namespace varve {
+namespace {
+
+// Each part registers its own handlers, and may use the parts that are declared before it.
+class WiredNode : public Node {
+ public:
+  WiredNode(const Parts& parts, std::unique_ptr<Directory> directory, std::unique_ptr<Journal> journal)
+      : name_(parts.self.name),
+        kv_(parts.kv),
+        directory_(std::move(directory)),
+        journal_(std::move(journal)),
+        rpc_(parts.network),
+        cluster_(rpc_, {parts.self.address}),
+        logs_(LogService::start({name_, kv_, *directory_, *journal_, rpc_, server_})),
+        index_(name_, *directory_, rpc_, server_, parts.index_disk, parts.bucket.store, parts.bucket.key,
+               parts.index_memory),
+        catalogues_(kv_, *directory_, parts.bucket, server_),
+        shipper_(Shipper::start(
+            {name_, kv_, *directory_, *logs_, parts.bucket, &index_, rpc_, server_, parts.ship})),
+        admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
+    server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
+  }
+
+  ~WiredNode() override { server_.stop(); }
+
+  Task<> wait_until_removed() override {
+    while (directory_->nodes().find(name_) != nullptr) co_await directory_->nodes().changed().wait();
+  }
+
+ private:
+  NodeName name_;
+  Kv& kv_;
+  std::unique_ptr<Directory> directory_;
+  std::unique_ptr<Journal> journal_;
+  RpcClient rpc_;
+  RpcServer server_;
+  ClusterClient cluster_;
+  std::unique_ptr<LogService> logs_;
+  ClusterIndex index_;
+  CatalogueService catalogues_;
+  std::unique_ptr<Shipper> shipper_;
+  AdminService admin_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<Node>> Node::start(Parts parts) {
+  auto journal = co_await Journal::open(parts.journal_disk, parts.journal_size);
+  co_await register_node(parts.kv, parts.self);
+  auto directory = std::make_unique<Directory>(parts.kv);
+  co_await directory->wait_until_loaded();
+  co_return std::make_unique<WiredNode>(parts, std::move(directory), std::move(journal));
+}
+
+}  // namespace varve

@@ -1,0 +1,35 @@
+// One appliance node. It reaches the world only through what it is given, so the simulator builds it too.
+// To kill it, destroy it.
+#pragma once
+
+#include "base/disk.h"
+#include "control/directory.h"
+#include "format/bucket.h"
+#include "ship/shipper.h"
+
+namespace varve {
+
+class Node {
+ public:
+  struct Parts {
+    NodeInfo self;
+    Address listen;  // If not `self.address`.
+    Network& network;
+    Kv& kv;
+    Bucket bucket;
+    Disk& journal_disk;
+    Disk& index_disk;
+    uint64_t journal_size = 0;
+    size_t index_memory = 4 * kGiB;
+    ShipOptions ship;
+  };
+
+  // Returns once it is listening, which waits for etcd.
+  static Task<std::unique_ptr<Node>> start(Parts parts);
+  virtual ~Node() = default;
+
+  // Returns if an administrator removes it from the cluster.
+  virtual Task<> wait_until_removed() = 0;
+};
+
+}  // namespace varve

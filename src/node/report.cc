@@ -1,0 +1,156 @@
+#include "node/report.h"
+
+#include <algorithm>
+
+#include "log/throttle.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kCallsAtOnce = 512;
+constexpr Duration kNodePatience = 1500ms;
+constexpr Duration kGroupPatience = 4s;  // Longer than a failover.
+
+// A backlog younger than this is only a batch that is filling, and its rates say nothing.
+constexpr Duration kOrdinaryLag = 30s;
+
+// A part that cannot answer is left out of the report. A caller who may not ask is told so.
+Task<> unless_unavailable(Task<> question, std::string& trouble) {
+  try {
+    co_await question;
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kDenied) throw;
+    if (trouble.empty()) trouble = error.what();
+  }
+}
+
+Task<> ask_node(RpcClient& rpc, NodeReport& node) {
+  const NodeHealth health = co_await rpc.call(node.info.address, HealthRequest{}, kNodePatience);
+  if (health.name != node.info.name) co_return;
+  node.health = health;
+  node.shipped = co_await rpc.call(node.info.address, ShipCountersRequest{}, kNodePatience);
+}
+
+Task<> ask_leader(ClusterClient& cluster, GroupReport& report) {
+  report.log = co_await cluster.call_leader(report.group.name, LogStatusRequest{}, kGroupPatience);
+  report.ship = co_await cluster.call_leader(report.group.name, ShipStatusRequest{}, kGroupPatience);
+}
+
+Task<> ask_history(ClusterClient& cluster, GroupReport& report) {
+  report.stored = co_await cluster.call_any(StoredHistoryRequest{report.group.name}, kGroupPatience);
+}
+
+Duration time_to_move(double bytes, double rate) {
+  constexpr double kYear = 365 * 86400;
+  return from_seconds(std::clamp(bytes / rate, 0.0, kYear));
+}
+
+}  // namespace
+
+std::string_view NodeReport::condition() const {
+  if (!health) return "down";
+  if (health->disk_failed) return "disk-failed";
+  return info.draining ? "draining" : "up";
+}
+
+const GroupState& GroupReport::state() const {
+  static const GroupState kUnknown;
+  if (log) return log->state;
+  return stored ? stored->state : kUnknown;
+}
+
+std::string_view GroupReport::condition() const {
+  if (!log) return "unavailable";
+  if (log->state.volumes.empty()) return "empty";
+  if (const auto all = gaps(); !all.empty() && !all.back().to) return "gap";
+  if (!log->state.is_protected()) return "first-copy";
+  if (log->degraded) return "degraded";
+  return log->write_limit ? "slowed" : "protected";
+}
+
+std::vector<Outage> GroupReport::gaps() const {
+  const GroupState& known = state();
+  std::vector<Outage> gaps = known.gaps;
+  const Timestamp settled = known.settled_until();
+  const bool overdue = known.time - settled > std::max<Duration>(group.policy.max_stall, 2s);
+  const bool in_doubt = std::ranges::any_of(known.volumes, [&](const auto& entry) {
+    return entry.second.doubt == Doubt::kStrong || (overdue && entry.second.vouched_until);
+  });
+  if (!in_doubt || settled == known.time) return gaps;
+  Outage open{.from = settled};
+  while (!gaps.empty() && gaps.back().to.value_or(Timestamp::max()) > open.from) {
+    open.from = std::min(open.from, gaps.back().from);
+    gaps.pop_back();
+  }
+  gaps.push_back(open);
+  return gaps;
+}
+
+std::vector<RestorableRange> GroupReport::restorable() const {
+  const GroupState& known = state();
+  if (!known.first_point || !stored) return {};
+  std::vector<Outage> outages = known.gaps;
+  outages.insert(outages.end(), known.first_copies.begin(), known.first_copies.end());
+  std::ranges::sort(outages, {}, &Outage::from);
+
+  std::vector<RestorableRange> ranges;
+  for (const Timestamp point : stored->retention.points) {
+    const auto refuses = [&](const Outage& outage) { return outage.contains(point); };
+    if (std::ranges::none_of(outages, refuses)) ranges.push_back({point, point});
+  }
+  const Timestamp end = known.settled_until();
+  Timestamp from = std::max(*known.first_point, stored->retention.all_since);
+  for (const Outage& outage : outages) {
+    if (const Timestamp to = std::min(outage.from, end); from <= to) ranges.push_back({from, to});
+    from = std::max(from, outage.to.value_or(Timestamp::max()));
+    if (outage.from >= end) return ranges;
+  }
+  if (from <= end) ranges.push_back({from, log && end == known.time ? std::nullopt : std::optional(end)});
+  return ranges;
+}
+
+Forecast ClusterReport::forecast(const GroupReport& group) const {
+  const ShipStatus& ship = group.ship;
+  if (!group.log || ship.lag.value_or(0s) < kOrdinaryLag) return {};
+  if (ship.drain_rate > ship.write_rate) {
+    return {.drained_in = time_to_move(ship.backlog_bytes, ship.drain_rate - ship.write_rate)};
+  }
+  if (ship.write_rate == 0) return {};
+  // Groups share the uplink, oldest writes first, so the others in a journal fall behind as this one does.
+  const double share_kept = 1 - ship.drain_rate / ship.write_rate;
+  std::optional<Duration> soonest;
+  for (const NodeReport& node : nodes) {
+    if (!node.health || std::ranges::count(group.log->copies, node.info.name) == 0) continue;
+    const double room = Throttle::kSlowFrom * node.health->journal_capacity - node.health->journal_used;
+    const Duration left = time_to_move(room, std::max(1.0, node.health->write_rate * share_kept));
+    soonest = std::min(left, soonest.value_or(left));
+  }
+  return {.full_in = soonest};
+}
+
+Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
+  const Inventory inventory = co_await cluster.call_any(InventoryRequest{options.group}, options.patience);
+  ClusterReport report{.etcd_answered = inventory.etcd_answered};
+  if (options.with_groups) {
+    for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
+  }
+  co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) -> Task<> {
+    GroupReport& group = report.groups[index];
+    if (options.with_history) co_await unless_unavailable(ask_history(cluster, group), group.ship.trouble);
+    co_await unless_unavailable(ask_leader(cluster, group), group.ship.trouble);
+  });
+  for (const NodeInfo& node : inventory.nodes) {
+    const auto holds_copy = [&](const GroupReport& group) {
+      return group.log && std::ranges::count(group.log->copies, node.name) > 0;
+    };
+    if (options.group.empty() || std::ranges::any_of(report.groups, holds_copy))
+      report.nodes.push_back({node});
+  }
+  co_await parallel_for(report.nodes.size(), kCallsAtOnce, [&](size_t index) {
+    return unless_unavailable(ask_node(cluster.rpc(), report.nodes[index]),
+                              report.nodes[index].shipped.trouble);
+  });
+  co_return report;
+}
+
+}  // namespace varve

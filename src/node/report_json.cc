@@ -1,0 +1,137 @@
+#include "node/report_json.h"
+
+#include "base/units.h"
+
+namespace varve {
+namespace {
+
+using nlohmann::json;
+
+json time_or_null(const std::optional<Timestamp>& time) { return time ? json(format_time(*time)) : json(); }
+json seconds_or_null(const std::optional<Duration>& span) { return span ? json(to_seconds(*span)) : json(); }
+json number_or_null(const std::optional<double>& number) { return number ? json(*number) : json(); }
+
+json describe_ranges(const auto& ranges) {
+  json list = json::array();
+  for (const auto& range : ranges)
+    list.push_back({{"from", format_time(range.from)}, {"to", time_or_null(range.to)}});
+  return list;
+}
+
+json describe_volumes(const GroupState& state) {
+  json list = json::array();
+  for (const auto& [id, volume] : state.volumes) {
+    list.push_back({{"name", volume.name},
+                    {"host", volume.host},
+                    {"size", volume.size},
+                    {"state", phase_name(volume.phase)},
+                    {"attached", volume.attached}});
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string_view phase_name(VolumePhase phase) {
+  if (phase == VolumePhase::kFirstCopy) return "first-copy";
+  return phase == VolumePhase::kResync ? "resync" : "protected";
+}
+
+std::optional<double> reduction_of(const ClusterReport& cluster) {
+  double host_bytes = 0;
+  double pack_bytes = 0;
+  for (const NodeReport& node : cluster.nodes) {
+    host_bytes += node.shipped.host_bytes;
+    pack_bytes += node.shipped.pack_bytes;
+  }
+  return pack_bytes > 0 ? std::optional(host_bytes / pack_bytes) : std::nullopt;
+}
+
+json describe(const GroupPolicy& policy) {
+  json keep = json::array();
+  for (const RetentionTier& tier : policy.keep) {
+    keep.push_back({{"every_seconds", to_seconds(tier.every)}, {"for_seconds", to_seconds(tier.span)}});
+  }
+  return {{"keep_all_seconds", to_seconds(policy.keep_all)},
+          {"keep", keep},
+          {"on_overload", policy.on_overload == OverloadPolicy::kGap ? "gap" : "slow"},
+          {"max_stall_seconds", to_seconds(policy.max_stall)},
+          {"copies", policy.copies}};
+}
+
+json describe(const Bookmark& bookmark) {
+  return {{"name", bookmark.name},
+          {"time", format_time(bookmark.time)},
+          {"pinned", bookmark.pinned},
+          {"scheduled", bookmark.scheduled}};
+}
+
+json describe(const NodeReport& node) {
+  json result = {{"name", node.info.name},
+                 {"address", node.info.address},
+                 {"zone", node.info.zone},
+                 {"state", node.condition()},
+                 {"trouble", node.shipped.trouble}};
+  if (const auto& health = node.health) {
+    result.update({{"journal_used_bytes", health->journal_used},
+                   {"journal_size_bytes", health->journal_capacity},
+                   {"clock_error_seconds", to_seconds(health->clock_error)},
+                   {"groups_led", health->groups_led},
+                   {"groups_followed", health->groups_followed},
+                   {"streams_held", health->streams_held},
+                   {"write_rate", health->write_rate},
+                   {"disk_slow", health->disk_slow},
+                   {"shipped_host_bytes", node.shipped.host_bytes},
+                   {"shipped_pack_bytes", node.shipped.pack_bytes}});
+  }
+  return result;
+}
+
+json describe(const GroupReport& group, const ClusterReport& cluster) {
+  const Forecast forecast = cluster.forecast(group);
+  json result = {{"name", group.group.name},
+                 {"state", group.condition()},
+                 {"policy", describe(group.group.policy)},
+                 {"leader", nullptr},
+                 {"journal_nodes", json::array()},
+                 {"lag_seconds", seconds_or_null(group.ship.lag)},
+                 {"shipped_until", time_or_null(group.ship.shipped_until)},
+                 {"backlog_bytes", group.ship.lag ? json(group.ship.backlog_bytes) : json()},
+                 {"write_rate", group.ship.write_rate},
+                 {"drain_rate", group.ship.drain_rate},
+                 {"drained_in_seconds", seconds_or_null(forecast.drained_in)},
+                 {"full_in_seconds", seconds_or_null(forecast.full_in)},
+                 {"trouble", group.ship.trouble},
+                 {"gaps", describe_ranges(group.gaps())},
+                 {"restorable", describe_ranges(group.restorable())},
+                 {"volumes", describe_volumes(group.state())}};
+  if (const auto& log = group.log) {
+    result.update({{"leader", log->leader},
+                   {"journal_nodes", log->copies},
+                   {"epoch", log->epoch.value},
+                   {"degraded", log->degraded},
+                   {"time", format_time(log->state.time)},
+                   {"written_bytes", log->state.bytes},
+                   {"write_limit", number_or_null(log->write_limit)}});
+  }
+  return result;
+}
+
+json describe(const ClusterReport& cluster) {
+  json result = {{"etcd", cluster.etcd_answered ? "up" : "down"},
+                 {"nodes", json::array()},
+                 {"groups", json::array()},
+                 {"reduction", number_or_null(reduction_of(cluster))}};
+  for (const NodeReport& node : cluster.nodes) result["nodes"].push_back(describe(node));
+  std::optional<Duration> lag = 0s;
+  uint64_t backlog = 0;
+  for (const GroupReport& group : cluster.groups) {
+    result["groups"].push_back(describe(group, cluster));
+    lag = lag && group.ship.lag ? std::max(lag, group.ship.lag) : std::nullopt;
+    backlog += group.ship.backlog_bytes;
+  }
+  result.update({{"lag_seconds", seconds_or_null(lag)}, {"backlog_bytes", lag ? json(backlog) : json()}});
+  return result;
+}
+
+}  // namespace varve
