@@ -24,7 +24,7 @@ void set_option(TcpSocket& socket, int level, int name, int value) {
 
 void tune(TcpSocket& socket) {
   boost::system::error_code broken;  // The handshake will say so.
-  socket.non_blocking(true, broken);
+  std::ignore = socket.non_blocking(true, broken);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
@@ -211,7 +211,7 @@ class TlsConnection : public Connection {
     if (failure_) return;
     failure_ = std::make_exception_ptr(Error(code, "the connection with {} failed: {}", whom_, why));
     boost::system::error_code closed;
-    socket_.shutdown(TcpSocket::shutdown_both, closed);  // Wakes whoever waits on it.
+    std::ignore = socket_.shutdown(TcpSocket::shutdown_both, closed);  // Wakes whoever waits on it.
   }
 
   [[noreturn]] void fail(ErrorCode code, std::string_view why) {

@@ -1,0 +1,70 @@
+"""The write path beside its peers: throughput, latency and CPU, with fio over NBD.
+
+    /usr/bin/python3 -m bench.peers
+
+The subjects take turns, each time on fresh volumes. Varve's CPU includes shipping all that was written, and
+its volumes are then restored from the store and compared with the primaries.
+It needs root, the packages in scripts/lib/peers-packages.txt, and 16 GB of disk.
+"""
+
+import sys
+import tempfile
+from collections import defaultdict
+from contextlib import ExitStack
+from pathlib import Path
+
+from bench.common import MB, cpu_seconds, parser_for
+from bench.peers.ceph import ceph
+from bench.peers.fio import JOBS, run_job
+from bench.peers.subjects import VOLUME_SIZE, Setting, nbdkit, qemu, varve
+
+SUBJECTS = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
+Row = tuple[float, float, float, float]
+
+
+def measure(subject: str, job_name: str, scratch: Path | None, seconds: float, most: int) -> Row:
+    job = JOBS[job_name]
+    if job_name == "rand4k":
+        most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=scratch)))
+        served = SUBJECTS[subject](Setting(stack, folder, job.volumes, most, job.direction == "read"))
+        run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
+        served.drain()
+        before = sum(map(cpu_seconds, served.pids))
+        outcome = run_job(job, served.uris, folder, VOLUME_SIZE, seconds, most * 9 // 10)
+        served.drain()
+        cpu = sum(map(cpu_seconds, served.pids)) - before
+        served.verify()
+    return outcome.mb_per_second, outcome.p50_us, outcome.p99_us, cpu / (outcome.bytes / 1e9)
+
+
+def span(values: tuple[float, ...]) -> str:
+    low, high = (f"{value:,.0f}" if value >= 100 else f"{value:.1f}" for value in (min(values), max(values)))
+    return low if low == high else f"{low}–{high}"
+
+
+def main() -> None:
+    parser = parser_for(__doc__)
+    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
+    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")
+    parser.add_argument("--megabytes", type=int, default=3200, help="the most that a run writes")
+    options = parser.parse_args()
+
+    rows: dict[tuple[str, str], list[Row]] = defaultdict(list)
+    for _ in range(options.rounds):
+        for job in options.jobs:
+            for subject in options.subjects:
+                row = measure(subject, job, options.scratch, options.seconds, options.megabytes * MB)
+                rows[job, subject].append(row)
+                print(job, subject, *(f"{value:.1f}" for value in row), file=sys.stderr)
+
+    print("| Job | Subject | MB/s | p50, µs | p99, µs | CPU s/GB |\n" + "| --- " * 6 + "|")
+    for key, runs in rows.items():
+        print("|", " | ".join([*key, *map(span, zip(*runs))]), "|")
+
+
+if __name__ == "__main__":
+    main()
