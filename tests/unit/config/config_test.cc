@@ -68,17 +68,17 @@ TEST_F(ConfigTest, TakesAFileSavedOnWindows) {
 TEST_F(ConfigTest, WhatIsSavedLoadsAgain) {
   Config saved{.nodes = {"a:1", "[::1]:2"},
                .credentials = {.authority = create_authority("test").certificate}};
-  saved.store = {.url = "http://a/b", .access_key = "id", .secret_key = "\"'\\é"}, .encryption_key = Key{1, 2}
-};
-saved.hooks["a.b"].freeze = "sync; echo \"$x\"";
-save_config(file_, saved, "Two\nlines");
-const Config loaded = load_config(file_);
-EXPECT_EQ(loaded.nodes, saved.nodes);
-EXPECT_EQ(loaded.credentials.authority, saved.credentials.authority);
-EXPECT_EQ(loaded.hooks.at("a.b").freeze, saved.hooks["a.b"].freeze);
-EXPECT_EQ(load_recovery_kit(file_).s3.secret_key, saved.store.s3.secret_key);
-EXPECT_EQ(load_recovery_kit(file_).encryption_key, saved.store.encryption_key);
-EXPECT_EQ(status(file_).permissions(), std::filesystem::perms(0600));
+  saved.store = {.s3 = {.url = "http://a/b", .access_key = "id", .secret_key = "\"'\\é"},
+                 .encryption_key = Key{1, 2}};
+  saved.hooks["a.b"].freeze = "sync; echo \"$x\"";
+  save_config(file_, saved, "Two\nlines");
+  const Config loaded = load_config(file_);
+  EXPECT_EQ(loaded.nodes, saved.nodes);
+  EXPECT_EQ(loaded.credentials.authority, saved.credentials.authority);
+  EXPECT_EQ(loaded.hooks.at("a.b").freeze, saved.hooks["a.b"].freeze);
+  EXPECT_EQ(load_recovery_kit(file_).s3.secret_key, saved.store.s3.secret_key);
+  EXPECT_EQ(load_recovery_kit(file_).encryption_key, saved.store.encryption_key);
+  EXPECT_EQ(status(file_).permissions(), std::filesystem::perms(0600));
 }
 
 }  // namespace
