@@ -1,0 +1,281 @@
+/* Replication and failover of one log, as src/log does them.
+ *
+ * One splitter numbers its writes, so a log's content is its "level": how many writes it has. Any step may
+ * be put off for ever, which stands for lost messages, pauses and partitions, and any node may begin a new
+ * epoch at any time, which stands for every wrong suspicion. There are no clocks.
+ *
+ * Checked in every state:
+ *   - While at most one disk has been old or wiped, the current epoch has every acknowledged write.
+ *   - With more, a loss is never silent: the recovery has recorded its doubt.
+ *   - Each acknowledged write is synced on two listed nodes, less one for each such disk.
+ */
+#ifndef COPIES
+#define COPIES 2
+#endif
+#ifndef WRITES
+#define WRITES 2
+#endif
+#ifndef EPOCHS /* That are ever prepared, the first included. */
+#define EPOCHS 3
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#define NODES 3
+#define RECORDS 3 /* In an epoch. The first is its snapshot. */
+#define NONE 255
+
+#define BIT(n) (1 << (n))
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define HOLDS(e, n) (epoch[e].holders & BIT(n))
+#define END(e) epoch[e].level[epoch[e].length]
+#define ON_DISK(e, n) epoch[e].level[epoch[e].copy[n].synced]
+#define HAVE(e, w) ((ON_DISK(e, 0) >= w) | (ON_DISK(e, 1) >= w) << 1 | (ON_DISK(e, 2) >= w) << 2)
+#define CONFIRMED(e, n, position) (!HOLDS(e, n) || epoch[e].copy[n].confirmed >= position)
+#ifdef BUG_ACKNOWLEDGE_AFTER_ONE_COPY
+#define COMMITTED(e, position) CONFIRMED(e, epoch[e].leader, position)
+#else
+#define COMMITTED(e, position) (CONFIRMED(e, 0, position) && CONFIRMED(e, 1, position) && CONFIRMED(e, 2, position))
+#endif
+
+typedef Copy {
+  bool live;      /* Opened by the process that is running now. */
+  bool sealed;
+  byte queued;    /* These three count records. */
+  byte synced;
+  byte confirmed; /* Its answer may reach the leader long after a restart. */
+}
+
+typedef Epoch {
+  byte holders;
+  byte leader;
+  bool leading;
+  byte length;
+  byte level[RECORDS + 1]; /* After each record. */
+  Copy copy[NODES];
+}
+
+Epoch epoch[EPOCHS];
+byte prepared = 1;
+byte current;           /* The placement in etcd. */
+byte kept[WRITES + 1];  /* The listed nodes that really have a write of a closed span. */
+bool doubted;
+
+byte acknowledged;
+byte asked = NONE;      /* The epoch to which the splitter has a call outstanding. */
+byte awaited;           /* The position whose commit answers that call. */
+bool answered;
+byte heard[NODES] = NONE; /* The splitter's testimony, in each node's memory. */
+
+byte restarts;
+bool restarted[NODES];
+byte bad_disks;
+bool interrupted[NODES]; /* It has restarted since its attempt began. */
+
+hidden byte w, keepers;
+
+inline check() {
+  assert(acknowledged <= END(current) || (bad_disks >= 2 && doubted));
+  for (w : 1 .. acknowledged) {
+    keepers = (w <= epoch[current].level[1] -> kept[w] : HAVE(current, w));
+    assert(COUNT(keepers) + bad_disks >= 2)
+  }
+}
+
+/* attachment.cc and volume_desk.cc */
+proctype splitter() {
+  byte e;
+end:
+  do
+  :: atomic {
+       asked == NONE && acknowledged < WRITES ->
+       select(e : 0 .. prepared - 1);
+       if
+       :: epoch[e].leading && epoch[e].length < RECORDS && END(e) >= acknowledged ->
+          if
+#ifdef BUG_ACKNOWLEDGE_A_RESEND_FROM_MEMORY
+          :: END(e) > acknowledged
+#endif
+          :: else -> /* The write or, for a resend, a tick. */
+             epoch[e].level[epoch[e].length + 1] = MAX(END(e), acknowledged + 1);
+             epoch[e].length++
+          fi;
+          asked = e;
+          awaited = epoch[e].length
+       :: else
+       fi;
+       e = 0
+     }
+  :: d_step { asked != NONE && !answered && epoch[asked].leading && COMMITTED(asked, awaited) -> answered = true }
+  :: d_step { answered -> acknowledged++; answered = false; asked = NONE; awaited = 0; check() }
+  :: d_step { asked != NONE -> answered = false; asked = NONE; awaited = 0 }
+  :: atomic { /* Testimony matters only to a node that has restarted. */
+       asked == NONE ->
+       select(e : 0 .. NODES - 1);
+       heard[e] = (restarted[e] -> acknowledged : heard[e]);
+       e = 0
+     }
+  od
+}
+
+/* copies.cc */
+#define ME epoch[e].copy[n]
+proctype appender(byte e, n) {
+end:
+  do
+  :: d_step { ME.live && !ME.sealed && ME.queued < epoch[e].length -> ME.queued++ }
+#ifdef BUG_SKIP_THE_SYNC
+  :: d_step { ME.live && ME.confirmed < ME.queued -> ME.confirmed = ME.queued }
+#endif
+  :: d_step { ME.live && ME.synced < ME.queued -> ME.synced++; ME.confirmed = MAX(ME.confirmed, ME.synced) }
+  od
+}
+
+/* A power cut, after which the disk is the node's own, an old one or an empty one. */
+proctype faults() {
+  byte n, e;
+  bool bad;
+end:
+  do
+  :: atomic {
+       restarts < RESTARTS ->
+       restarts++;
+       select(n : 0 .. NODES - 1);
+       if
+       :: bad = false
+       :: bad = true;
+          bad_disks++;
+          for (w : 1 .. WRITES) { kept[w] = kept[w] & ~BIT(n) }
+       fi;
+       for (e : 0 .. prepared - 1) {
+         do
+         :: bad && ME.synced > 0 -> ME.synced--
+         :: break
+         od;
+         ME.live = false;
+         ME.sealed = false;
+         ME.queued = 0;
+         epoch[e].leading = epoch[e].leading && epoch[e].leader != n
+       }
+       heard[n] = NONE;
+       restarted[n] = true;
+       interrupted[n] = true;
+       n = 0; e = 0; bad = false;
+       check()
+     }
+  od
+}
+
+/* log_end.cc. The log ends at level `last`; it is known to be on every old copy up to `settled`. */
+inline ask_for_seal(n) {
+  if
+  :: epoch[from].copy[n].live ->
+#ifndef BUG_SKIP_THE_SEAL
+     epoch[from].copy[n].sealed = true;
+#endif
+     last = epoch[from].level[epoch[from].copy[n].queued];
+     settled = epoch[from].copy[n].queued;
+     do
+     :: COMMITTED(from, settled) -> break
+     :: settled > 1 -> settled--
+     od;
+     settled = epoch[from].level[settled];
+     ended = true
+  :: else ->
+     settled = MAX(settled, (last < ON_DISK(from, n) -> last : ON_DISK(from, n)));
+     last = MAX(last, ON_DISK(from, n));
+     replied = replied | BIT(n)
+  fi
+}
+
+#define UNASKED(n) (HOLDS(from, n) && !(replied & BIT(n)))
+#define UNOPENED(n) (HOLDS(next, n) && epoch[next].copy[n].confirmed == 0)
+inline open(n) {
+  epoch[next].copy[n].live = true;
+  epoch[next].copy[n].queued = 1;
+  epoch[next].copy[n].synced = 1;
+  epoch[next].copy[n].confirmed = 1
+}
+
+/* epoch_change.cc */
+proctype successor(byte self) {
+  byte from, next, last, settled, replied;
+  bool ended, doubt;
+end_idle:
+  atomic {
+    prepared < EPOCHS ->
+    next = prepared;
+    prepared++;
+    interrupted[self] = false;
+    from = current;
+    last = epoch[from].level[1];
+    settled = last;
+    if
+    :: epoch[from].leading && epoch[from].leader == self -> /* To stop committing stands in for the seal. */
+       epoch[from].leading = false;
+       last = END(from);
+       ended = true
+    :: else
+    fi
+  }
+end_sealing:
+  do
+  :: ended -> break
+  :: atomic { !ended && !interrupted[self] && UNASKED(0) -> ask_for_seal(0) }
+  :: atomic { !ended && !interrupted[self] && UNASKED(1) -> ask_for_seal(1) }
+  :: atomic { !ended && !interrupted[self] && UNASKED(2) -> ask_for_seal(2) }
+  :: d_step { !ended && replied == epoch[from].holders -> ended = true; doubt = true }
+#ifdef BUG_TRUST_A_RESTARTED_COPY
+  :: d_step { !ended && replied != 0 -> ended = true }
+#endif
+  :: d_step { !ended && !interrupted[self] && (replied & BIT(self)) && heard[self] <= last -> ended = true }
+  od;
+  atomic {
+    replied = 0;
+    epoch[next].leader = self;
+    epoch[next].length = 1;
+    epoch[next].level[1] = last;
+    if
+    :: epoch[next].holders = BIT(self) | BIT((self + 1) % NODES)
+    :: epoch[next].holders = BIT(self) | BIT((self + 2) % NODES)
+    :: COPIES == 3 -> epoch[next].holders = 7
+    fi
+  }
+end_opening:
+  do
+  :: d_step { UNOPENED(0) -> open(0) }
+  :: d_step { UNOPENED(1) -> open(1) }
+  :: d_step { UNOPENED(2) -> open(2) }
+  :: d_step { /* The compare-and-set, which may land after its sender has died. */
+       !UNOPENED(0) && !UNOPENED(1) && !UNOPENED(2) ->
+       if
+       :: current == from ->
+          for (w : epoch[from].level[1] + 1 .. last) { kept[w] = (w <= settled -> HAVE(from, w) : HAVE(next, w)) }
+          current = next;
+          doubted = doubted || doubt;
+          epoch[next].leading = !interrupted[self]
+       :: else
+       fi;
+       from = 0; next = 0; last = 0; settled = 0; ended = false; doubt = false;
+       check()
+     };
+     goto end_idle
+  od
+}
+
+init {
+  byte e, n, next;
+  atomic {
+    epoch[0].holders = BIT(COPIES) - 1;
+    epoch[0].leading = true;
+    epoch[0].length = 1;
+    for (n : 0 .. COPIES - 1) { open(n) }
+    for (n : 0 .. NODES - 1) {
+      run successor(n);
+      for (e : 0 .. EPOCHS - 1) { run appender(e, n) }
+    }
+    run splitter();
+    run faults()
+  }
+}
