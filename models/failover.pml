@@ -21,8 +21,10 @@
 #ifndef RESTARTS
 #define RESTARTS 1
 #endif
+#ifndef RECORDS /* In an epoch. The first is its snapshot. */
+#define RECORDS 3
+#endif
 #define NODES 3
-#define RECORDS 3 /* In an epoch. The first is its snapshot. */
 #define NONE 255
 
 #define BIT(n) (1 << (n))
@@ -41,8 +43,7 @@
 
 typedef Copy {
   bool live;      /* Opened by the process that is running now. */
-  bool sealed;
-  byte queued;    /* These three count records. */
+  byte sealed_at; /* These three count records. */
   byte synced;
   byte confirmed; /* Its answer may reach the leader long after a restart. */
 }
@@ -65,7 +66,6 @@ bool doubted;
 byte acknowledged;
 byte asked = NONE;      /* The epoch to which the splitter has a call outstanding. */
 byte awaited;           /* The position whose commit answers that call. */
-bool answered;
 byte heard[NODES] = NONE; /* The splitter's testimony, in each node's memory. */
 
 byte restarts;
@@ -81,6 +81,7 @@ inline check() {
     keepers = (w <= epoch[current].level[1] -> kept[w] : HAVE(current, w));
     assert(COUNT(keepers) + bad_disks >= 2)
   }
+  keepers = 0
 }
 
 /* attachment.cc and volume_desk.cc */
@@ -107,9 +108,12 @@ end:
        fi;
        e = 0
      }
-  :: d_step { asked != NONE && !answered && epoch[asked].leading && COMMITTED(asked, awaited) -> answered = true }
-  :: d_step { answered -> acknowledged++; answered = false; asked = NONE; awaited = 0; check() }
-  :: d_step { asked != NONE -> answered = false; asked = NONE; awaited = 0 }
+  :: d_step {
+       asked != NONE && epoch[asked].leading && COMMITTED(asked, awaited) ->
+       acknowledged++; asked = NONE; awaited = 0;
+       check()
+     }
+  :: d_step { asked != NONE -> asked = NONE; awaited = 0 }
   :: atomic { /* Testimony matters only to a node that has restarted. */
        asked == NONE ->
        select(e : 0 .. NODES - 1);
@@ -121,14 +125,14 @@ end:
 
 /* copies.cc */
 #define ME epoch[e].copy[n]
+#define RECEIVED (ME.sealed_at > 0 -> ME.sealed_at : epoch[e].length)
 proctype appender(byte e, n) {
 end:
   do
-  :: d_step { ME.live && !ME.sealed && ME.queued < epoch[e].length -> ME.queued++ }
 #ifdef BUG_SKIP_THE_SYNC
-  :: d_step { ME.live && ME.confirmed < ME.queued -> ME.confirmed = ME.queued }
+  :: d_step { ME.live && ME.confirmed < RECEIVED -> ME.confirmed++ }
 #endif
-  :: d_step { ME.live && ME.synced < ME.queued -> ME.synced++; ME.confirmed = MAX(ME.confirmed, ME.synced) }
+  :: d_step { ME.live && ME.synced < RECEIVED -> ME.synced++; ME.confirmed = MAX(ME.confirmed, ME.synced) }
   od
 }
 
@@ -154,8 +158,7 @@ end:
          :: break
          od;
          ME.live = false;
-         ME.sealed = false;
-         ME.queued = 0;
+         ME.sealed_at = 0;
          epoch[e].leading = epoch[e].leading && epoch[e].leader != n
        }
        heard[n] = NONE;
@@ -171,11 +174,15 @@ end:
 inline ask_for_seal(n) {
   if
   :: epoch[from].copy[n].live ->
+     settled = epoch[from].copy[n].sealed_at;
+     if
+     :: settled == 0 -> select(settled : epoch[from].copy[n].confirmed .. epoch[from].length)
+     :: else
+     fi;
 #ifndef BUG_SKIP_THE_SEAL
-     epoch[from].copy[n].sealed = true;
+     epoch[from].copy[n].sealed_at = settled;
 #endif
-     last = epoch[from].level[epoch[from].copy[n].queued];
-     settled = epoch[from].copy[n].queued;
+     last = epoch[from].level[settled];
      do
      :: COMMITTED(from, settled) -> break
      :: settled > 1 -> settled--
@@ -190,12 +197,14 @@ inline ask_for_seal(n) {
 }
 
 #define UNASKED(n) (HOLDS(from, n) && !(replied & BIT(n)))
-#define UNOPENED(n) (HOLDS(next, n) && epoch[next].copy[n].confirmed == 0)
-inline open(n) {
-  epoch[next].copy[n].live = true;
-  epoch[next].copy[n].queued = 1;
-  epoch[next].copy[n].synced = 1;
-  epoch[next].copy[n].confirmed = 1
+
+/* Each new copy syncs the old epoch's tail and the opening snapshot. */
+inline open_copies() {
+  for (w : 0 .. NODES - 1) {
+    epoch[next].copy[w].live = HOLDS(next, w) != 0;
+    epoch[next].copy[w].synced = epoch[next].copy[w].live;
+    epoch[next].copy[w].confirmed = epoch[next].copy[w].live
+  }
 }
 
 /* epoch_change.cc */
@@ -240,28 +249,22 @@ end_sealing:
     :: epoch[next].holders = BIT(self) | BIT((self + 1) % NODES)
     :: epoch[next].holders = BIT(self) | BIT((self + 2) % NODES)
     :: COPIES == 3 -> epoch[next].holders = 7
-    fi
+    fi;
+    open_copies()
   }
-end_opening:
-  do
-  :: d_step { UNOPENED(0) -> open(0) }
-  :: d_step { UNOPENED(1) -> open(1) }
-  :: d_step { UNOPENED(2) -> open(2) }
-  :: d_step { /* The compare-and-set, which may land after its sender has died. */
-       !UNOPENED(0) && !UNOPENED(1) && !UNOPENED(2) ->
-       if
-       :: current == from ->
-          for (w : epoch[from].level[1] + 1 .. last) { kept[w] = (w <= settled -> HAVE(from, w) : HAVE(next, w)) }
-          current = next;
-          doubted = doubted || doubt;
-          epoch[next].leading = !interrupted[self]
-       :: else
-       fi;
-       from = 0; next = 0; last = 0; settled = 0; ended = false; doubt = false;
-       check()
-     };
-     goto end_idle
-  od
+  d_step { /* The compare-and-set, which may land after its sender has died. */
+    if
+    :: current == from ->
+       for (w : epoch[from].level[1] + 1 .. last) { kept[w] = (w <= settled -> HAVE(from, w) : HAVE(next, w)) }
+       current = next;
+       doubted = doubted || doubt;
+       epoch[next].leading = !interrupted[self]
+    :: else
+    fi;
+    from = 0; next = 0; last = 0; settled = 0; ended = false; doubt = false; interrupted[self] = false;
+    check()
+  }
+  goto end_idle
 }
 
 init {
@@ -270,7 +273,7 @@ init {
     epoch[0].holders = BIT(COPIES) - 1;
     epoch[0].leading = true;
     epoch[0].length = 1;
-    for (n : 0 .. COPIES - 1) { open(n) }
+    open_copies();
     for (n : 0 .. NODES - 1) {
       run successor(n);
       for (e : 0 .. EPOCHS - 1) { run appender(e, n) }
