@@ -89,12 +89,9 @@ Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& 
 
 Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group, EpochChange change) {
   co_await with_timeout(1s, "reading another node's clock", context.clock.wait_until_checked());
-  Versioned<Placement> old;
-  Versioned<GroupState> released;
-  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
-    if (part == 0) old = co_await load<Placement>(context.kv, placement_key(group.id));
-    if (part == 1) released = co_await load<GroupState>(context.kv, released_key(group.id));
-  });
+  // In this order, the spans cover everything after the released record.
+  const auto old = co_await load<Placement>(context.kv, placement_key(group.id));
+  const auto released = co_await load<GroupState>(context.kv, released_key(group.id));
   if (!old.exists() || old.value.deleted || old.value.open.epoch != change.from) {
     throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", group.name);
   }

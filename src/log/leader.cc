@@ -110,24 +110,31 @@ std::vector<Span> Leader::committed_spans() const {
   return spans;
 }
 
+void Leader::require_unreleased(Position position) const {
+  require_leading();
+  if (position <= released_.position) {
+    throw Error(ErrorCode::kNotRetained, "record {} has left the journals", position);
+  }
+}
+
+// A release whose answer was lost explains a missing record too, so ask before calling it lost.
+Task<> Leader::confirm_unreleased(Position position) {
+  const auto recorded = co_await load<GroupState>(context_.kv, released_key(group_.id));
+  if (recorded.value.position > released_.position) released_ = recorded.value;
+  require_unreleased(position);
+}
+
 Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
-  const auto require_unreleased = [&] {
-    require_leading();
-    if (from <= released_.position)
-      throw Error(ErrorCode::kNotRetained, "record {} has left the journals", from);
-  };
-  require_unreleased();
+  require_unreleased(from);
   const std::vector<Span> spans = committed_spans();
   const Span* span = span_reaching(spans, from);
   if (span == nullptr) co_return std::vector<Record>{};
+  if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
   std::vector<Record> records = co_await read_span(context_, group_.id, *span, from, max_bytes);
   if (!records.empty()) co_return records;
 
-  // A release whose answer was lost also explains a missing record.
-  const auto recorded = co_await load<GroupState>(context_.kv, released_key(group_.id));
-  if (recorded.value.position > released_.position) released_ = recorded.value;
-  require_unreleased();
+  co_await confirm_unreleased(from);
   const std::vector<Span> spans_now = committed_spans();
   if (span_reaching(spans_now, from)->nodes() == span->nodes()) co_await note_loss(from);
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);

@@ -50,6 +50,8 @@ class Leader : public GroupLog {
 
  private:
   void require_leading() const;
+  void require_unreleased(Position position) const;
+  Task<> confirm_unreleased(Position position);
   std::vector<Span> committed_spans() const;
   Task<> note_loss(Position first);
   Task<> send_trim(NodeName node);

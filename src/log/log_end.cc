@@ -62,15 +62,16 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
   bool skipped = next != released.position + 1;
   while (const Span* span = span_reaching(spans, next)) {
     auto records = co_await read_span(context, group, *span, std::max(next, span->first), kReplayBytes);
-    if (std::exchange(skipped, false) && records.empty()) {
-      next = released.position + 1;  // The snapshot is damaged, so take the long way up to it.
+    Position committed = std::max(on_two_nodes, placement.open.first);
+    if (!records.empty())
+      committed = std::max(committed, records.back().position - records.back().uncommitted - 1);
+    if (std::exchange(skipped, false) && (records.empty() || committed < next)) {
+      next = released.position + 1;  // The snapshot is damaged or uncommitted, so take the long way up to it.
       continue;
     }
     end.cut_short = records.empty();
     if (end.cut_short) break;
     next = records.back().position + 1;
-    const Position committed = std::max(
-        {records.back().position - records.back().uncommitted - 1, on_two_nodes, placement.open.first});
     std::ranges::move(records, std::back_inserter(tail));
     for (; !tail.empty() && tail.front().position <= committed; tail.pop_front()) {
       end.tail.committed.apply(tail.front());

@@ -190,6 +190,45 @@ TEST(Recovery, LosingEveryCopyOfAnEarlierEpochIsAGap) {
   });
 }
 
+TEST(Recovery, AnUncommittedSnapshotHidesNoEarlierRecord) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 10; ++i) co_await host.write();
+    const LogStatus status = co_await cluster.status();
+    const Epoch epoch =
+        (co_await load<Placement>(*cluster.kv, placement_key(status.group.id))).value.open.epoch;
+    Record snapshot = make_record(RecordKind::kSnapshot, encode(status.state));
+    snapshot.position = status.state.position + 1;
+    snapshot.time = status.state.time + 1us;
+    co_await cluster.machine(status.leader).running->journal->append({status.group.id, epoch}, {snapshot});
+    for (const NodeName& node : status.copies) cluster.power_cut(node);
+    for (const NodeName& node : status.copies) co_await cluster.start(node);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Recovery, AReleaseWhoseAnswerWasLostIsNoHoleInTheLog) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+    co_await host.write();
+    const GroupState shipped = (co_await cluster.status()).state;
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n3"}}, 5s);
+    const auto log = co_await cluster.log();
+    auto placement = co_await load<Placement>(*cluster.kv, placement_key(log->group().id));
+    placement.value.closed.clear();
+    co_await cluster.kv->commit({.changes = {{placement_key(log->group().id), encode(placement.value)},
+                                             {released_key(log->group().id), encode(shipped)}}});
+    TestHost other(cluster, "other");
+    co_await other.attach("w");
+    EXPECT_EQ(co_await failure_of(log->read(shipped.position, kMiB)), ErrorCode::kNotRetained);
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);

@@ -1,0 +1,56 @@
+# Failover, and where a log ends
+
+## The problem
+
+A saved write is on two disks. Nodes come back with their own, an old or an empty disk, and cannot tell which. Failover
+must take well under a second, and must not read the store, where one request takes up to 300 ms and may fail.
+
+## Streams that are never cut back
+
+Raft-style logs truncate a follower's divergent tail. In segments shared by hundreds of groups, that needs truncation
+records, and an old disk brings the cut records back. We key records by group *and epoch* instead, as BookKeeper does
+with ledgers. A stream has one writer, so any node that has a position has the right bytes, and etcd says which range of
+which stream counts. Copying a tail, restoring a second copy and repairing a flipped bit became one operation.
+
+## Epoch numbers
+
+Rivals must not prepare different content under one epoch. Two options, reasoned about only:
+
+- Claim the number in etcd first. That is a second etcd write in every failover, and rivals can undo each other's claims
+  for ever.
+- Add 32 random bits to the number. There is one write, and the first to finish wins. A node refuses to open a stream that
+  it has, so even a collision is safe.
+
+We took the second.
+
+## The state that a new leader needs
+
+It needs each volume's session and last write, to apply resends once. Reading that from the catalogue would put the store
+in the failover path. So every copy applies committed records to its own `GroupState`, and keeps the uncommitted tail in
+memory: sealing a live copy reads no disk. After a restart the state comes from the newest snapshot in the journal (one
+for each 256 MiB) or from the state that the last release wrote to etcd.
+
+## Doubt instead of a choice between waiting and a gap
+
+When all copies have restarted and one is wiped, the survivor's disk is probably its own. Declaring a gap at once would
+force a full copy of every volume after each such event. Trusting it could serve a restore without saved writes. The
+splitters know, so the log goes on at once with the later moments unsettled until they vouch. `gap` groups need the same
+mechanism for cut-off splitters, so it cost two fields.
+
+If a copy is merely silent we wait instead, unless every splitter confirms the end: going on could drop writes that still
+exist.
+
+## Bookmarks are not records
+
+The first design put them in the log. The state is copied to etcd at each release, and a bookmark every five minutes for
+30 days is 8,640 entries. Since times rise strictly, a bookmark is just a name for a tick's time, kept in etcd and copied
+to the bucket. The cost: none can be made while etcd is down.
+
+## Bugs found, and how
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| With both copies wiped, a volume whose attachment had never been shipped was unknown, so the gap closed without it | Two simulated tests, on their first run | The placement names attachments until they are released |
+| A recovery started from the newest snapshot even if that was uncommitted, and dropped the spans before it | Rereading | Start there only if it is known to be committed |
+| After a release whose answer was lost, a reader took the pruned span for a lost range, and skipped it | Rereading | Ask etcd before any skip |
+| A release waited for room in the log, which a full journal never has | Rereading, before it ran | It does not wait |
