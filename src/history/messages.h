@@ -4,6 +4,7 @@
 #include "base/ids.h"
 #include "format/cipher.h"
 #include "net/rpc.h"
+#include "store/object_store.h"
 
 namespace varve {
 
@@ -58,6 +59,7 @@ struct ReadObjectRequest {
   Part part = Part::kWhole;
   uint64_t offset = 0;
   uint64_t length = 0;
+  Urgency urgency = Urgency::kData;
 };
 
 }  // namespace varve

@@ -5,17 +5,6 @@
 namespace varve {
 namespace {
 
-// Of 256 random bytes about 162 differ, and fewer than 140 almost never. Text and tables have under 100.
-bool looks_random(ByteView content) {
-  constexpr size_t kSample = 256;
-  constexpr size_t kRun = 32;
-  if (content.size() < kSample) return false;
-  std::bitset<256> seen;
-  const size_t stride = content.size() / (kSample / kRun);
-  for (size_t i = 0; i < kSample; ++i) seen.set(content[(i / kRun * stride) + (i % kRun)]);
-  return seen.count() >= 140;
-}
-
 Change cut_off(Change::Kind kind, VolumeId volume, const Mark& mark, uint64_t size) {
   return {.kind = kind, .volume = volume, .mark = mark, .offset = size, .length = kMaxVolumeSize - size};
 }
@@ -63,13 +52,25 @@ void Changes::add(GroupState& state, const Record& record, std::span<const Piece
     invariant(covered == (is_write ? record.length : 0), "a recipe covers its write");
     list.push_back({.kind = is_write ? Change::Kind::kWrite : Change::Kind::kZero,
                     .is_copy = record.is_copy,
-                    .looks_random = looks_random(record.payload),
+                    .looks_random = is_write && looks_random(record),
                     .volume = record.volume,
                     .mark = mark,
                     .offset = record.offset,
                     .length = record.length,
                     .pieces = static_cast<uint32_t>(recipe.size())});
   }
+}
+
+// Of 256 random bytes about 162 differ, and fewer than 140 almost never. Text and tables have under 100.
+bool looks_random(const Record& write) {
+  constexpr size_t kSample = 256;
+  constexpr size_t kRun = 32;
+  const ByteView content = write.payload;
+  if (content.size() < kSample) return content.size() == 1 && write.length >= kSample;
+  std::bitset<256> seen;
+  const size_t stride = content.size() / (kSample / kRun);
+  for (size_t i = 0; i < kSample; ++i) seen.set(content[(i / kRun * stride) + (i % kRun)]);
+  return seen.count() >= 140;
 }
 
 void count_activity(const Change& change, Activity& activity) {

@@ -39,6 +39,9 @@ struct Changes {
   bool operator==(const Changes&) const = default;
 };
 
+// Whether a write may be of encrypted or compressed data. Without its data, a write says so by keeping a byte.
+bool looks_random(const Record& write);
+
 void count_activity(const Change& change, Activity& activity);
 
 // The effect of successive changes on a group.

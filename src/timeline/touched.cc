@@ -33,13 +33,12 @@ void Touched::add(const Changes& changes) {
   }
 }
 
-const Extents& Touched::finish() {
+void Touched::finish() {
   ranges_ = flatten_extents(ranges_);
   if (ranges_.size() > limit_) {
     bounds_.to = ranges_[limit_].first();
     ranges_.resize(limit_);
   }
-  return ranges_;
 }
 
 void Touched::add_range(const Extent& range) {

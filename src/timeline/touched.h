@@ -20,8 +20,10 @@ class Touched {
   // If not, history was thinned between the two, and the ranges may cover more.
   bool is_exact() const { return is_exact_; }
 
-  // Sorted and disjoint, as extents of zeros.
-  const Extents& finish();
+  void finish();
+
+  // Once it is finished: sorted and disjoint, as extents of zeros.
+  const Extents& ranges() const { return ranges_; }
 
  private:
   void add_range(const Extent& range);

@@ -10,6 +10,16 @@
 
 namespace varve {
 
+Record slim(Record record) {
+  static constexpr std::string_view kOneByte = "r";
+  if (record.kind == RecordKind::kWrite) {
+    record.payload = looks_random(record) ? Bytes(nullptr, as_view(kOneByte)) : Bytes();
+  } else {
+    record.payload = Bytes::copy_of(record.payload);
+  }
+  return record;
+}
+
 class TimelineWriter::Work {
  public:
   Work(Bucket into, const std::function<ObjectId()>& ids, TimelineChores& chores)

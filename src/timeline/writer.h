@@ -23,6 +23,9 @@ struct TimelineChores {
   Semaphore large_merges{1};
 };
 
+// All that extend() needs of a record. A write no longer holds its data. Any thread may call it.
+Record slim(Record record);
+
 // A call stores the objects that its result names, and changes nothing that any other timeline names. So a
 // result may be dropped, and a call may be repeated, or made on a result that is not committed yet. The
 // writer keeps no history in memory: it makes checkpoints in the background, and a later call adopts them.
@@ -33,7 +36,7 @@ class TimelineWriter {
   ~TimelineWriter();
 
   // Adds `records`, of all kinds, which follow `before`, the state at `timeline.end`. `recipes` has one
-  // for each kWrite among them, in order; their packs need not be stored yet. Writes keep their payloads.
+  // for each kWrite among them, in order; their packs need not be stored yet.
   // Records that change no volume cost no request.
   Task<Timeline> extend(Timeline timeline, const GroupState& before, std::span<const Record> records,
                         std::span<const Recipe> recipes);

@@ -1,0 +1,36 @@
+// Puts any number of extents in the order of their pieces, in bounded memory.
+#pragma once
+
+#include "base/disk.h"
+#include "timeline/extent.h"
+
+namespace varve {
+
+class ExtentSorter {
+ public:
+  // More than `limit` go through `scratch`.
+  explicit ExtentSorter(File& scratch, size_t limit = 2 * kMiB) : scratch_(scratch), limit_(limit) {}
+
+  Task<> add(const Extents& extents);
+
+  // After the last add(): the next few, and none at the end.
+  Task<Extents> next();
+
+ private:
+  struct Run {
+    uint64_t at = 0;  // What is left of it in the file.
+    uint64_t end = 0;
+    Extents head;
+  };
+
+  Task<> sort_unsorted();
+  Task<> spill();
+  Task<> refill(Run& run);
+
+  File& scratch_;
+  size_t limit_;
+  Extents unsorted_;
+  std::vector<Run> runs_;
+};
+
+}  // namespace varve

@@ -1,0 +1,66 @@
+#include "history/image.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kPage = 4096;
+
+void write_zeros(const Descriptor& file, uint64_t offset, uint64_t end) {
+  static const Bytes kZeros{std::vector<uint8_t>(kMiB)};
+  for (; offset < end; offset += kZeros.size()) file.write(offset, {kZeros.slice(0, std::min(kZeros.size(), end - offset))});
+}
+
+}  // namespace
+
+Image::Image(const std::filesystem::path& path, uint64_t size)
+    : is_device_(std::filesystem::is_block_file(path)), file_(path, O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
+  if (!is_device_) {
+    file_.resize(size);
+  } else if (file_.size() < size) {
+    throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path.string(), file_.size(), size);
+  }
+}
+
+void Image::write(std::span<const Filled> parts, bool is_blank) const {
+  Chain run;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  const auto append = [&](uint64_t offset, Bytes content) {
+    if (content.empty()) return;
+    if (offset != end && !run.empty()) file_.write(start, std::exchange(run, {}));
+    if (run.empty()) start = offset;
+    end = offset + content.size();
+    run.push_back(std::move(content));
+  };
+  for (const auto& [spot, content] : parts) {
+    size_t kept = 0;
+    for (size_t at = 0, step = 0; is_blank && at < content.size(); at += step) {
+      step = std::min(kPage - ((spot.offset + at) % kPage), content.size() - at);
+      if (!is_all_zero(content.view().subspan(at, step))) continue;
+      append(spot.offset + kept, content.slice(kept, at - kept));
+      kept = at + step;
+    }
+    append(spot.offset + kept, content.slice(kept));
+  }
+  if (!run.empty()) file_.write(start, run);
+}
+
+// A device zeroes only whole sectors, and some file systems nothing at all.
+void Image::zero(uint64_t offset, uint64_t length) const {
+  const uint64_t end = offset + length;
+  const uint64_t first = std::min(end, (offset + kPage - 1) / kPage * kPage);
+  const uint64_t last = std::max(first, end / kPage * kPage);
+  const int mode = FALLOC_FL_KEEP_SIZE | (is_device_ ? FALLOC_FL_ZERO_RANGE : FALLOC_FL_PUNCH_HOLE);
+  write_zeros(file_, offset, first);
+  if (first < last && ::fallocate(file_.number(), mode, static_cast<off_t>(first), static_cast<off_t>(last - first)) != 0)
+    write_zeros(file_, first, last);
+  write_zeros(file_, last, end);
+}
+
+}  // namespace varve

@@ -1,0 +1,29 @@
+// A file or a block device that receives a volume. Calls block, and may come from any thread.
+#pragma once
+
+#include <span>
+
+#include "base/descriptor.h"
+#include "history/moment.h"
+
+namespace varve {
+
+class Image {
+ public:
+  // A file is created if it is missing, and made `size` long. A device must be that large, and not in use.
+  Image(const std::filesystem::path& path, uint64_t size);
+
+  Descriptor& file() { return file_; }
+  bool is_device() const { return is_device_; }
+
+  // In order of address. Into a file that `is_blank` there, pages of zeros are not written.
+  void write(std::span<const Filled> parts, bool is_blank) const;
+
+  void zero(uint64_t offset, uint64_t length) const;
+
+ private:
+  bool is_device_;
+  Descriptor file_;
+};
+
+}  // namespace varve

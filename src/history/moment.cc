@@ -1,0 +1,172 @@
+#include "history/moment.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/offload.h"
+#include "history/point.h"
+#include "history/tail.h"
+
+namespace varve {
+namespace {
+
+// A busy group has a newer catalogue every few seconds, so that alone does not show that damage is passing.
+constexpr int kTriesAfterDamage = 4;
+constexpr size_t kLookupsInFlight = 64;
+
+bool may_have_moved(const Error& error) {
+  return error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotRetained;
+}
+
+bool is_unshipped(const Extent& extent) { return extent.piece.pack == kJournalPack; }
+
+Task<Scan> scan_data(const View& view, BlockCache& cache, SpotRange range) {
+  Scan scan = co_await view.scan(cache, range);
+  std::erase_if(scan.extents, [](const Extent& extent) { return extent.is_zeros(); });
+  co_return scan;
+}
+
+// Where the bytes of `stale` are now.
+Task<Extents> find_again(const View& view, BlockCache& cache, Extents stale) {
+  Extents found;
+  std::ranges::sort(stale, {}, &Extent::first);
+  co_await parallel_for(stale.size(), kLookupsInFlight, [&](size_t i) {
+    return view.scan_all(cache, stale[i].range(), [&](Extents extents) -> Task<> {
+      std::ranges::remove_copy_if(extents, std::back_inserter(found), &Extent::is_zeros);
+      co_return;
+    });
+  });
+  co_return found;
+}
+
+}  // namespace
+
+Task<> with_fresh_catalogue(Source& source, std::shared_ptr<const Catalogue> catalogue,
+                            std::function<Task<>(std::shared_ptr<const Catalogue>)> attempt) {
+  for (int damaged = 0;;) {
+    std::exception_ptr failure;
+    try {
+      co_return co_await attempt(catalogue);
+    } catch (const Error& error) {
+      if (!may_have_moved(error) || (error.code() == ErrorCode::kDamaged && ++damaged == kTriesAfterDamage)) throw;
+      failure = std::current_exception();
+    }
+    const auto tried = std::exchange(catalogue, co_await source.reload());
+    if (catalogue->sequence == tried->sequence) std::rethrow_exception(failure);
+  }
+}
+
+Task<std::unique_ptr<Moment>> Moment::open(Source& source, Mark mark) {
+  std::unique_ptr<Moment> moment(new Moment(source, mark));
+  co_await moment->retry([&](const Opened& opened) -> Task<> {
+    moment->volumes_ = opened.view.volumes;
+    co_return;
+  });
+  co_return moment;
+}
+
+Task<Scan> Moment::scan(SpotRange range) {
+  Scan scan;
+  co_await retry([&](const Opened& opened) -> Task<> {
+    scan = co_await scan_data(opened.view, source_.archive().blocks, range);
+  });
+  co_return scan;
+}
+
+Task<> Moment::scan_all(SpotRange range, std::function<Task<>(Extents)> use) {
+  while (!range.empty()) {
+    Scan next = co_await scan(range);
+    range.from = next.end;
+    co_await use(std::move(next.extents));
+  }
+}
+
+Task<std::vector<Filled>> Moment::fetch(Extents extents) {
+  try {
+    co_return co_await fetch_once(extents);
+  } catch (const Error& error) {
+    if (!may_have_moved(error)) throw;
+  }
+  std::vector<Filled> filled;
+  co_await retry([&](const Opened& opened) -> Task<> {
+    const Extents found = co_await find_again(opened.view, source_.archive().blocks, extents);
+    filled = co_await fetch_once(found);
+  });
+  co_return filled;
+}
+
+Task<Bytes> Moment::read(VolumeId volume, uint64_t offset, size_t length) {
+  Extents extents;
+  co_await scan_all(range_of(volume, offset, offset + length), [&](Extents more) -> Task<> {
+    extents.insert(extents.end(), more.begin(), more.end());
+    co_return;
+  });
+  const std::vector<Filled> parts = co_await fetch(std::move(extents));
+  if (parts.size() == 1 && parts.front().content.size() == length) co_return parts.front().content;
+  std::vector<uint8_t> content(length);
+  for (const Filled& part : parts)
+    std::memcpy(&content[part.spot.offset - offset], part.content.data(), part.content.size());
+  co_return Bytes(std::move(content));
+}
+
+Task<> Moment::follow_shipping() {
+  while (std::ranges::any_of(opened_->view.recent, is_unshipped)) {
+    while ((co_await source_.status(true)).released <= opened_->catalogue->state.position) co_await sleep_for(250ms);
+    co_await open_on(co_await source_.reload());
+    co_await sleep_for(250ms);
+  }
+}
+
+Task<> Moment::retry(Attempt attempt) {
+  auto first = opened_ ? opened_->catalogue : co_await source_.catalogue();
+  co_await with_fresh_catalogue(source_, first, [&](std::shared_ptr<const Catalogue> catalogue) -> Task<> {
+    const auto opened = co_await open_on(std::move(catalogue));
+    co_await attempt(*opened);
+  });
+}
+
+Task<std::shared_ptr<const Moment::Opened>> Moment::open_on(std::shared_ptr<const Catalogue> catalogue) {
+  const auto is_open = [&] { return opened_ && opened_->catalogue->sequence >= catalogue->sequence; };
+  if (is_open()) co_return opened_;
+  const auto turn = co_await opening_.acquire();
+  if (is_open()) co_return opened_;
+
+  if (mark_.time != Timestamp::max()) co_await check_retained(source_, *catalogue, mark_.time);
+  OpenView opening = co_await open_view(source_.archive().blocks, catalogue->timeline, mark_);
+  co_await for_each_unshipped(source_, catalogue->state, mark_,
+                              [&](const Changes& changes) { opening.replay.apply(changes, mark_); });
+  View view = co_await opening.finish();
+  opened_ = std::make_shared<Opened>(Opened{std::move(view), std::move(catalogue)});
+  co_return opened_;
+}
+
+Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents) {
+  Extents sorted = extents;
+  if (!std::ranges::is_sorted(sorted, {}, &Extent::piece))
+    co_await offload(Pool::kCompute, [&] { std::ranges::sort(sorted, {}, &Extent::piece); });
+  std::vector<Piece> unshipped;
+  std::vector<Piece> shipped;
+  for (const Extent& extent : sorted) {
+    auto& pieces = is_unshipped(extent) ? unshipped : shipped;
+    if (pieces.empty() || pieces.back() != extent.piece) pieces.push_back(extent.piece);
+  }
+  std::vector<Bytes> from_journals;
+  std::vector<Bytes> from_packs;
+  co_await parallel_for(2, 2, [&](size_t which) -> Task<> {
+    if (which == 0 && !unshipped.empty()) from_journals = co_await read_unshipped(source_, unshipped);
+    if (which == 1 && !shipped.empty()) from_packs = co_await source_.archive().packs.read(shipped);
+  });
+  std::vector<Filled> filled;
+  filled.reserve(sorted.size());
+  size_t next_unshipped = 0;
+  size_t next_shipped = 0;
+  for (const Extent& extent : sorted) {
+    const bool in_journal = is_unshipped(extent);
+    size_t& next = in_journal ? next_unshipped : next_shipped;
+    if ((in_journal ? unshipped : shipped)[next] != extent.piece) ++next;
+    filled.push_back({extent.first(), (in_journal ? from_journals : from_packs)[next].slice(extent.skip, extent.length)});
+  }
+  co_return filled;
+}
+
+}  // namespace varve

@@ -1,0 +1,66 @@
+// A group's volumes as they were at one moment.
+//
+// Where the bytes are may change while it is open: the tail is shipped and released, and objects are
+// replaced and collected. It then opens itself anew. Calls may run side by side. They throw kDamaged for
+// what is really missing or damaged, and kNotRetained if the moment has been thinned away.
+#pragma once
+
+#include "history/source.h"
+#include "timeline/view.h"
+
+namespace varve {
+
+// Verified bytes of a volume.
+struct Filled {
+  Spot spot;
+  Bytes content;
+};
+
+class Moment {
+ public:
+  // Does not ask whether the moment is restorable: see resolve_point().
+  static Task<std::unique_ptr<Moment>> open(Source& source, Mark mark);
+
+  Source& source() const { return source_; }
+  const Mark& mark() const { return mark_; }
+  const Shapes& volumes() const { return volumes_; }
+
+  // As View::scan(), but all that it leaves out is zeros, and nothing that it gives.
+  Task<Scan> scan(SpotRange range);
+  Task<> scan_all(SpotRange range, std::function<Task<>(Extents)> use);
+
+  // Covers all but the zeros of extents from scan(), in any order. Ask for many at once.
+  Task<std::vector<Filled>> fetch(Extents extents);
+
+  // A range inside a volume.
+  Task<Bytes> read(VolumeId volume, uint64_t offset, size_t length);
+
+  // Returns once no byte is read from the journals any more. Run it beside a long use of a pinned source:
+  // a pin holds only what is shipped.
+  Task<> follow_shipping();
+
+ private:
+  struct Opened {
+    View view;
+    std::shared_ptr<const Catalogue> catalogue;
+  };
+  using Attempt = std::function<Task<>(const Opened&)>;
+
+  Moment(Source& source, Mark mark) : source_(source), mark_(mark) {}
+
+  Task<> retry(Attempt attempt);
+  Task<std::shared_ptr<const Opened>> open_on(std::shared_ptr<const Catalogue> catalogue);
+  Task<std::vector<Filled>> fetch_once(const Extents& extents);
+
+  Source& source_;
+  Mark mark_;
+  Shapes volumes_;
+  std::shared_ptr<const Opened> opened_;
+  Semaphore opening_{1};
+};
+
+// Runs `attempt` on `catalogue`, and again on a newer one for as long as that may help.
+Task<> with_fresh_catalogue(Source& source, std::shared_ptr<const Catalogue> catalogue,
+                            std::function<Task<>(std::shared_ptr<const Catalogue>)> attempt);
+
+}  // namespace varve

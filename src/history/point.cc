@@ -1,0 +1,161 @@
+#include "history/point.h"
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "base/units.h"
+
+namespace varve {
+namespace {
+
+constexpr Duration kClockSlack = 500ms;  // A time this far ahead is waited for.
+constexpr Duration kWaitForVouch = 3s;
+constexpr Duration kWaitForDoubt = 12s;  // After a restart of every copy, until splitters have had their say.
+
+std::string nearest_points(Timestamp time, const GroupState& state, const Retention& kept) {
+  const auto before = point_at_or_before(time, state, kept);
+  const auto after = point_at_or_after(time, state, kept);
+  if (before && after)
+    return fmt::format("The nearest points are {} and {}.", format_time(*before), format_time(*after));
+  if (before || after) return fmt::format("The nearest point is {}.", format_time(before ? *before : *after));
+  return "The group has no point to restore yet.";
+}
+
+const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
+  const auto found = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.contains(time); });
+  return found == outages.end() ? nullptr : &*found;
+}
+
+std::string unsettled_volumes(const GroupState& state, Timestamp time) {
+  std::string names;
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume.vouched_until.value_or(time) < time || volume.doubt != Doubt::kNone)
+      names += fmt::format("{}{} on {}", names.empty() ? "" : ", ", volume.name, volume.host);
+  }
+  return names;
+}
+
+std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& state, bool is_shipped) {
+  const Outage* gap = find_outage(state.gaps, time);
+  if (time > state.time && (!is_shipped || time > runtime().wall_time()))
+    return {ErrorCode::kNotRetained, "it is in the future"};
+  if (gap != nullptr && gap->to) {
+    return {ErrorCode::kInGap,
+            fmt::format("protection lapsed from {} to {}", format_time(gap->from), format_time(*gap->to))};
+  }
+  if (gap != nullptr) return {ErrorCode::kInGap, "protection has lapsed since " + format_time(gap->from)};
+  if (time > state.time) return {ErrorCode::kNotRetained, "it has not reached the store"};
+  if (!state.first_point || time < *state.first_point)
+    return {ErrorCode::kNotRetained, "it is before the end of the first copy"};
+  if (find_outage(state.first_copies, time) != nullptr)
+    return {ErrorCode::kNotRetained, "a new volume's first copy had not ended"};
+  if (time > state.settled_until()) {
+    return {ErrorCode::kInGap,
+            fmt::format("it may be inside a gap, since no splitter has vouched for {}", unsettled_volumes(state, time))};
+  }
+  return {ErrorCode::kNotRetained, "retention has thinned it away"};
+}
+
+// The newest state once `time` is settled, or once it is clear that it will not be soon.
+Task<GroupState> wait_until_settled(Source& source, GroupState state, Timestamp time) {
+  const Instant began = now();
+  while (time > state.settled_until() && time <= state.time + kClockSlack &&
+         find_outage(state.gaps, time) == nullptr) {
+    const bool in_doubt = std::ranges::any_of(
+        state.volumes, [](const auto& entry) { return entry.second.doubt == Doubt::kSlight; });
+    if (now() - began > (in_doubt ? kWaitForDoubt : kWaitForVouch)) break;
+    co_await sleep_for(100ms);
+    state = (co_await source.status()).state;
+  }
+  co_return state;
+}
+
+// For a point that names its time without a clock.
+std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalogue) {
+  if (const auto* time = std::get_if<Timestamp>(&point)) return *time;
+  const auto* name = std::get_if<std::string>(&point);
+  if (name == nullptr) return std::nullopt;
+  if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
+  throw Error(ErrorCode::kNotFound,
+              "group {0} has no bookmark {1}. A point is a bookmark (see `varve bookmark list {0}`), latest, a "
+              "time such as 2027-03-01T14:30:00Z, or a while ago such as -15m.",
+              catalogue.group.name, *name);
+}
+
+Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
+                     bool is_shipped) {
+  if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
+  check_point(source.group(), time, state, co_await load_retention(source.archive().bucket, catalogue.timeline),
+              is_shipped);
+}
+
+Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
+  const auto catalogue = co_await source.catalogue();
+  Timestamp time = point_at_or_before(Timestamp::max(), catalogue->state, {}).value_or(catalogue->state.time);
+  if (const auto* ago = std::get_if<Duration>(&point)) time = runtime().wall_time() - *ago;
+  time = fixed_time(point, *catalogue).value_or(time);
+  co_await check_against(source, *catalogue, time, catalogue->state, true);
+  co_return time;
+}
+
+Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
+  const auto catalogue = co_await source.reload();
+  std::optional<Timestamp> time = fixed_time(point, *catalogue);
+  // What is shipped and settled needs no leader.
+  if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
+    co_await check_against(source, *catalogue, *time, catalogue->state, false);
+    co_return *time;
+  }
+  GroupState state = (co_await source.status()).state;
+  const auto* ago = std::get_if<Duration>(&point);
+  time = time.value_or(state.time - (ago == nullptr ? 0s : *ago));
+  state = co_await wait_until_settled(source, std::move(state), *time);
+  co_await check_against(source, *catalogue, *time, state, false);
+  co_return *time;
+}
+
+}  // namespace
+
+Point parse_point(std::string_view text) {
+  if (text == "latest") return Latest{};
+  if (text.starts_with('-')) return parse_duration(text.substr(1));
+  if (text.find(':') != std::string_view::npos) return parse_time(text);
+  check_name("bookmark", text);
+  return std::string(text);
+}
+
+GroupPoint parse_group_point(std::string_view text) {
+  const size_t at = text.find('@');
+  if (at == std::string_view::npos)
+    throw Error(ErrorCode::kUsage, "name a group and a point, such as {0}@latest or {0}@-15m", text);
+  check_name("group", text.substr(0, at));
+  return {std::string(text.substr(0, at)), parse_point(text.substr(at + 1))};
+}
+
+Task<Timestamp> resolve_point(Source& source, Point point) {
+  for (int attempt = 1;; ++attempt) {
+    try {
+      co_return co_await (source.has_cluster() ? resolve_in_cluster(source, point) : resolve_in_store(source, point));
+    } catch (const Error& error) {
+      // The list of retained points may have been replaced and collected.
+      if (error.code() != ErrorCode::kDamaged || attempt == 3) throw;
+    }
+    co_await source.reload();
+  }
+}
+
+void check_point(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
+                 bool is_shipped) {
+  if (point_at_or_before(time, state, kept) == time) return;
+  if (state.volumes.empty() && !state.first_point)
+    throw Error(ErrorCode::kNotRetained, "group {} has no volume {}yet", group, is_shipped ? "in the store " : "");
+  const auto [code, reason] = explain(time, state, is_shipped);
+  throw Error(code, "{}@{} cannot be restored: {}. {}", group, format_time(time), reason,
+              nearest_points(time, state, kept));
+}
+
+Task<> check_retained(Source& source, const Catalogue& catalogue, Timestamp time) {
+  if (time < catalogue.timeline.all_since) co_await check_against(source, catalogue, time, catalogue.state, true);
+}
+
+}  // namespace varve

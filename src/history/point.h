@@ -1,0 +1,36 @@
+// From a POINT as people write it to a moment that can be restored, or to the reason why it cannot.
+#pragma once
+
+#include <variant>
+
+#include "history/source.h"
+#include "timeline/retention.h"
+
+namespace varve {
+
+struct Latest {};
+
+// The newest moment, a bookmark's name, a time, or a while ago.
+using Point = std::variant<Latest, std::string, Timestamp, Duration>;
+
+struct GroupPoint {
+  std::string group;
+  Point point;
+};
+
+// Each throws kUsage.
+Point parse_point(std::string_view text);
+GroupPoint parse_group_point(std::string_view text);  // GROUP@POINT
+
+// May wait a few seconds for a moment to settle. Throws kInGap or kNotRetained, naming the nearest points
+// that work, and kNotFound for an unknown group or bookmark.
+Task<Timestamp> resolve_point(Source& source, Point point);
+
+// Throws as resolve_point() unless `time` is restorable. `is_shipped` says that `state` is the store's.
+void check_point(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
+                 bool is_shipped);
+
+// The same for retention alone.
+Task<> check_retained(Source& source, const Catalogue& catalogue, Timestamp time);
+
+}  // namespace varve

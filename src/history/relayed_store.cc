@@ -1,0 +1,33 @@
+#include "history/relayed_store.h"
+
+namespace varve {
+namespace {
+
+// Longer than a node goes on retrying the store.
+constexpr Duration kReadPatience = 90s;
+
+Error read_only() { return {ErrorCode::kDenied, "the store can only be read through a node"}; }
+
+}  // namespace
+
+Task<std::optional<Bytes>> RelayedStore::get(std::string key, Urgency urgency) {
+  return read({.key = std::move(key), .urgency = urgency});
+}
+
+Task<std::optional<Bytes>> RelayedStore::get_range(std::string key, ByteRange range, Urgency urgency) {
+  return read({std::move(key), ReadObjectRequest::Part::kRange, range.offset, range.length, urgency});
+}
+
+Task<std::optional<Bytes>> RelayedStore::get_tail(std::string key, uint64_t length, Urgency urgency) {
+  return read({std::move(key), ReadObjectRequest::Part::kTail, 0, length, urgency});
+}
+
+Task<> RelayedStore::put(std::string /*key*/, Chain /*content*/, Urgency /*urgency*/) { throw read_only(); }
+Task<> RelayedStore::remove(std::vector<std::string> /*keys*/) { throw read_only(); }
+Task<std::vector<ListedObject>> RelayedStore::list(std::string /*prefix*/) { throw read_only(); }
+
+Task<std::optional<Bytes>> RelayedStore::read(ReadObjectRequest request) {
+  return cluster_.call_any(std::move(request), kReadPatience, Lane::kBulk);
+}
+
+}  // namespace varve

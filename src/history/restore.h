@@ -1,0 +1,40 @@
+// Copies a moment out, in the order of the packs, so that each frame is fetched once.
+#pragma once
+
+#include <set>
+
+#include "base/disk.h"
+#include "history/moment.h"
+
+namespace varve {
+
+// Calls may overlap, but never their ranges.
+class RestoreTarget {
+ public:
+  virtual ~RestoreTarget() = default;
+
+  // How many bytes are not zeros. It comes before any write, and may refuse them.
+  virtual void expect(uint64_t bytes) = 0;
+
+  virtual Task<> write(std::vector<Filled> parts) = 0;
+
+  // Ranges that no write will cover, in order.
+  virtual Task<> zero(Extents holes) = 0;
+
+  // Every piece up to `done` has been written. Once that is durable, a later restore may go on after it.
+  virtual Task<> reached(Piece done) = 0;
+};
+
+struct RestoreOptions {
+  std::set<VolumeId> volumes;
+  std::optional<Piece> resume_after;
+  std::function<void(uint64_t done, uint64_t total)> progress;
+  size_t batch_bytes = 32 * kMiB;
+  size_t batches_in_flight = 16;
+  size_t extents_in_memory = 2 * kMiB;
+};
+
+// Every byte is verified before it is written. Returns how many are not zeros.
+Task<uint64_t> restore(Moment& moment, RestoreTarget& target, File& scratch, RestoreOptions options);
+
+}  // namespace varve

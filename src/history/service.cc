@@ -1,0 +1,76 @@
+#include "history/service.h"
+
+#include <algorithm>
+
+namespace varve {
+namespace {
+
+constexpr size_t kMostPasses = 8;
+constexpr Duration kPassLifetime = 20s;
+constexpr size_t kArchiveMemory = 256 * kMiB;
+
+bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) {
+  return std::tie(one.volume, one.since, one.at, one.content_at) ==
+         std::tie(other.volume, other.since, other.at, other.content_at);
+}
+
+}  // namespace
+
+HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server)
+    : bucket_(bucket), cluster_(cluster) {
+  const Roles restorers{Role::kAdmin, Role::kOperator};
+  server.handle<BucketKeyRequest>(restorers, [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
+  server.handle<ReadObjectRequest>(
+      restorers, [this](const Identity&, ReadObjectRequest request) { return read_object(std::move(request)); });
+  server.handle<ReadVolumeRequest>({Role::kAdmin, Role::kOperator, Role::kHost},
+                                   [this](Identity caller, ReadVolumeRequest request) {
+                                     return read_volume(std::move(caller), std::move(request));
+                                   });
+  tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));
+}
+
+Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest request) {
+  const LogStatus log = co_await cluster_.call_leader(request.group, LogStatusRequest{.quick = true}, 15s);
+  const auto volume = log.state.volumes.find(request.volume);
+  if (caller.role == Role::kHost && (volume == log.state.volumes.end() || volume->second.host != caller.name))
+    throw Error(ErrorCode::kDenied, "host {} may read only its own volumes", caller.name);
+  if (std::max(request.at, request.content_at) > log.state.position)
+    throw Error(ErrorCode::kUnavailable, "the log of {} has not reached that position", request.group);
+  const auto turn = co_await volume_reads_.acquire();
+  const auto reader = reader_for(log.group.id, request);
+  co_return co_await reader->read(std::move(request));
+}
+
+Task<std::optional<Bytes>> HistoryService::read_object(ReadObjectRequest request) {
+  using Part = ReadObjectRequest::Part;
+  if (request.key.starts_with('/') || request.key.find("..") != std::string::npos || request.length > kMaxMessageSize)
+    throw Error(ErrorCode::kUsage, "that is not a part of one of the cluster's objects");
+  const auto room = co_await object_bytes_.acquire(std::max(request.length, 256 * kKiB));
+  ObjectStore& store = bucket_.store;
+  if (request.part == Part::kRange)
+    co_return co_await store.get_range(request.key, {request.offset, request.length}, request.urgency);
+  if (request.part == Part::kTail) co_return co_await store.get_tail(request.key, request.length, request.urgency);
+  co_return co_await store.get(request.key, request.urgency);
+}
+
+std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const ReadVolumeRequest& request) {
+  const auto known = std::ranges::find_if(
+      passes_, [&](const Pass& pass) { return pass.group == group && is_same_pass(pass.request, request); });
+  if (known != passes_.end()) {
+    passes_.splice(passes_.begin(), passes_, known);
+  } else {
+    auto archive = archive_.lock();
+    if (!archive) archive_ = archive = std::make_shared<Archive>(bucket_, kArchiveMemory);
+    passes_.push_front({group, request, std::make_shared<VolumeReader>(archive, request.group, cluster_)});
+    if (passes_.size() > kMostPasses) passes_.pop_back();
+  }
+  passes_.front().used = now();
+  return passes_.front().reader;
+}
+
+Task<> HistoryService::drop_idle_passes() {
+  std::erase_if(passes_, [](const Pass& pass) { return now() - pass.used > kPassLifetime; });
+  co_return;
+}
+
+}  // namespace varve

@@ -1,0 +1,37 @@
+// A node's answers to history/messages.h.
+#pragma once
+
+#include <list>
+
+#include "history/volume_reader.h"
+
+namespace varve {
+
+class HistoryService {
+ public:
+  // `cluster` reaches the nodes as this node.
+  HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server);
+
+ private:
+  struct Pass {
+    GroupId group;
+    ReadVolumeRequest request;
+    std::shared_ptr<VolumeReader> reader;
+    Instant used;
+  };
+
+  Task<VolumeRuns> read_volume(Identity caller, ReadVolumeRequest request);
+  Task<std::optional<Bytes>> read_object(ReadObjectRequest request);
+  std::shared_ptr<VolumeReader> reader_for(GroupId group, const ReadVolumeRequest& request);
+  Task<> drop_idle_passes();
+
+  Bucket bucket_;
+  ClusterClient& cluster_;
+  std::weak_ptr<Archive> archive_;  // Its caches live only while a pass does.
+  std::list<Pass> passes_;          // The latest first.
+  Semaphore volume_reads_{8};
+  Semaphore object_bytes_{256 * kMiB};
+  Scope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,47 @@
+// Where a group's history comes from: the store alone, or the store and the journals of a cluster.
+#pragma once
+
+#include "catalogue/messages.h"
+#include "history/archive.h"
+#include "log/cluster_client.h"
+
+namespace varve {
+
+class Source {
+ public:
+  // Without a `cluster` it reads the store alone.
+  Source(Archive& archive, std::string group, ClusterClient* cluster = nullptr)
+      : archive_(archive), group_(std::move(group)), cluster_(cluster) {}
+
+  Archive& archive() const { return archive_; }
+  const std::string& group() const { return group_; }
+  bool has_cluster() const { return cluster_ != nullptr; }
+
+  // From now on the cluster keeps what each catalogue names, until unpin() or some minutes after the process.
+  void pin();
+  Task<> unpin();
+
+  // The one that was loaded last, or the newest if there is none yet.
+  Task<std::shared_ptr<const Catalogue>> catalogue();
+
+  // Loads the newest. Throws kNotFound if the group has been deleted, also if its name is in use again.
+  Task<std::shared_ptr<const Catalogue>> reload();
+
+  // The rest need a cluster, and reach the group's leader.
+  Task<LogStatus> status(bool quick = false);
+  Task<std::vector<Record>> read_log(Position from, uint64_t max_bytes, bool without_writes);
+
+ private:
+  void check_same_group(GroupId id);
+  Task<> renew_pin();
+
+  Archive& archive_;
+  std::string group_;
+  ClusterClient* cluster_;
+  GroupId id_;
+  std::shared_ptr<const Catalogue> catalogue_;
+  PinId pin_;
+  Scope tasks_;
+};
+
+}  // namespace varve

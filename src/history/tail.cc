@@ -1,0 +1,87 @@
+#include "history/tail.h"
+
+#include "base/offload.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kReadSize = 8 * kMiB;
+constexpr uint64_t kMostSkipped = 8;  // Records between two that are wanted, for them to share a read.
+constexpr size_t kReadsInFlight = 8;
+
+Task<std::vector<Record>> read_some(Source& source, Position from, uint64_t max_bytes, bool without_writes) {
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    auto records = co_await source.read_log(from, max_bytes, without_writes);
+    if (!records.empty()) co_return records;
+    co_await sleep_for(100ms);
+  }
+  throw Error(ErrorCode::kUnavailable, "the log of {} has not reached position {}", source.group(), from);
+}
+
+Error lost(const Source& source) {
+  return {ErrorCode::kInGap, "that moment of {} was lost with the journals that held it", source.group()};
+}
+
+Task<> read_run(Source& source, std::span<const Piece> pieces, std::span<Bytes> contents) {
+  for (size_t done = 0; done < pieces.size();) {
+    uint64_t wanted = 0;
+    for (const Piece& piece : pieces.subspan(done)) wanted += piece.length + 64;
+    const uint64_t spread = pieces.back().offset - pieces[done].offset + 1;
+    const uint64_t size = std::min(kReadSize, std::max(wanted, wanted / (pieces.size() - done) * spread));
+    const auto records = co_await read_some(source, Position{pieces[done].offset}, size, false);
+    co_await offload(Pool::kCompute, [&] {
+      for (const Record& record : records) {
+        for (; done < pieces.size() && pieces[done].offset <= record.position.value; ++done) {
+          if (pieces[done].offset != record.position.value || record.kind != RecordKind::kWrite) throw lost(source);
+          if (record.payload.size() != pieces[done].length || piece_checksum(record.payload) != pieces[done].checksum)
+            throw Error(ErrorCode::kDamaged, "a write in the log of {} fails its checksum", source.group());
+          contents[done] = record.payload;
+        }
+      }
+    });
+  }
+}
+
+}  // namespace
+
+Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until, std::function<void(const Changes&)> use) {
+  GroupState& state = shipped;
+  const auto arrived = [&] { return state.time >= until.time || state.position >= until.position; };
+  while (!arrived()) {
+    const auto records = co_await read_some(source, state.position + 1, kReadSize, true);
+    co_await offload(Pool::kCompute, [&] {
+      Changes changes;
+      for (auto record = records.begin(); record != records.end() && !arrived(); ++record) {
+        const bool jumps = record->position != state.position + 1;
+        const Piece piece{kJournalPack, record->position.value, static_cast<uint32_t>(record->length),
+                          static_cast<uint32_t>(record->checksum)};
+        changes.add(state, *record, std::span(&piece, record->kind == RecordKind::kWrite ? 1 : 0));
+        if (!jumps || until.includes({state.time, state.position})) continue;
+        if (until.time == Timestamp::max() || state.settled_until() < until.time ||
+            std::ranges::any_of(state.gaps, [&](const Outage& gap) { return gap.contains(until.time); })) {
+          throw lost(source);
+        }
+      }
+      use(changes);
+    });
+  }
+}
+
+Task<std::vector<Bytes>> read_unshipped(Source& source, std::span<const Piece> pieces) {
+  std::vector<size_t> cuts{0};
+  for (size_t i = 1, size = 0; i <= pieces.size(); ++i) {
+    size += pieces[i - 1].length;
+    if (i == pieces.size() || size >= kReadSize || pieces[i].offset > pieces[i - 1].offset + kMostSkipped) {
+      cuts.push_back(i);
+      size = 0;
+    }
+  }
+  std::vector<Bytes> contents(pieces.size());
+  co_await parallel_for(cuts.size() - 1, kReadsInFlight, [&](size_t run) {
+    const size_t count = cuts[run + 1] - cuts[run];
+    return read_run(source, pieces.subspan(cuts[run], count), std::span(contents).subspan(cuts[run], count));
+  });
+  co_return contents;
+}
+
+}  // namespace varve

@@ -1,0 +1,21 @@
+#include "history/touched_ranges.h"
+
+#include "base/offload.h"
+#include "history/moment.h"
+#include "history/tail.h"
+
+namespace varve {
+
+Task<Touched> find_touched(Source& source, SpotRange bounds, Mark after, Mark until, bool with_copies) {
+  std::optional<Touched> touched;
+  const auto gather = [&](std::shared_ptr<const Catalogue> catalogue) -> Task<> {
+    touched.emplace(bounds, after, until, with_copies);
+    co_await touched->add_shipped(source.archive().blocks, catalogue->timeline);
+    co_await for_each_unshipped(source, catalogue->state, until, [&](const Changes& changes) { touched->add(changes); });
+    co_await offload(Pool::kCompute, [&] { touched->finish(); });
+  };
+  co_await with_fresh_catalogue(source, co_await source.catalogue(), gather);
+  co_return std::move(*touched);
+}
+
+}  // namespace varve

@@ -1,0 +1,117 @@
+#include "history/volume_reader.h"
+
+#include <algorithm>
+
+#include "base/offload.h"
+#include "history/touched_ranges.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kBytesInReply = 8 * kMiB;
+constexpr size_t kRangesInReply = 16 * kKiB;
+constexpr uint64_t kLongestRun = kMiB;
+
+// Joins neighbours, and fills what `parts` leave of `ranges` with zeros.
+std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> parts, uint64_t end, bool with_content) {
+  std::ranges::sort(parts, {}, &Filled::spot);
+  std::vector<VolumeRun> runs;
+  auto part = parts.begin();
+  for (const Extent& range : ranges) {
+    for (uint64_t at = range.offset, stop = std::min(range.end(), end); at < stop; at += runs.back().length) {
+      const uint64_t next_data = part == parts.end() ? stop : std::min(stop, part->spot.offset);
+      if (at < next_data) {
+        runs.push_back({.offset = at, .length = next_data - at, .is_zeros = true});
+        continue;
+      }
+      Chain joined;
+      uint64_t length = 0;
+      while (part != parts.end() && part->spot.offset == at + length && at + length < stop && length < kLongestRun) {
+        joined.push_back(part->content.slice(0, std::min(part->content.size(), kLongestRun - length)));
+        length += joined.back().size();
+        *part = {{part->spot.volume, at + length}, part->content.slice(joined.back().size())};
+        if (part->content.empty()) ++part;
+      }
+      const Bytes content = flatten(joined);
+      runs.push_back({at, length, with_content ? content : Bytes(), false, checksum(content)});
+    }
+  }
+  return runs;
+}
+
+}  // namespace
+
+Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request) {
+  VolumeRuns reply;
+  Extents ranges;
+  Extents data;
+  {
+    const auto turn = co_await opening_.acquire();
+    const Position content_at = request.content_at == Position{} ? request.at : request.content_at;
+    if (!moment_) moment_ = co_await Moment::open(source_, {.position = content_at});
+    const auto shape = moment_->volumes().find(request.volume);
+    if (shape == moment_->volumes().end())
+      throw Error(ErrorCode::kNotFound, "group {} did not have that volume at that moment", request.group);
+    reply.size = shape->second.size;
+    reply.next = std::min(request.end, reply.size);
+    if (request.offset < reply.next) ranges = co_await next_ranges(request, reply.next, reply);
+    if (!request.ranges_only && !ranges.empty()) data = co_await next_data(ranges, reply);
+  }
+  if (request.ranges_only) {
+    for (const Extent& range : ranges) reply.runs.push_back({.offset = range.offset, .length = range.length});
+    co_return reply;
+  }
+  std::vector<Filled> parts = co_await moment_->fetch(std::move(data));
+  reply.runs = co_await offload(Pool::kCompute,
+                                [&] { return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only); });
+  co_return reply;
+}
+
+// Lowers `reply.next` to where they end, if they are too many.
+Task<Extents> VolumeReader::next_ranges(const ReadVolumeRequest& request, uint64_t end, VolumeRuns& reply) {
+  SpotRange bounds = range_of(request.volume, request.offset, end);
+  if (request.since == Position{})
+    co_return Extents{{.volume = request.volume, .offset = request.offset, .length = end - request.offset}};
+  if (!touched_ || bounds.from < touched_->bounds().from || bounds.from >= touched_->bounds().to) {
+    touched_ = co_await find_touched(source_, range_of(request.volume, request.offset, reply.size),
+                                     {.position = request.since}, {.position = request.at},
+                                     request.content_at != Position{});
+  }
+  const Extents& all = touched_->ranges();
+  const auto first = std::ranges::upper_bound(all, bounds.from, {}, &Extent::limit);
+  bounds.to = std::min(bounds.to, touched_->bounds().to);
+  if (std::cmp_greater(all.end() - first, kRangesInReply)) bounds.to = std::min(bounds.to, first[kRangesInReply].first());
+  reply.next = bounds.to.offset;
+  reply.exact = touched_->is_exact();
+  Extents ranges;
+  append_within(all, bounds, ranges);
+  co_return ranges;
+}
+
+// The extents under the first of `ranges`. Lowers `reply.next` to where they end.
+Task<Extents> VolumeReader::next_data(const Extents& ranges, VolumeRuns& reply) {
+  const Spot from = ranges.front().first();
+  if (from < scanned_range_.from || from >= scanned_range_.to) {
+    Scan scan = co_await moment_->scan({from, ranges.back().limit()});
+    scanned_range_ = {from, scan.end};
+    scanned_ = std::move(scan.extents);
+  }
+  if (scanned_range_.to < ranges.back().limit()) reply.next = scanned_range_.to.offset;
+  Extents data;
+  uint64_t bytes = 0;
+  for (const Extent& range : ranges) {
+    for (auto next = std::ranges::upper_bound(scanned_, range.first(), {}, &Extent::limit);
+         next != scanned_.end() && next->first() < range.limit(); ++next) {
+      const Extent part = next->cut_to(range.range());
+      if (bytes >= kBytesInReply) {
+        reply.next = part.offset;
+        co_return data;
+      }
+      bytes += part.piece.length + sizeof(VolumeRun);
+      data.push_back(part);
+    }
+  }
+  co_return data;
+}
+
+}  // namespace varve
