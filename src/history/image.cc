@@ -1,6 +1,7 @@
 #include "history/image.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,17 +14,21 @@ constexpr uint64_t kPage = 4096;
 
 void write_zeros(const Descriptor& file, uint64_t offset, uint64_t end) {
   static const Bytes kZeros{std::vector<uint8_t>(kMiB)};
-  for (; offset < end; offset += kZeros.size()) file.write(offset, {kZeros.slice(0, std::min(kZeros.size(), end - offset))});
+  for (; offset < end; offset += kZeros.size())
+    file.write(offset, {kZeros.slice(0, std::min(kZeros.size(), end - offset))});
 }
 
 }  // namespace
 
 Image::Image(const std::filesystem::path& path, uint64_t size)
-    : is_device_(std::filesystem::is_block_file(path)), file_(path, O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
+    : is_device_(std::filesystem::is_block_file(path)),
+      file_(path, O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
   if (!is_device_) {
-    file_.resize(size);
+    if (::ftruncate(file_.number(), static_cast<off_t>(size)) != 0)
+      throw_errno(fmt::format("cannot make {} {} long", path.string(), format_size(size)));
   } else if (file_.size() < size) {
-    throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path.string(), file_.size(), size);
+    throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path.string(), file_.size(),
+                size);
   }
 }
 
@@ -58,7 +63,8 @@ void Image::zero(uint64_t offset, uint64_t length) const {
   const uint64_t last = std::max(first, end / kPage * kPage);
   const int mode = FALLOC_FL_KEEP_SIZE | (is_device_ ? FALLOC_FL_ZERO_RANGE : FALLOC_FL_PUNCH_HOLE);
   write_zeros(file_, offset, first);
-  if (first < last && ::fallocate(file_.number(), mode, static_cast<off_t>(first), static_cast<off_t>(last - first)) != 0)
+  if (first < last &&
+      ::fallocate(file_.number(), mode, static_cast<off_t>(first), static_cast<off_t>(last - first)) != 0)
     write_zeros(file_, first, last);
   write_zeros(file_, last, end);
 }

@@ -48,7 +48,8 @@ Task<> with_fresh_catalogue(Source& source, std::shared_ptr<const Catalogue> cat
     try {
       co_return co_await attempt(catalogue);
     } catch (const Error& error) {
-      if (!may_have_moved(error) || (error.code() == ErrorCode::kDamaged && ++damaged == kTriesAfterDamage)) throw;
+      if (!may_have_moved(error) || (error.code() == ErrorCode::kDamaged && ++damaged == kTriesAfterDamage))
+        throw;
       failure = std::current_exception();
     }
     const auto tried = std::exchange(catalogue, co_await source.reload());
@@ -111,7 +112,8 @@ Task<Bytes> Moment::read(VolumeId volume, uint64_t offset, size_t length) {
 
 Task<> Moment::follow_shipping() {
   while (std::ranges::any_of(opened_->view.recent, is_unshipped)) {
-    while ((co_await source_.status(true)).released <= opened_->catalogue->state.position) co_await sleep_for(250ms);
+    while ((co_await source_.status(true)).released <= opened_->catalogue->state.position)
+      co_await sleep_for(250ms);
     co_await open_on(co_await source_.reload());
     co_await sleep_for(250ms);
   }
@@ -164,7 +166,8 @@ Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents) {
     const bool in_journal = is_unshipped(extent);
     size_t& next = in_journal ? next_unshipped : next_shipped;
     if ((in_journal ? unshipped : shipped)[next] != extent.piece) ++next;
-    filled.push_back({extent.first(), (in_journal ? from_journals : from_packs)[next].slice(extent.skip, extent.length)});
+    filled.push_back(
+        {extent.first(), (in_journal ? from_journals : from_packs)[next].slice(extent.skip, extent.length)});
   }
   co_return filled;
 }

@@ -22,7 +22,8 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
 }
 
 const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
-  const auto found = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.contains(time); });
+  const auto found =
+      std::ranges::find_if(outages, [&](const Outage& outage) { return outage.contains(time); });
   return found == outages.end() ? nullptr : &*found;
 }
 
@@ -50,8 +51,8 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
   if (find_outage(state.first_copies, time) != nullptr)
     return {ErrorCode::kNotRetained, "a new volume's first copy had not ended"};
   if (time > state.settled_until()) {
-    return {ErrorCode::kInGap,
-            fmt::format("it may be inside a gap, since no splitter has vouched for {}", unsettled_volumes(state, time))};
+    return {ErrorCode::kInGap, fmt::format("it may be inside a gap, since no splitter has vouched for {}",
+                                           unsettled_volumes(state, time))};
   }
   return {ErrorCode::kNotRetained, "retention has thinned it away"};
 }
@@ -76,17 +77,18 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
   const auto* name = std::get_if<std::string>(&point);
   if (name == nullptr) return std::nullopt;
   if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
-  throw Error(ErrorCode::kNotFound,
-              "group {0} has no bookmark {1}. A point is a bookmark (see `varve bookmark list {0}`), latest, a "
-              "time such as 2027-03-01T14:30:00Z, or a while ago such as -15m.",
-              catalogue.group.name, *name);
+  throw Error(
+      ErrorCode::kNotFound,
+      "group {0} has no bookmark {1}. A point is a bookmark (see `varve bookmark list {0}`), latest, a "
+      "time such as 2027-03-01T14:30:00Z, or a while ago such as -15m.",
+      catalogue.group.name, *name);
 }
 
 Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
                      bool is_shipped) {
   if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
-  check_point(source.group(), time, state, co_await load_retention(source.archive().bucket, catalogue.timeline),
-              is_shipped);
+  check_point(source.group(), time, state,
+              co_await load_retention(source.archive().bucket, catalogue.timeline), is_shipped);
 }
 
 Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
@@ -135,7 +137,8 @@ GroupPoint parse_group_point(std::string_view text) {
 Task<Timestamp> resolve_point(Source& source, Point point) {
   for (int attempt = 1;; ++attempt) {
     try {
-      co_return co_await (source.has_cluster() ? resolve_in_cluster(source, point) : resolve_in_store(source, point));
+      co_return co_await (source.has_cluster() ? resolve_in_cluster(source, point)
+                                               : resolve_in_store(source, point));
     } catch (const Error& error) {
       // The list of retained points may have been replaced and collected.
       if (error.code() != ErrorCode::kDamaged || attempt == 3) throw;
@@ -148,14 +151,16 @@ void check_point(std::string_view group, Timestamp time, const GroupState& state
                  bool is_shipped) {
   if (point_at_or_before(time, state, kept) == time) return;
   if (state.volumes.empty() && !state.first_point)
-    throw Error(ErrorCode::kNotRetained, "group {} has no volume {}yet", group, is_shipped ? "in the store " : "");
+    throw Error(ErrorCode::kNotRetained, "group {} has no volume {}yet", group,
+                is_shipped ? "in the store " : "");
   const auto [code, reason] = explain(time, state, is_shipped);
   throw Error(code, "{}@{} cannot be restored: {}. {}", group, format_time(time), reason,
               nearest_points(time, state, kept));
 }
 
 Task<> check_retained(Source& source, const Catalogue& catalogue, Timestamp time) {
-  if (time < catalogue.timeline.all_since) co_await check_against(source, catalogue, time, catalogue.state, true);
+  if (time < catalogue.timeline.all_since)
+    co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 
 }  // namespace varve

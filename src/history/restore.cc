@@ -15,7 +15,10 @@ constexpr size_t kVolumesInFlight = 4;
 class Restore {
  public:
   Restore(Moment& moment, RestoreTarget& target, File& scratch, RestoreOptions options)
-      : moment_(moment), target_(target), options_(std::move(options)), sorter_(scratch, options_.extents_in_memory) {}
+      : moment_(moment),
+        target_(target),
+        options_(std::move(options)),
+        sorter_(scratch, options_.extents_in_memory) {}
 
   Task<uint64_t> run() {
     const std::vector<VolumeId> volumes(options_.volumes.begin(), options_.volumes.end());
@@ -99,7 +102,8 @@ class Restore {
   Task<> save_progress() {
     if (is_saving_ || now() < saved_at_ + kSaveEvery) co_return;
     std::optional<Piece> done;
-    for (; !unsaved_.empty() && unsaved_.front().is_written; unsaved_.pop_front()) done = unsaved_.front().last;
+    for (; !unsaved_.empty() && unsaved_.front().is_written; unsaved_.pop_front())
+      done = unsaved_.front().last;
     if (!done || done->pack == kJournalPack) co_return;
     is_saving_ = true;
     co_await target_.reached(*done);

@@ -19,9 +19,11 @@ bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) 
 HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server)
     : bucket_(bucket), cluster_(cluster) {
   const Roles restorers{Role::kAdmin, Role::kOperator};
-  server.handle<BucketKeyRequest>(restorers, [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
-  server.handle<ReadObjectRequest>(
-      restorers, [this](const Identity&, ReadObjectRequest request) { return read_object(std::move(request)); });
+  server.handle<BucketKeyRequest>(restorers,
+                                  [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
+  server.handle<ReadObjectRequest>(restorers, [this](const Identity&, ReadObjectRequest request) {
+    return read_object(std::move(request));
+  });
   server.handle<ReadVolumeRequest>({Role::kAdmin, Role::kOperator, Role::kHost},
                                    [this](Identity caller, ReadVolumeRequest request) {
                                      return read_volume(std::move(caller), std::move(request));
@@ -43,13 +45,15 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
 
 Task<std::optional<Bytes>> HistoryService::read_object(ReadObjectRequest request) {
   using Part = ReadObjectRequest::Part;
-  if (request.key.starts_with('/') || request.key.find("..") != std::string::npos || request.length > kMaxMessageSize)
+  if (request.key.starts_with('/') || request.key.find("..") != std::string::npos ||
+      request.length > kMaxMessageSize)
     throw Error(ErrorCode::kUsage, "that is not a part of one of the cluster's objects");
   const auto room = co_await object_bytes_.acquire(std::max(request.length, 256 * kKiB));
   ObjectStore& store = bucket_.store;
   if (request.part == Part::kRange)
     co_return co_await store.get_range(request.key, {request.offset, request.length}, request.urgency);
-  if (request.part == Part::kTail) co_return co_await store.get_tail(request.key, request.length, request.urgency);
+  if (request.part == Part::kTail)
+    co_return co_await store.get_tail(request.key, request.length, request.urgency);
   co_return co_await store.get(request.key, request.urgency);
 }
 

@@ -32,8 +32,10 @@ Task<> read_run(Source& source, std::span<const Piece> pieces, std::span<Bytes> 
     co_await offload(Pool::kCompute, [&] {
       for (const Record& record : records) {
         for (; done < pieces.size() && pieces[done].offset <= record.position.value; ++done) {
-          if (pieces[done].offset != record.position.value || record.kind != RecordKind::kWrite) throw lost(source);
-          if (record.payload.size() != pieces[done].length || piece_checksum(record.payload) != pieces[done].checksum)
+          if (pieces[done].offset != record.position.value || record.kind != RecordKind::kWrite)
+            throw lost(source);
+          if (record.payload.size() != pieces[done].length ||
+              piece_checksum(record.payload) != pieces[done].checksum)
             throw Error(ErrorCode::kDamaged, "a write in the log of {} fails its checksum", source.group());
           contents[done] = record.payload;
         }
@@ -44,7 +46,8 @@ Task<> read_run(Source& source, std::span<const Piece> pieces, std::span<Bytes> 
 
 }  // namespace
 
-Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until, std::function<void(const Changes&)> use) {
+Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
+                          std::function<void(const Changes&)> use) {
   GroupState& state = shipped;
   const auto arrived = [&] { return state.time >= until.time || state.position >= until.position; };
   while (!arrived()) {

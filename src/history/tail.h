@@ -12,7 +12,8 @@ constexpr PackId kJournalPack{0, 1};
 
 // Calls `use`, on a compute thread, with the changes that follow `shipped`, until they reach `until`. The
 // last may go past it. Throws kInGap if the log has lost that moment.
-Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until, std::function<void(const Changes&)> use);
+Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
+                          std::function<void(const Changes&)> use);
 
 // One verified result for each piece. They are in order of position, and may repeat.
 Task<std::vector<Bytes>> read_unshipped(Source& source, std::span<const Piece> pieces);

@@ -11,7 +11,8 @@ Task<Touched> find_touched(Source& source, SpotRange bounds, Mark after, Mark un
   const auto gather = [&](std::shared_ptr<const Catalogue> catalogue) -> Task<> {
     touched.emplace(bounds, after, until, with_copies);
     co_await touched->add_shipped(source.archive().blocks, catalogue->timeline);
-    co_await for_each_unshipped(source, catalogue->state, until, [&](const Changes& changes) { touched->add(changes); });
+    co_await for_each_unshipped(source, catalogue->state, until,
+                                [&](const Changes& changes) { touched->add(changes); });
     co_await offload(Pool::kCompute, [&] { touched->finish(); });
   };
   co_await with_fresh_catalogue(source, co_await source.catalogue(), gather);

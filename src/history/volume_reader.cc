@@ -13,7 +13,8 @@ constexpr size_t kRangesInReply = 16 * kKiB;
 constexpr uint64_t kLongestRun = kMiB;
 
 // Joins neighbours, and fills what `parts` leave of `ranges` with zeros.
-std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> parts, uint64_t end, bool with_content) {
+std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> parts, uint64_t end,
+                                 bool with_content) {
   std::ranges::sort(parts, {}, &Filled::spot);
   std::vector<VolumeRun> runs;
   auto part = parts.begin();
@@ -26,7 +27,8 @@ std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> part
       }
       Chain joined;
       uint64_t length = 0;
-      while (part != parts.end() && part->spot.offset == at + length && at + length < stop && length < kLongestRun) {
+      while (part != parts.end() && part->spot.offset == at + length && at + length < stop &&
+             length < kLongestRun) {
         joined.push_back(part->content.slice(0, std::min(part->content.size(), kLongestRun - length)));
         length += joined.back().size();
         *part = {{part->spot.volume, at + length}, part->content.slice(joined.back().size())};
@@ -62,8 +64,9 @@ Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request) {
     co_return reply;
   }
   std::vector<Filled> parts = co_await moment_->fetch(std::move(data));
-  reply.runs = co_await offload(Pool::kCompute,
-                                [&] { return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only); });
+  reply.runs = co_await offload(Pool::kCompute, [&] {
+    return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only);
+  });
   co_return reply;
 }
 
@@ -80,7 +83,8 @@ Task<Extents> VolumeReader::next_ranges(const ReadVolumeRequest& request, uint64
   const Extents& all = touched_->ranges();
   const auto first = std::ranges::upper_bound(all, bounds.from, {}, &Extent::limit);
   bounds.to = std::min(bounds.to, touched_->bounds().to);
-  if (std::cmp_greater(all.end() - first, kRangesInReply)) bounds.to = std::min(bounds.to, first[kRangesInReply].first());
+  if (std::cmp_greater(all.end() - first, kRangesInReply))
+    bounds.to = std::min(bounds.to, first[kRangesInReply].first());
   reply.next = bounds.to.offset;
   reply.exact = touched_->is_exact();
   Extents ranges;

@@ -39,7 +39,8 @@ struct Changes {
   bool operator==(const Changes&) const = default;
 };
 
-// Whether a write may be of encrypted or compressed data. Without its data, a write says so by keeping a byte.
+// Whether a write may be of encrypted or compressed data. Without its data, a write says so by keeping a
+// byte.
 bool looks_random(const Record& write);
 
 void count_activity(const Change& change, Activity& activity);

@@ -1,0 +1,80 @@
+#include "cli/reading.h"
+
+#include <fmt/ranges.h>
+
+#include "base/units.h"
+#include "history/relayed_store.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr uint64_t kLeastCache = 64 * kMiB;
+
+Task<> use_pinned(Source& source, const std::function<Task<>(Source&)>& use) {
+  source.pin();
+  std::exception_ptr failure;
+  try {
+    co_await use(source);
+  } catch (const std::exception&) {
+    failure = std::current_exception();
+  }
+  co_await source.unpin();
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace
+
+const std::string kPointHelp =
+    "The group and the point: latest, a bookmark, a time such as 2027-03-01T14:30:00Z, or a while ago such "
+    "as -15m";
+
+void add_reading_options(CLI::App& command, ReadingOptions& options) {
+  command.add_option("--from-store", options.kit, "Read the store alone, with this recovery kit")
+      ->type_name("KIT")
+      ->check(CLI::ExistingFile);
+  add_size(command, "--cache", options.cache, "Memory for what has been fetched");
+}
+
+Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
+                    std::function<Task<>(Source&)> use) {
+  if (options.cache < kLeastCache) throw Error(ErrorCode::kUsage, "--cache must be at least 64MiB");
+  if (!options.kit.empty()) {
+    Archive archive(invocation.open_kit(options.kit), options.cache);
+    Source source(archive, std::move(group));
+    co_await use(source);
+    co_return;
+  }
+  ClusterClient& cluster = invocation.cluster();
+  RelayedStore store(cluster);
+  Archive archive({store, co_await cluster.call_any(BucketKeyRequest{}, kPatience)}, options.cache);
+  Source source(archive, std::move(group), &cluster);
+  co_await use_pinned(source, use);
+}
+
+Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,
+                   std::function<Task<>(Moment&)> use) {
+  const GroupPoint asked = parse_group_point(group_at_point);
+  co_await with_history(invocation, options, asked.group, [&](Source& source) -> Task<> {
+    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, asked.point)});
+    Scope background;
+    background.spawn(repeat("following the shipper", 1s, [&] { return moment->follow_shipping(); }));
+    co_await use(*moment);
+  });
+}
+
+Shapes choose_volumes(const Moment& moment, const std::vector<std::string>& names) {
+  Shapes chosen;
+  std::vector<std::string> all;
+  for (const auto& [id, volume] : moment.volumes()) {
+    all.push_back(volume.name);
+    if (names.empty() || std::ranges::find(names, volume.name) != names.end()) chosen[id] = volume;
+  }
+  for (const std::string& name : names) {
+    if (std::ranges::find(all, name) != all.end()) continue;
+    throw Error(ErrorCode::kNotFound, "group {} had no volume {} at {}. It had: {}", moment.source().group(),
+                name, format_time(moment.mark().time), fmt::join(all, ", "));
+  }
+  return chosen;
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,31 @@
+// What the commands that read history share: the way to it, and the options that choose the way.
+#pragma once
+
+#include "cli/command.h"
+#include "history/moment.h"
+#include "history/point.h"
+
+namespace varve::cli {
+
+struct ReadingOptions {
+  std::string kit;
+  uint64_t cache = kGiB;
+};
+
+void add_reading_options(CLI::App& command, ReadingOptions& options);
+
+// The help for a GROUP@POINT.
+extern const std::string kPointHelp;
+
+// Runs `use` on a group's history, which a cluster keeps from being collected meanwhile.
+Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
+                    std::function<Task<>(Source&)> use);
+
+// The same for one moment of it.
+Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,
+                   std::function<Task<>(Moment&)> use);
+
+// Those that are named, or all if none is. Throws kNotFound.
+Shapes choose_volumes(const Moment& moment, const std::vector<std::string>& names);
+
+}  // namespace varve::cli

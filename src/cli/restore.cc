@@ -1,0 +1,133 @@
+#include "base/units.h"
+#include "cli/reading.h"
+#include "cli/scratch.h"
+#include "history/image_target.h"
+
+namespace varve::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string point;
+  std::string folder;
+  std::vector<std::string> volumes;
+  std::vector<std::string> onto;
+  bool yes = false;
+  ReadingOptions reading{.cache = 2 * kGiB};
+};
+
+using Paths = std::map<std::string, fs::path>;
+
+Paths parse_onto(const std::vector<std::string>& arguments) {
+  Paths paths;
+  for (const std::string& argument : arguments) {
+    const size_t equals = argument.find('=');
+    if (equals == std::string::npos)
+      throw Error(ErrorCode::kUsage, "--onto takes VOLUME=PATH, not {}", argument);
+    const fs::path path = argument.substr(equals + 1);
+    if (!fs::is_block_file(path) && !fs::is_regular_file(path))
+      throw Error(ErrorCode::kUsage, "{} is not a block device or a file: for a new image use --to",
+                  path.string());
+    const bool is_taken = std::ranges::any_of(
+        paths, [&](const auto& other) { return fs::canonical(other.second) == fs::canonical(path); });
+    if (is_taken || !paths.emplace(argument.substr(0, equals), path).second)
+      throw Error(ErrorCode::kUsage, "--onto {} repeats a volume or a path", argument);
+  }
+  return paths;
+}
+
+Task<uint64_t> copy(Moment& moment, const Shapes& volumes, RestoreTarget& target, Disk& scratch,
+                    const Options& options, std::optional<Piece> resume_after = {}) {
+  Progress progress("Restoring " + moment.source().group());
+  RestoreOptions how{.resume_after = resume_after,
+                     .progress = [&](uint64_t done, uint64_t total) { progress.update(done, total); }};
+  how.batch_bytes = options.reading.cache / 4 / how.batches_in_flight;
+  for (const auto& [id, volume] : volumes) how.volumes.insert(id);
+  const auto extents = co_await scratch.open("extents");
+  co_return co_await restore(moment, target, *extents, std::move(how));
+}
+
+Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Options& options,
+                                 Paths& paths) {
+  FolderTarget target(options.folder, (co_await moment.source().catalogue())->group.id, moment.mark().time,
+                      volumes);
+  try {
+    const uint64_t bytes =
+        co_await copy(moment, volumes, target, target.scratch(), options, co_await target.open());
+    co_await target.publish();
+    for (const auto& [id, volume] : volumes) paths[volume.name] = target.path_of(volume);
+    co_return bytes;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) target.abandon();
+    throw;
+  }
+}
+
+Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options& options,
+                            const Paths& paths) {
+  const ScratchFolder folder;
+  LocalDisk scratch(folder.path());
+  ImageTarget target;
+  for (const auto& [id, volume] : volumes) target.add(id, paths.at(volume.name), volume.size);
+  const uint64_t bytes = co_await copy(moment, volumes, target, scratch, options);
+  co_await target.sync();
+  co_return bytes;
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  if (options.folder.empty() == options.onto.empty())
+    throw Error(ErrorCode::kUsage, "say where the volumes go, with either --to DIR or --onto VOLUME=PATH");
+  Paths paths = parse_onto(options.onto);
+  std::vector<std::string> names = options.volumes;
+  std::string lost;
+  for (const auto& [name, path] : paths) {
+    names.push_back(name);
+    lost += (lost.empty() ? "" : ", ") + path.string();
+  }
+  if (!lost.empty()) confirm(fmt::format("This overwrites {}.", lost), options.yes);
+
+  const Instant began = now();
+  co_await with_moment(invocation, options.reading, options.point, [&](Moment& moment) -> Task<> {
+    const Shapes volumes = choose_volumes(moment, names);
+    const uint64_t bytes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
+                                                          : restore_onto(moment, volumes, options, paths));
+    const std::string time = format_time(moment.mark().time);
+    Json images = Json::array();
+    Table table{{"VOLUME", "SIZE", "IMAGE"}};
+    for (const auto& [id, volume] : volumes) {
+      images.push_back({{"name", volume.name}, {"size", volume.size}, {"path", paths.at(volume.name)}});
+      table.push_back({volume.name, format_size(volume.size), paths.at(volume.name)});
+    }
+    invocation.print(
+        {{"group", moment.source().group()},
+         {"time", time},
+         {"bytes", bytes},
+         {"seconds", to_seconds(now() - began)},
+         {"volumes", images}},
+        fmt::format("Restored and verified {}@{}: {} of data in {}.\n{}", moment.source().group(), time,
+                    format_size(bytes), format_rough_duration(now() - began), format_table(table)));
+  });
+}
+
+const Registration kRestore([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "restore", "Copy a moment of a group to images or devices", run);
+  command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
+  command.add_option("--to", options.folder, "Write a sparse DIR/VOLUME.img for each volume: all, or none")
+      ->type_name("DIR");
+  auto* volume = command.add_option("--volume", options.volumes, "Only this volume; may be repeated");
+  volume->type_name("VOLUME")->allow_extra_args(false);
+  command.add_option("--onto", options.onto, "Overwrite a block device or a file instead; may be repeated")
+      ->type_name("VOLUME=PATH")
+      ->allow_extra_args(false)
+      ->excludes(volume);
+  command.add_flag("--yes", options.yes, "Do not ask before overwriting");
+  add_reading_options(command, options.reading);
+  add_examples(command, {"varve restore shop@-15m --to /srv/restored",
+                         "varve restore shop@before-upgrade --onto data=/dev/vg0/data",
+                         "varve restore shop@latest --to /srv/restored --from-store recovery-kit.toml"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,128 @@
+#include "history/image_target.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/offload.h"
+#include "base/units.h"
+
+namespace varve {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kStaging = ".varve-restore";
+constexpr const char* kProgress = "progress";
+
+std::string partial_name(const VolumeShape& volume) { return volume.name + ".partial"; }
+
+}  // namespace
+
+void ImageTarget::add(VolumeId volume, const fs::path& path, uint64_t size) {
+  images_[volume] = std::make_unique<Image>(path, size);
+}
+
+void ImageTarget::expect(uint64_t bytes) {
+  if (!is_blank_ || images_.empty()) return;
+  const fs::path folder = images_.begin()->second->file().path().parent_path().parent_path();
+  const uint64_t available = fs::space(folder).available;
+  if (bytes > available) {
+    throw Error(ErrorCode::kNoSpace, "no space in {}: the images need {}, and {} is free", folder.string(),
+                format_size(bytes), format_size(available));
+  }
+}
+
+Task<> ImageTarget::write(std::vector<Filled> parts) {
+  co_await offload(Pool::kBlocking, [&] {
+    std::ranges::sort(parts, {}, &Filled::spot);
+    for (const auto& [volume, image] : images_) {
+      image->write(
+          std::ranges::equal_range(parts, volume, {}, [](const Filled& part) { return part.spot.volume; }),
+          is_blank_);
+    }
+    parts.clear();
+  });
+}
+
+Task<> ImageTarget::zero(Extents holes) {
+  if (is_blank_) co_return;
+  co_await offload(Pool::kBlocking, [&] {
+    for (const Extent& hole : holes) images_.at(hole.volume)->zero(hole.offset, hole.length);
+  });
+}
+
+Task<> ImageTarget::reached(Piece /*done*/) { return sync(); }
+
+Task<> ImageTarget::sync() {
+  return offload(Pool::kBlocking, [this] {
+    for (const auto& [volume, image] : images_) image->file().sync();
+  });
+}
+
+FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)
+    : folder_(std::move(folder)), saved_{group, time, std::move(volumes)} {
+  is_blank_ = true;
+  check_names_are_free();
+  std::error_code error;
+  made_folder_ = fs::create_directories(folder_, error);
+  if (error)
+    throw Error(ErrorCode::kFailed, "cannot make the folder {}: {}", folder_.string(), error.message());
+  staging_.emplace(folder_ / kStaging);
+}
+
+FolderTarget::~FolderTarget() {
+  std::error_code ignored;
+  if (is_resumable_ && fs::exists(staged(kProgress), ignored)) {
+    spdlog::info("to go on from here, restore the point {} to the same folder", format_time(saved_.time));
+    return;
+  }
+  fs::remove_all(folder_ / kStaging, ignored);
+  if (made_folder_) fs::remove(folder_, ignored);
+}
+
+Task<std::optional<Piece>> FolderTarget::open() {
+  std::optional<Piece> done;
+  const auto is_there = [&](const auto& entry) { return fs::exists(staged(partial_name(entry.second))); };
+  if (const auto stored = co_await staging_->load(kProgress)) {
+    const auto earlier = decode<Saved>(*stored);
+    if (earlier.group == saved_.group && earlier.time == saved_.time && earlier.volumes == saved_.volumes &&
+        std::ranges::all_of(saved_.volumes, is_there)) {
+      done = earlier.done;
+    }
+  }
+  if (!done) {
+    co_await staging_->remove(kProgress);
+    for (const std::string& name : co_await staging_->list()) co_await staging_->remove(name);
+  }
+  for (const auto& [id, volume] : saved_.volumes) add(id, staged(partial_name(volume)), volume.size);
+  co_return done;
+}
+
+Task<> FolderTarget::reached(Piece done) {
+  co_await sync();
+  saved_.done = done;
+  co_await staging_->save(kProgress, encode(saved_));
+}
+
+Task<> FolderTarget::publish() {
+  co_await sync();
+  check_names_are_free();
+  for (const auto& [id, volume] : saved_.volumes) fs::rename(staged(partial_name(volume)), path_of(volume));
+  is_resumable_ = made_folder_ = false;
+  Descriptor(folder_, O_RDONLY | O_DIRECTORY).sync();
+}
+
+void FolderTarget::check_names_are_free() const {
+  for (const auto& [id, volume] : saved_.volumes) {
+    std::error_code ignored;
+    if (fs::exists(fs::symlink_status(path_of(volume), ignored)))
+      throw Error(ErrorCode::kExists, "{} exists: move it away, or restore to another folder",
+                  path_of(volume).string());
+  }
+}
+
+fs::path FolderTarget::staged(const std::string& name) const { return folder_ / kStaging / name; }
+
+}  // namespace varve

@@ -1,0 +1,68 @@
+// Restores into real files and devices.
+#pragma once
+
+#include "base/local_disk.h"
+#include "history/image.h"
+#include "history/restore.h"
+
+namespace varve {
+
+// Overwrites the images where they are.
+class ImageTarget : public RestoreTarget {
+ public:
+  void add(VolumeId volume, const std::filesystem::path& path, uint64_t size);
+
+  // Throws kNoSpace if the files' disk cannot take that much more.
+  void expect(uint64_t bytes) override;
+  Task<> write(std::vector<Filled> parts) override;
+  Task<> zero(Extents holes) override;
+  Task<> reached(Piece done) override;
+
+  Task<> sync();
+
+ protected:
+  bool is_blank_ = false;  // The images began as holes.
+
+ private:
+  std::map<VolumeId, std::unique_ptr<Image>> images_;
+};
+
+// Makes DIR/VOL.img for each volume. They grow in a hidden folder, and get their names only when all are
+// whole. An interrupted restore leaves that folder, and the next one of the same moment goes on from it.
+class FolderTarget : public ImageTarget {
+ public:
+  // Throws kExists if one of the images exists, or another restore is using the folder.
+  FolderTarget(std::filesystem::path folder, GroupId group, Timestamp time, Shapes volumes);
+  ~FolderTarget() override;
+
+  // Returns where an earlier restore stopped.
+  Task<std::optional<Piece>> open();
+
+  Task<> reached(Piece done) override;
+  Task<> publish();
+
+  // Nothing is left for a later restore.
+  void abandon() { is_resumable_ = false; }
+
+  Disk& scratch() { return *staging_; }
+  std::filesystem::path path_of(const VolumeShape& volume) const { return folder_ / (volume.name + ".img"); }
+
+ private:
+  struct Saved {
+    GroupId group;
+    Timestamp time;
+    Shapes volumes;
+    Piece done;
+  };
+
+  void check_names_are_free() const;
+  std::filesystem::path staged(const std::string& name) const;
+
+  std::filesystem::path folder_;
+  Saved saved_;
+  bool made_folder_ = false;
+  bool is_resumable_ = true;
+  std::optional<LocalDisk> staging_;
+};
+
+}  // namespace varve
