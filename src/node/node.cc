@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "catalogue/catalogue_service.h"
+#include "history/service.h"
 #include "index/cluster_index.h"
 #include "log/cluster_client.h"
 #include "log/log_service.h"
@@ -24,6 +25,7 @@ class WiredNode : public Node {
         index_(name_, *directory_, rpc_, server_, parts.index_disk, parts.bucket.store, parts.bucket.key,
                parts.index_memory),
         catalogues_(kv_, *directory_, parts.bucket, server_),
+        history_(parts.bucket, cluster_, server_),
         shipper_(Shipper::start(
             {name_, kv_, *directory_, *logs_, parts.bucket, &index_, rpc_, server_, parts.ship})),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
@@ -47,6 +49,7 @@ class WiredNode : public Node {
   std::unique_ptr<LogService> logs_;
   ClusterIndex index_;
   CatalogueService catalogues_;
+  HistoryService history_;
   std::unique_ptr<Shipper> shipper_;
   AdminService admin_;
 };
