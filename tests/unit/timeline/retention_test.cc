@@ -1,0 +1,54 @@
+#include "timeline/retention.h"
+
+#include <gmock/gmock.h>
+
+namespace varve {
+namespace {
+
+using testing::ElementsAre;
+
+Timestamp at(Duration since) { return Timestamp(1000 * 24h) + since; }
+
+GroupState state_until(Duration end) { return {.time = at(end), .first_point = at(10min)}; }
+
+TEST(Retention, KeepsTheFirstGoodMomentOfEachPeriod) {
+  GroupState state = state_until(6h);
+  state.gaps = {{at(110min), at(130min)}, {at(170min), at(250min)}};
+  const GroupPolicy policy{.keep_all = 90min, .keep = {{1h, 24h}}};
+  const Retention plan = plan_retention(policy, state, {}, at(6h), {at(15min)});
+  EXPECT_EQ(plan.all_since, at(270min));
+  EXPECT_THAT(plan.points, ElementsAre(at(10min), at(15min), at(1h), at(130min), at(250min)));
+}
+
+TEST(Retention, ACoarserTierTakesOverThePointsOfAFinerOne) {
+  const GroupPolicy policy{.keep_all = 1h, .keep = {{1h, 3h}, {4h, 12h}}};
+  Retention kept;
+  for (Duration time = 17min; time < 21h; time += 17min)
+    kept = plan_retention(policy, state_until(time), kept, at(time), {});
+  EXPECT_THAT(kept.points, ElementsAre(at(8h), at(12h), at(16h), at(17h), at(18h), at(19h)));
+}
+
+TEST(Retention, TheLastGoodMomentOutlivesAnyPolicy) {
+  GroupState state = state_until(100h);
+  state.gaps = {{.from = at(1h)}};
+  EXPECT_THAT(plan_retention({.keep_all = 1s, .keep = {}}, state, {}, at(9000h), {}).points,
+              ElementsAre(at(1h)));
+}
+
+TEST(Retention, NearestPointsSkipGapsAndThinnedTime) {
+  GroupState state = state_until(10h);
+  state.gaps = {{at(7h), at(8h)}};
+  state.first_copies = {{at(450min), at(9h)}};
+  const Retention kept{at(6h), {at(1h), at(2h)}};
+  EXPECT_EQ(point_at_or_before(at(30min), state, kept), std::nullopt);
+  EXPECT_EQ(point_at_or_after(at(0h), state, kept), at(1h));
+  EXPECT_EQ(point_at_or_before(at(5h), state, kept), at(2h));
+  EXPECT_EQ(point_at_or_after(at(5h), state, kept), at(6h));
+  EXPECT_EQ(point_at_or_before(at(510min), state, kept), at(7h));
+  EXPECT_EQ(point_at_or_after(at(430min), state, kept), at(9h));
+  EXPECT_EQ(point_at_or_before(at(11h), state, kept), at(10h));
+  EXPECT_EQ(point_at_or_after(at(11h), state, kept), std::nullopt);
+}
+
+}  // namespace
+}  // namespace varve
