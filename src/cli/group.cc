@@ -1,8 +1,8 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/policy_options.h"
 #include "cli/report_text.h"
-#include "node/admin_service.h"
 #include "node/report_json.h"
 
 namespace varve::cli {
@@ -10,55 +10,10 @@ namespace {
 
 struct Options {
   std::string group;
-  std::function<void(GroupPolicy&)> change;  // Applies the policy flags that were given.
+  PolicyChange change;
   std::vector<NodeName> nodes;
   bool yes = false;
 };
-
-std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
-  std::vector<RetentionTier> tiers;
-  if (texts == std::vector<std::string>{"none"}) return tiers;
-  for (const std::string& text : texts) {
-    const size_t colon = text.find(':');
-    if (colon == std::string::npos) {
-      throw Error(ErrorCode::kUsage, "--keep takes EVERY:FOR, such as 1h:30d, or else none alone; not {:?}",
-                  text);
-    }
-    tiers.push_back({parse_duration(text.substr(0, colon)), parse_duration(text.substr(colon + 1))});
-  }
-  return tiers;
-}
-
-void add_policy_options(CLI::App& command, Options& options) {
-  struct Typed {
-    GroupPolicy policy;
-    std::vector<std::string> keep;
-    std::string on_overload;
-  };
-  const auto typed = std::make_shared<Typed>();
-  add_duration(command, "--keep-all", typed->policy.keep_all, "Keep every write for this long");
-  command
-      .add_option("--keep", typed->keep, "Then keep a point EVERY so often, FOR so long; or none. Repeatable")
-      ->type_name("EVERY:FOR")
-      ->default_str("1h:30d")
-      ->allow_extra_args(false);
-  command
-      .add_option("--on-overload", typed->on_overload, "When journals fill: slow the hosts, or record a gap")
-      ->check(CLI::IsMember({"slow", "gap"}))
-      ->default_str("slow");
-  add_duration(command, "--max-stall", typed->policy.max_stall, "With gap: how long a write may wait");
-  command.add_option("--copies", typed->policy.copies, "Nodes that sync each write")->capture_default_str();
-  options.change = [typed, &command](GroupPolicy& policy) {
-    if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
-    if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
-    if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
-    if (command.count("--copies") > 0) policy.copies = typed->policy.copies;
-    if (command.count("--on-overload") > 0) {
-      policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
-    }
-    check_policy(policy);
-  };
-}
 
 bool keeps_less(const GroupPolicy& next, const GroupPolicy& before) {
   const auto is_covered = [&](const RetentionTier& old) {
@@ -153,7 +108,7 @@ const Registration kGroup([](CLI::App& varve) {
   {
     auto [command, options] =
         add("create", "Create a group, whose volumes are restored to one moment", create);
-    add_policy_options(command, options);
+    options.change = add_policy_options(command);
     add_examples(command, {"varve group create orders",
                            "varve group create mail --keep-all 24h --keep 1h:7d --keep 1d:365d",
                            "varve group create scratch --on-overload gap --max-stall 2s --keep none"});
@@ -162,7 +117,7 @@ const Registration kGroup([](CLI::App& varve) {
   add("show", "Show a group's state, lag, restorable times, gaps and volumes", show);
   {
     auto [command, options] = add("set", "Change the parts of a group's policy that are named", set);
-    add_policy_options(command, options);
+    options.change = add_policy_options(command);
     for (CLI::Option* option : command.get_options()) option->default_str("");
     command.add_flag("-y,--yes", options.yes, "Shorten retention without asking");
     add_examples(command,

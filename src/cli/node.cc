@@ -23,17 +23,19 @@ Task<> serve(Invocation& invocation) {
   LocalDisk index_disk(config.node.data_dir / "index");
   Etcd etcd(etcd_options(config.etcd));
   S3Store store(config.store.s3);
-  const auto node =
-      co_await Node::start({.self = {self.name, config.node.address, config.node.zone},
-                            .listen = config.node.listen,
-                            .network = network,
-                            .kv = etcd,
-                            .bucket = {store, *config.store.encryption_key},
-                            .journal_disk = journal_disk,
-                            .index_disk = index_disk,
-                            .journal_size = config.node.journal_size,
-                            .index_memory = config.node.index_memory,
-                            .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort}});
+  const auto node = co_await Node::start(
+      {.self = {self.name, config.node.address, config.node.zone},
+       .listen = config.node.listen,
+       .network = network,
+       .kv = etcd,
+       .bucket = {store, *config.store.encryption_key},
+       .journal_disk = journal_disk,
+       .index_disk = index_disk,
+       .journal_size = config.node.journal_size,
+       .index_memory = config.node.index_memory,
+       .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort},
+       .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
+                  std::bind_front(&S3Store::queued_bytes, &store)}});
   spdlog::info("{} is ready at {}", self.name, config.node.address);
   sd_notify(0, "READY=1");
   co_await node->wait_until_removed();

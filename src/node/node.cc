@@ -28,6 +28,9 @@ class WiredNode : public Node {
         history_(parts.bucket, cluster_, server_),
         shipper_(Shipper::start(
             {name_, kv_, *directory_, *logs_, parts.bucket, &index_, rpc_, server_, parts.ship})),
+        uplink_(
+            name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
+            server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
   }
@@ -51,6 +54,7 @@ class WiredNode : public Node {
   CatalogueService catalogues_;
   HistoryService history_;
   std::unique_ptr<Shipper> shipper_;
+  UplinkShare uplink_;
   AdminService admin_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/disk.h"
 #include "control/directory.h"
 #include "format/bucket.h"
+#include "node/uplink_share.h"
 #include "ship/shipper.h"
 
 namespace varve {
@@ -22,6 +23,7 @@ class Node {
     uint64_t journal_size = 0;
     size_t index_memory = 4 * kGiB;
     ShipOptions ship;
+    UplinkCap uplink;
   };
 
   // Returns once it is listening, which waits for etcd.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/defer.h"
 #include "base/scope.h"
 #include "store/s3_session.h"
 #include "store/signature.h"
@@ -64,7 +65,10 @@ void S3Store::set_upload_rate(uint64_t bytes_per_second) {
 StoreTraffic S3Store::traffic() const { return session_->traffic(); }
 
 Task<> S3Store::put(std::string key, Chain content, Urgency urgency) {
-  return session_->call(
+  const uint64_t size = size_of(content);
+  queued_bytes_ += size;
+  const Defer ended([&] { queued_bytes_ -= size; });
+  co_await session_->call(
       {.method = "PUT", .key = session_->prefix() + key, .body = std::move(content), .urgency = urgency});
 }
 

@@ -51,6 +51,9 @@ class S3Store : public ObjectStore {
 
   StoreTraffic traffic() const;
 
+  // Of the puts that have begun and not ended.
+  uint64_t queued_bytes() const { return queued_bytes_; }
+
  private:
   class Session;
   using Version = std::pair<std::string, std::string>;  // A full key, and a version's id or nothing.
@@ -65,6 +68,7 @@ class S3Store : public ObjectStore {
   Task<> remove_versions(std::string key);
 
   std::unique_ptr<Session> session_;
+  uint64_t queued_bytes_ = 0;
 };
 
 }  // namespace varve

@@ -1,0 +1,114 @@
+#include "node/plan.h"
+
+#include "base/units.h"
+#include "cli/policy_options.h"
+#include "node/report_json.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  Workload workload;
+  PolicyChange change_policy;
+  bool measure = false;
+};
+
+// Fills in what was not given.
+Task<> measure(Invocation& invocation, Workload& workload) {
+  const ClusterReport report = co_await survey(invocation.cluster(), {.patience = kPatience});
+  double rate = 0;
+  uint64_t data = 0;
+  for (const GroupReport& group : report.groups) {
+    if (!group.ship.lag)
+      throw Error(ErrorCode::kUnavailable, "cannot measure {}: {}", group.group.name, group.ship.trouble);
+    rate += group.ship.write_rate;
+    for (const auto& [id, volume] : group.state().volumes) data += volume.size;
+  }
+  if (workload.rate == 0) workload.rate = static_cast<uint64_t>(rate);
+  if (workload.data == 0) workload.data = data;
+  if (workload.nodes == 0) workload.nodes = report.nodes.size();
+  if (workload.reduction == 0) workload.reduction = reduction_of(report).value_or(0);
+  if (workload.uplink == 0) workload.uplink = invocation.config().store.uplink;
+  if (workload.rate == 0 || workload.reduction == 0 || workload.uplink == 0) {
+    throw Error(ErrorCode::kUsage,
+                "--measure needs --uplink, and a cluster that is taking writes and has shipped some");
+  }
+}
+
+Json describe(const Workload& workload, const Plan& plan) {
+  Json result = {{"backlog_bytes", plan.backlog},
+                 {"peak_lag_seconds", to_seconds(plan.peak_lag)},
+                 {"drain_seconds", to_seconds(plan.drain_time)},
+                 {"journal_size", plan.journal_size},
+                 {"first_copy_seconds", to_seconds(plan.first_copy_time)},
+                 {"stored_bytes_a_day", plan.stored_each_day},
+                 {"store_size", plan.store_size}};
+  if (!plan.keeps_up) std::ranges::fill(result, nullptr);
+  result.update({{"keeps_up", plan.keeps_up},
+                 {"drain_rate", plan.drain_rate},
+                 {"least_reduction", plan.least_reduction},
+                 {"burst_reduction", plan.burst_reduction},
+                 {"rate", workload.rate},
+                 {"reduction", workload.reduction},
+                 {"nodes", workload.nodes},
+                 {"data_bytes", workload.data}});
+  return result;
+}
+
+std::string format_plan(const Workload& workload, const Plan& plan) {
+  Table rows = {{"Hosts write", format_rate(workload.rate)},
+                {"The uplink drains", fmt::format("{} of writes, at {:.1f} to 1",
+                                                  format_rate(plan.drain_rate), workload.reduction)},
+                {"Keeping up takes", fmt::format("{:.1f} to 1", plan.least_reduction)}};
+  if (!plan.keeps_up) return format_table(rows);
+  if (workload.burst > 0s) {
+    rows.push_back({"The burst fits at", fmt::format("{:.1f} to 1", plan.burst_reduction)});
+    rows.push_back(
+        {"Backlog", fmt::format("{} of writes, drained {} after the burst", format_size(plan.backlog),
+                                format_rough_duration(plan.drain_time))});
+  }
+  rows.push_back({"Peak lag", format_rough_duration(plan.peak_lag)});
+  rows.push_back({"Journal size",
+                  fmt::format("{} on each of {} nodes", format_size(plan.journal_size), workload.nodes)});
+  if (workload.data > 0)
+    rows.push_back({"First copy", format_rough_duration(plan.first_copy_time) + ", beside live writes"});
+  rows.push_back({"Store", fmt::format("{} a day, up to {}{}", format_size(plan.stored_each_day),
+                                       format_size(plan.store_size),
+                                       workload.data > 0 ? "" : " and the first copy (give --data)")});
+  return format_table(rows);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  Workload workload = options.workload;
+  options.change_policy(workload.policy);
+  if (options.measure) co_await measure(invocation, workload);
+  if (workload.nodes == 0) workload.nodes = std::max(3U, workload.policy.copies);
+  const Plan plan = make_plan(workload);
+  invocation.print(describe(workload, plan), format_plan(workload, plan));
+  if (!plan.keeps_up) {
+    throw Error(ErrorCode::kFailed, "the backlog would grow for ever: the uplink must be over {}",
+                format_rate(plan.least_reduction / workload.reduction * workload.uplink));
+  }
+}
+
+const Registration kPlan([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "plan", "Work out journal sizes, peak lag, drain time and store size", run);
+  Workload& workload = options.workload;
+  add_rate(command, "--rate", workload.rate, "Sustained writes of all hosts");
+  add_rate(command, "--burst-rate", workload.burst_rate, "Writes in the daily burst");
+  add_duration(command, "--burst", workload.burst, "How long the burst lasts");
+  command.add_option("--reduction", workload.reduction, "Host bytes for each uploaded byte");
+  add_rate(command, "--uplink", workload.uplink, "What the link to the store carries");
+  add_size(command, "--data", workload.data, "What the volumes hold");
+  command.add_option("--nodes", workload.nodes, "Appliance nodes")->default_str("3");
+  command.add_flag("--measure", options.measure, "Take the rate, reduction, data and nodes from the cluster");
+  options.change_policy = add_policy_options(command);
+  for (const char* unused : {"--on-overload", "--max-stall"}) command.get_option(unused)->group("");
+  add_examples(command, {"varve plan --rate 600MB/s --burst-rate 3GB/s --burst 20m --reduction 4 \\",
+                         "           --uplink 400MB/s --nodes 12 --data 180TB",
+                         "varve plan --measure --uplink 400MB/s"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,56 @@
+#include "cli/policy_options.h"
+
+#include "base/units.h"
+#include "node/admin_service.h"
+
+namespace varve::cli {
+namespace {
+
+std::vector<RetentionTier> parse_tiers(const std::vector<std::string>& texts) {
+  std::vector<RetentionTier> tiers;
+  if (texts == std::vector<std::string>{"none"}) return tiers;
+  for (const std::string& text : texts) {
+    const size_t colon = text.find(':');
+    if (colon == std::string::npos) {
+      throw Error(ErrorCode::kUsage, "--keep takes EVERY:FOR, such as 1h:30d, or else none alone; not {:?}",
+                  text);
+    }
+    tiers.push_back({parse_duration(text.substr(0, colon)), parse_duration(text.substr(colon + 1))});
+  }
+  return tiers;
+}
+
+}  // namespace
+
+PolicyChange add_policy_options(CLI::App& command) {
+  struct Typed {
+    GroupPolicy policy;
+    std::vector<std::string> keep;
+    std::string on_overload;
+  };
+  const auto typed = std::make_shared<Typed>();
+  add_duration(command, "--keep-all", typed->policy.keep_all, "Keep every write for this long");
+  command
+      .add_option("--keep", typed->keep, "Then keep a point EVERY so often, FOR so long; or none. Repeatable")
+      ->type_name("EVERY:FOR")
+      ->default_str("1h:30d")
+      ->allow_extra_args(false);
+  command
+      .add_option("--on-overload", typed->on_overload, "When journals fill: slow the hosts, or record a gap")
+      ->check(CLI::IsMember({"slow", "gap"}))
+      ->default_str("slow");
+  add_duration(command, "--max-stall", typed->policy.max_stall, "With gap: how long a write may wait");
+  command.add_option("--copies", typed->policy.copies, "Nodes that sync each write")->capture_default_str();
+  return [typed, &command](GroupPolicy& policy) {
+    if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
+    if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
+    if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
+    if (command.count("--copies") > 0) policy.copies = typed->policy.copies;
+    if (command.count("--on-overload") > 0) {
+      policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
+    }
+    check_policy(policy);
+  };
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/command.h"
+#include "format/group.h"
+
+namespace varve::cli {
+
+// Applies the flags that were given, and throws kUsage if the result makes no sense.
+using PolicyChange = std::function<void(GroupPolicy&)>;
+
+PolicyChange add_policy_options(CLI::App& command);
+
+}  // namespace varve::cli

@@ -1,0 +1,56 @@
+#include "node/etcd_rule.h"
+
+#include <gtest/gtest.h>
+
+namespace varve {
+namespace {
+
+using State = EtcdPeerView::State;
+using Members = std::vector<EtcdPeerView>;
+
+const EtcdPeerView kSilent{};
+const EtcdPeerView kRunning{.state = State::kRunning};
+const EtcdPeerView kEmpty{.state = State::kWaiting, .seen_empty = true};
+
+EtcdPeerView waiting(uint64_t term, uint64_t index) { return {State::kWaiting, {term, index}}; }
+
+// One letter for each member: it Waits, Founds or Resumes; or '-' if it has no choice to make.
+std::string moves(const Members& members, Duration unchanged_for = 0s) {
+  std::string letters;
+  for (size_t self = 0; self < members.size(); ++self) {
+    const bool chooses = members[self].state == State::kWaiting;
+    letters += chooses ? "WFR"[static_cast<int>(choose_etcd_move(members, self, unchanged_for))] : '-';
+  }
+  return letters;
+}
+
+TEST(EtcdRule, OnlyThreeEmptyDisksFoundACluster) {
+  EXPECT_EQ(moves({kEmpty, kEmpty, kEmpty}), "FFF");
+  EXPECT_EQ(moves({kEmpty, kEmpty, kSilent}, 1h), "WW-");
+  EXPECT_EQ(moves({kEmpty, kEmpty, kRunning}, 1h), "WW-");
+  EXPECT_EQ(moves({kEmpty, kEmpty, waiting(2, 9)}, 1h), "WWR");
+}
+
+TEST(EtcdRule, AfterAPowerCutTheStalestDiskStaysOut) {
+  EXPECT_EQ(moves({waiting(2, 90), waiting(3, 50), waiting(3, 51)}), "WRR");
+  EXPECT_EQ(moves({waiting(3, 50), waiting(3, 50), waiting(3, 50)}), "RRW");
+  EXPECT_EQ(moves({waiting(3, 50), kEmpty, waiting(3, 51)}), "RWR");
+}
+
+TEST(EtcdRule, AnOldDiskDoesNotMakeAQuorumWithALaggingSurvivor) {
+  EXPECT_EQ(moves({waiting(2, 10), kRunning, waiting(3, 51)}, 1h), "W-R");
+}
+
+TEST(EtcdRule, ASilentMemberIsWaitedForAndThenDoneWithout) {
+  EXPECT_EQ(moves({waiting(2, 10), waiting(3, 51), kSilent}, 1s), "WW-");
+  EXPECT_EQ(moves({waiting(2, 10), waiting(3, 51), kSilent}, 6s), "RR-");
+  EXPECT_EQ(moves({waiting(2, 10), kSilent, kSilent}, 1h), "W--");
+}
+
+TEST(EtcdRule, AFrozenMemberDoesNotBlockTheOthersForEver) {
+  EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 6s), "W--");
+  EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 20s), "R--");
+}
+
+}  // namespace
+}  // namespace varve
