@@ -33,15 +33,11 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
   std::vector<NodeHealth> alive = co_await context.peers.probe(candidates, wishes.count - chosen.size());
   std::erase_if(alive, [](const NodeHealth& health) { return health.disk_failed; });
 
-  const auto zone_of = [&](const NodeName& node) {
-    const NodeInfo* info = context.directory.nodes().find(node);
-    return info == nullptr || info->zone.empty() ? "/" + node : info->zone;
-  };
   const auto rank = [&](const NodeHealth& health) {
     const bool unfit =
         wishes.avoid.contains(health.name) || health.disk_slow || health.fullness() > kNearlyFull;
     const bool shares_zone = std::ranges::any_of(
-        chosen, [&](const NodeName& node) { return zone_of(node) == zone_of(health.name); });
+        chosen, [&](const NodeName& node) { return context.zone_of(node) == context.zone_of(health.name); });
     return std::tuple(unfit, context.is_draining(health.name), shares_zone,
                       !contains(wishes.current, health.name), load_of(health, chosen.empty()));
   };

@@ -33,6 +33,12 @@ struct LogContext {
     return info == nullptr || info->draining;
   }
 
+  // A node without one is a zone of its own.
+  std::string zone_of(const NodeName& node) const {
+    const NodeInfo* info = directory.nodes().find(node);
+    return info == nullptr || info->zone.empty() ? "/" + node : info->zone;
+  }
+
   // Asks etcd: giving up on a node's records must not rest on a stale mirror.
   Task<bool> was_removed(NodeName node) const {
     co_return directory.nodes().find(node) == nullptr && !co_await kv.get(node_key(node));

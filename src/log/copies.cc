@@ -57,6 +57,8 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
   }
   if (request.records.empty()) co_return AppendReply{fullness()};
 
+  live->rate = request.rate;
+  live->heard = now();
   const Position last = request.records.back().position;
   std::erase_if(request.records, [&](const Record& record) { return record.position <= live->queued; });
   if (!request.records.empty()) {
@@ -144,6 +146,15 @@ double Copies::fullness() const {
   return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
 }
 
+double Copies::write_rate() const {
+  std::map<GroupId, double> rates;  // Of each group's newest epoch.
+  for (const auto& [stream, live] : live_)
+    rates[stream.group] = live->sealed || now() - live->heard > 1s ? 0 : live->rate;
+  double total = 0;
+  for (const auto& [group, rate] : rates) total += rate;
+  return total;
+}
+
 bool Copies::disk_slow() const {
   return !syncing_since_.empty() && now() - *syncing_since_.begin() > kSlowSync;
 }
@@ -165,7 +176,6 @@ void Copies::need_room(const std::vector<Record>& records, double limit) const {
 }
 
 Task<> Copies::persist(StreamId stream, std::vector<Record> records) {
-  written_.add(footprint(records));
   const auto began = syncing_since_.insert(now());
   const Defer end([&] { syncing_since_.erase(began); });
   co_await journal_.append(stream, std::move(records));

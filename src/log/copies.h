@@ -5,7 +5,6 @@
 #include <set>
 
 #include "log/peer_messages.h"
-#include "log/rate_meter.h"
 
 namespace varve {
 
@@ -27,7 +26,7 @@ class Copies {
   std::set<GroupId> groups() const;
   uint64_t life() const { return life_; }
   double fullness() const;
-  double write_rate() const { return written_.rate(); }
+  double write_rate() const;
   bool disk_slow() const;
 
  private:
@@ -38,6 +37,8 @@ class Copies {
     Position queued;  // The last record given to the journal.
     Position synced;
     bool sealed = false;
+    double rate = 0;
+    Instant heard;
     Signal progress;
 
     Position end() const { return committed.position + tail.size(); }
@@ -52,7 +53,6 @@ class Copies {
   uint64_t life_ = runtime().random();
   std::map<StreamId, std::shared_ptr<Live>> live_;
   std::multiset<Instant> syncing_since_;
-  RateMeter written_{10s};
 };
 
 }  // namespace varve

@@ -27,6 +27,7 @@ void Leader::resume(const NewEpoch& next) {
   stopped_tail_.clear();
   loss_.reset();
   since_snapshot_ = 0;
+  epoch_began_ = now();
   replicator_ = std::make_unique<Replicator>(context_, StreamId{group_.id, placement_.open.epoch},
                                              head_.position, next.lives, [this](const Record& record) {
                                                committed_.apply(record);
@@ -77,7 +78,7 @@ Position Leader::append(Record record) {
     head_.apply(next);
     since_snapshot_ += next.footprint();
     written_.add(next.footprint());
-    replicator_->append(std::move(next));
+    replicator_->append(std::move(next), written_.rate());
   };
   sequence(std::move(record));
   if (since_snapshot_ > kSnapshotEveryBytes) {

@@ -3,6 +3,7 @@
 
 #include "log/epoch_change.h"
 #include "log/group_log.h"
+#include "log/rate_meter.h"
 #include "log/replicator.h"
 
 namespace varve {
@@ -36,6 +37,8 @@ class Leader : public GroupLog {
   const Placement& placement() const { return placement_; }
   double fullness() const;
   double write_rate() const { return written_.rate(); }
+  void inherit_write_rate(double rate) { written_.set(rate); }
+  Duration epoch_age() const { return now() - epoch_began_; }
 
   void set_policy(const GroupPolicy& policy) { group_.policy = policy; }
   void set_write_limit(std::function<std::optional<double>()> limit) { write_limit_ = std::move(limit); }
@@ -68,6 +71,7 @@ class Leader : public GroupLog {
   std::optional<Loss> loss_;
   std::vector<Record> stopped_tail_;
   uint64_t since_snapshot_ = 0;
+  Instant epoch_began_;
   RateMeter written_{10s};
   std::function<std::optional<double>()> write_limit_;
   Semaphore placement_turn_{1};

@@ -1,6 +1,7 @@
 #include "log/log_service.h"
 
 #include "base/names.h"
+#include "log/balancer.h"
 #include "log/choose_nodes.h"
 #include "log/supervisor.h"
 
@@ -19,6 +20,7 @@ class RunningLogService : public LogService {
     serve_peers(parts.server);
     serve_clients(parts.server);
     tasks_.spawn(repeat("freeing the journal", kTidyInterval, [this] { return tidy(); }));
+    tasks_.spawn(keep_balanced(context_, supervisor_));
   }
 
   std::vector<std::shared_ptr<GroupLog>> all() const override {

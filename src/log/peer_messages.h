@@ -34,6 +34,7 @@ struct AppendRequest {
   StreamId stream;
   Position committed;
   std::vector<Record> records;
+  double rate = 0;  // The log's, in bytes a second. A moved log then counts on its new nodes at once.
 };
 
 // The end of a log as one copy knows it.
@@ -96,6 +97,7 @@ struct TakeOverRequest {
   GroupId group;
   Epoch from;
   std::vector<NodeName> copies;
+  double rate = 0;
 };
 
 }  // namespace varve

@@ -16,6 +16,10 @@ class RateMeter {
     rate_ = rate_at(time) + (static_cast<double>(bytes) / memory_);
     updated_ = time;
   }
+  void set(double rate) {
+    rate_ = rate;
+    updated_ = now();
+  }
   double rate() const { return rate_at(now()); }
 
  private:

@@ -36,7 +36,8 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
   }));
 }
 
-void Replicator::append(Record record) {
+void Replicator::append(Record record, double rate) {
+  rate_ = rate;
   uncommitted_bytes_ += record.footprint();
   uncommitted_.push_back(std::move(record));
   work_.notify();
@@ -66,8 +67,9 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   const uint64_t round = link.round;
   link.told_committed = committed_;
   try {
-    const AppendReply reply = co_await context_.ask(
-        link.node, AppendRequest{stream_, committed_, std::move(batch)}, kAppendTimeout, Lane::kWrites);
+    const AppendReply reply =
+        co_await context_.ask(link.node, AppendRequest{stream_, committed_, std::move(batch), rate_},
+                              kAppendTimeout, Lane::kWrites);
     context_.peers.note_fullness(link.node, reply.fullness);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();

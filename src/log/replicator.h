@@ -19,7 +19,8 @@ class Replicator {
   Replicator(LogContext& context, StreamId stream, Position opened, const std::map<NodeName, uint64_t>& lives,
              std::function<void(const Record&)> commit);
 
-  void append(Record record);
+  // `rate` is the log's, for the copies to report.
+  void append(Record record, double rate);
 
   const std::deque<Record>& uncommitted() const { return uncommitted_; }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
@@ -48,6 +49,7 @@ class Replicator {
   Position committed_;
   std::deque<Record> uncommitted_;
   size_t uncommitted_bytes_ = 0;
+  double rate_ = 0;
   std::vector<Link> links_;
   std::optional<Instant> sealed_at_;
   Signal work_;

@@ -217,6 +217,12 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
                                [this, leader] { return repair_spans(context_, *leader); }));
 }
 
+Task<> Supervisor::pass_on(const Leader& leader, std::vector<NodeName> copies) {
+  const TakeOverRequest request{leader.group().id, leader.placement().open.epoch, copies,
+                                leader.write_rate()};
+  co_await context_.rpc.call(context_.directory.address_of(copies.front()), request, kTakeOverTimeout);
+}
+
 Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader) {
   const NodeWishes wishes{.count = leader->group().policy.copies,
                           .current = leader->placement().open.nodes(),
@@ -226,9 +232,8 @@ Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader) {
   if (copies.size() < 2 || std::ranges::find(copies, context_.self) != copies.end()) {
     throw Error(ErrorCode::kUnavailable, "too few other nodes can take {}", leader->group().name);
   }
-  const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies};
-  co_await context_.rpc.call(context_.directory.address_of(copies.front()), request, kTakeOverTimeout);
-  stop_leading(groups_.at(request.group));
+  co_await pass_on(*leader, copies);
+  stop_leading(groups_.at(leader->group().id));
 }
 
 Task<Done> Supervisor::take_over(TakeOverRequest request) {
@@ -237,6 +242,7 @@ Task<Done> Supervisor::take_over(TakeOverRequest request) {
   }
   const auto turn = co_await groups_[request.group].turn.acquire();
   co_await lead_next(request.group, {.from = request.from, .copies = std::move(request.copies)});
+  find(request.group).leader->inherit_write_rate(request.rate);
   co_return Done{};
 }
 
@@ -249,8 +255,7 @@ Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> co
   if ((co_await context_.peers.probe(copies, wanted)).size() < wanted) {
     throw Error(ErrorCode::kUnavailable, "not all of {} answer", fmt::join(copies, ", "));
   }
-  const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies};
-  co_await context_.rpc.call(context_.directory.address_of(copies.front()), request, kTakeOverTimeout);
+  co_await pass_on(*leader, copies);
 }
 
 void Supervisor::stop_leading(Group& group) {

@@ -53,6 +53,7 @@ class Supervisor {
   void review_followed(GroupId id, Group& group, const Placement& placement);
   void attempt(Group& group, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
+  Task<> pass_on(const Leader& leader, std::vector<NodeName> copies);
   Task<> hand_over(std::shared_ptr<Leader> leader);
   static void stop_leading(Group& group);
 

@@ -1,0 +1,25 @@
+# Placing logs by load
+
+## The problem
+
+A tenth of the disks take over half the writes, so counting groups leaves some nodes with several times the mean. A
+central planner would have to hear from every node, and be elected.
+
+## What we built
+
+Each leader samples twelve nodes and makes one move among its own logs. Two things keep leaders from piling onto the same
+idle node: random pauses, and load figures that change at once. A copy does not average what it receives; it adds up the
+rates that leaders state in their appends, and a new leader inherits the old one's rate. With a 10 s average on the
+receiver, a node would look idle for 10 s after taking a group (reasoned, not tried).
+
+## One measure or two
+
+The test is in the simulator: 24 groups, four of them five times as busy as the rest, all begun on two of six nodes.
+
+| Load of a node | Busiest journal over the mean, after 190 s |
+| --- | --- |
+| One number: bytes journalled plus bytes led | 1.50 |
+| Two numbers, each against its own mean | under 1.25, and no move in the last 40 s |
+
+With one number, a node that follows a lot and leads nothing looks the same as one that does half as much of each, and
+its disk and network are not. A move must now relieve one measure, and lower the sum of the squares of both.

@@ -1,0 +1,63 @@
+#include <numeric>
+
+#include "log/balancer.h"
+#include "log_cluster.h"
+
+namespace varve {
+namespace {
+
+TEST(Balance, OneBusyGroupIsNotMovedAround) {
+  EXPECT_FALSE(best_move({{{1}, 100e6, {"a", "b"}}},
+                         {{"a", {100e6, 100e6, "1"}}, {"b", {100e6, 0, "2"}}, {"c", {0, 0, "3"}}}));
+}
+
+TEST(Balance, CopiesStayInDifferentZones) {
+  const std::vector<GroupLoad> groups = {{{1}, 10e6, {"a", "b"}}};
+  const auto move = best_move(
+      groups,
+      {{"a", {40e6, 10e6, "1"}}, {"b", {90e6, 10e6, "2"}}, {"c", {0, 0, "1"}}, {"d", {30e6, 10e6, "2"}}});
+  EXPECT_EQ(move.value().copies, (std::vector<NodeName>{"a", "d"}));
+}
+
+TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        constexpr size_t kNodes = 6;
+        constexpr size_t kGroups = 24;
+        co_await cluster.begin(kNodes);
+        std::list<TestHost> hosts;
+        std::vector<std::string> groups;
+        for (size_t i = 0; i < kGroups; ++i) {
+          groups.push_back(fmt::format("g{}", i));
+          co_await cluster.add_group(groups.back());
+          co_await cluster.admin.call_leader(groups.back(), MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+          co_await hosts.emplace_back(cluster, "host", groups.back()).attach();
+          hosts.back().keep_writing(200ms, (i < 4 ? 200 : 40) * kKiB);
+        }
+        Scope draining;
+        draining.spawn(repeat("draining", 1s, [&]() -> Task<> {
+          for (const std::string& group : groups) co_await cluster.drain(group);
+        }));
+        const auto epochs = [&]() -> Task<uint64_t> {
+          uint64_t sum = 0;
+          for (const std::string& group : groups) sum += (co_await cluster.status(group)).epoch.value;
+          co_return sum;
+        };
+        co_await sleep_for(150s);
+        const uint64_t settled = co_await epochs();
+        co_await sleep_for(40s);
+        EXPECT_EQ(co_await epochs(), settled);
+
+        std::vector<double> rates;
+        for (size_t i = 1; i <= kNodes; ++i) {
+          rates.push_back(
+              (co_await cluster.admin_rpc.call(fmt::format("n{}:1", i), HealthRequest{}, 1s)).write_rate);
+        }
+        EXPECT_LT(std::ranges::max(rates), 1.25 * std::accumulate(rates.begin(), rates.end(), 0.0) / kNodes);
+        for (const TestHost& host : hosts) EXPECT_LT(host.longest_wait, 100ms);
+      },
+      1);
+}
+
+}  // namespace
+}  // namespace varve
