@@ -1,9 +1,9 @@
 // The sequencer of one group's log, for as long as this node leads it.
 #pragma once
 
+#include "base/rate_meter.h"
 #include "log/epoch_change.h"
 #include "log/group_log.h"
-#include "log/rate_meter.h"
 #include "log/replicator.h"
 
 namespace varve {

@@ -7,8 +7,8 @@
 
 #include <optional>
 
+#include "base/rate_meter.h"
 #include "format/group.h"
-#include "log/rate_meter.h"
 
 namespace varve {
 

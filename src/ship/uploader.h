@@ -4,10 +4,10 @@
 #include <deque>
 #include <set>
 
+#include "base/rate_meter.h"
 #include "base/scope.h"
 #include "format/bucket.h"
 #include "reduce/reducer.h"
-#include "ship/rate_meter.h"
 
 namespace varve {
 

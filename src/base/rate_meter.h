@@ -16,6 +16,13 @@ class RateMeter {
     updated_ = now();
   }
 
+  // As if it had always been `rate`.
+  void set(double rate) {
+    sum_ = rate * memory_;
+    updated_ = now();
+    started_ = updated_ - from_seconds(10 * memory_);
+  }
+
   double rate() const {
     const double age = std::max(to_seconds(now() - started_), 1.0);
     return faded_sum() / (memory_ * (1 - std::exp(-age / memory_)));
