@@ -5,6 +5,7 @@
 namespace varve {
 namespace {
 
+constexpr int kMaxAttempts = 3;
 constexpr size_t kMaxRequests = 256;
 constexpr size_t kMaxInFlight = 192 * kMiB;
 constexpr size_t kEntryOverhead = 256;
@@ -35,29 +36,44 @@ Task<std::shared_ptr<const PackTail>> FrameSource::tail(PackId pack) {
   });
 }
 
-Task<> FrameSource::with_frame(PackRange range, std::function<Task<>(const FrameEntry&, const Frame&)> use) {
+// The collector may have rewritten the pack without its dead bytes, which moves its frames.
+Task<> FrameSource::with_frame(PackRange range, Use use) {
+  for (int attempt = 1; !co_await try_frame(range, use, attempt < kMaxAttempts); ++attempt) {
+  }
+}
+
+Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retry) {
   const auto pack = co_await tail(range.pack);
   const auto entries = pack->directory.frames_of(range);
   if (entries.size() != 1) throw PackError(range.pack, "a range that must lie in one frame does not");
   const FrameEntry& entry = entries.front();
 
   auto frame = open_.find(entry.content);
-  std::optional<Bytes> stored = pack->find(entry.stored);
   Semaphore::Permit room;
-  if (!frame && !stored) {
-    room = co_await bytes_in_flight_.acquire(entry.stored.length);
-    stored = *co_await stored_.get(entry.content, [&]() -> Task<Bytes> {
-      const auto request = co_await requests_.acquire();
-      co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_);
-    });
-  }
-  const auto in_use = co_await frames_in_use_.acquire();
-  if (!frame) {
-    frame = co_await open_.get(entry.content, [&] {
-      return offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, *stored); });
-    });
+  Semaphore::Permit in_use;
+  try {
+    std::optional<Bytes> stored = pack->find(entry.stored);
+    if (!frame && !stored) {
+      room = co_await bytes_in_flight_.acquire(entry.stored.length);
+      stored = *co_await stored_.get({range.pack, entry.stored}, [&]() -> Task<Bytes> {
+        const auto request = co_await requests_.acquire();
+        co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_);
+      });
+    }
+    in_use = co_await frames_in_use_.acquire();
+    if (!frame) {
+      frame = co_await open_.get(entry.content, [&] {
+        return offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, stored.value()); });
+      });
+    }
+  } catch (const PackError&) {
+    if (tails_.find(range.pack) == pack) tails_.erase(range.pack);
+    stored_.erase({range.pack, entry.stored});
+    if (!may_retry) throw;
+    co_return false;
   }
   co_await use(entry, *frame);
+  co_return true;
 }
 
 Task<> FrameSource::verify(PackId pack) { return verify_pack(bucket_, pack, urgency_); }

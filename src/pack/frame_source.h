@@ -12,18 +12,23 @@ class FrameSource {
 
   Task<std::shared_ptr<const PackTail>> tail(PackId pack);
 
+  using Use = std::function<Task<>(const FrameEntry&, const Frame&)>;
+
   // Calls `use` once the frame that holds `range` is open. Only a bounded number of frames are in use.
-  Task<> with_frame(PackRange range, std::function<Task<>(const FrameEntry&, const Frame&)> use);
+  Task<> with_frame(PackRange range, Use use);
 
   Task<> verify(PackId pack);
 
  private:
+  // False if the frame does not open, and `may_retry`.
+  Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);
+
   Bucket bucket_;
   Urgency urgency_;
   SharedCache<PackId, PackTail> tails_;
   // Stored frames are several times smaller than open ones, so a base that is needed again is seldom
   // fetched again.
-  SharedCache<PackRange, Bytes> stored_;
+  SharedCache<std::pair<PackId, ByteRange>, Bytes> stored_;
   SharedCache<PackRange, Frame> open_;
   Semaphore requests_;
   Semaphore bytes_in_flight_;

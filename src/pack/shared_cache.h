@@ -27,6 +27,13 @@ class SharedCache {
     return found->second->second;
   }
 
+  void erase(const Name& name) {
+    const auto found = by_name_.extract(name);
+    if (found.empty()) return;
+    used_ -= weigh_(*found.mapped()->second);
+    by_age_.erase(found.mapped());
+  }
+
   // If `load` fails or is cancelled, the next task that waits tries its own.
   Task<Shared> get(Name name, std::function<Task<Value>()> load) {
     while (loading_.contains(name)) {
@@ -55,10 +62,7 @@ class SharedCache {
   void keep(const Name& name, Shared value) {
     used_ += weigh_(*value);
     by_name_[name] = by_age_.emplace(by_age_.end(), name, std::move(value));
-    for (; used_ > capacity_; by_age_.pop_front()) {
-      used_ -= weigh_(*by_age_.front().second);
-      by_name_.erase(by_age_.front().first);
-    }
+    while (used_ > capacity_) erase(by_age_.front().first);
   }
 
   size_t capacity_;

@@ -84,6 +84,26 @@ TEST_F(PackReaderTest, StreamsEveryPieceAndFetchesEachFrameOnce) {
   });
 }
 
+TEST_F(PackReaderTest, FollowsAPackThatIsRewrittenUnderIt) {
+  world_.run([&]() -> Task<> {
+    const PackId pack{1, 1};
+    const Content content = noise(100'000, 1);
+    const auto seal = [&](uint64_t offset, ByteView literals) {
+      const uint16_t source = literals.empty() ? Step::kZeros : Step::kLiteral;
+      const PackRange range{pack, offset, content.size()};
+      return SealedFrame{range, {}, seal_frame(key_, range, {{{0, 100'000, 0, source}}, literals}, 1)};
+    };
+    PackReader reader(*store_, key_);
+    for (const ByteView first : {ByteView(content), ByteView()}) {
+      const std::array frames{seal(0, first), seal(content.size(), content)};
+      bucket_.objects()[pack_key(pack)] = flatten(assemble_pack(key_, frames));
+      co_await reader.directory(pack);
+    }
+    const Piece piece{pack, content.size(), 100'000, piece_checksum(content)};
+    EXPECT_TRUE(flatten(co_await reader.read({&piece, 1})) == Bytes(content));
+  });
+}
+
 TEST(PackKey, ParsesOnlyItsOwn) {
   const PackId pack{0xfedcba9876543210, 77};
   EXPECT_EQ(parse_pack_key(pack_key(pack)), pack);
