@@ -128,7 +128,7 @@ void Copies::tidy(GroupId group, const Placement& placement, Position released) 
   };
   for (const StreamId stream : streams_of(group)) {
     const bool listed =
-        std::ranges::find(placement.closed, stream.epoch, &Span::epoch) != placement.closed.end();
+        std::ranges::find(placement.closed, stream.epoch, &LogSpan::epoch) != placement.closed.end();
     journal_.trim(stream, is_over(stream.epoch) && !listed ? kEveryPosition : released);
   }
   std::erase_if(live_,

@@ -62,23 +62,24 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
 }
 
 // The spans that hold the old records, once the tail is on `holders`.
-std::vector<Span> close_spans(const Placement& old, const LogTail& tail, const std::vector<Holder>& holders,
-                              Position released, const std::optional<Loss>& loss) {
-  std::vector<Span> spans = old.closed;
+std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
+                                 const std::vector<Holder>& holders, Position released,
+                                 const std::optional<Loss>& loss) {
+  std::vector<LogSpan> spans = old.closed;
   spans.push_back(old.open);
   spans.back().last = tail.committed.position;
-  for (Span& span : spans) span.last = std::min(span.last, tail.committed.position);
+  for (LogSpan& span : spans) span.last = std::min(span.last, tail.committed.position);
   if (!tail.records.empty()) {
     spans.push_back({old.open.epoch, tail.records.front().position, tail.records.back().position, holders});
   }
   if (loss) {
-    for (Span& span : spans) span.last = std::min(span.last, loss->first - 1);
+    for (LogSpan& span : spans) span.last = std::min(span.last, loss->first - 1);
   }
-  std::erase_if(spans, [&](const Span& span) { return span.last < span.first || span.last <= released; });
+  std::erase_if(spans, [&](const LogSpan& span) { return span.last < span.first || span.last <= released; });
   return spans;
 }
 
-Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& group, const Span& open,
+Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& group, const LogSpan& open,
                                           const EpochChange& change) {
   if (!change.copies.empty()) co_return change.copies;
   const size_t count = std::max<size_t>(group.policy.copies, kLeastCopies);
@@ -113,7 +114,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
 
   NewEpoch next{.placement = old.value, .released = released.value};
   const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock.time());
-  Span& open = next.placement.open;
+  LogSpan& open = next.placement.open;
   open = {.epoch = epoch_after(change.from),
           .first = snapshot.position,
           .holders = std::vector<Holder>(copies.size())};

@@ -104,8 +104,8 @@ Task<Timestamp> Leader::tick() {
   co_return time;
 }
 
-std::vector<Span> Leader::committed_spans() const {
-  std::vector<Span> spans = placement_.closed;
+std::vector<LogSpan> Leader::committed_spans() const {
+  std::vector<LogSpan> spans = placement_.closed;
   spans.push_back(placement_.open);
   spans.back().last = committed_.position;
   return spans;
@@ -127,8 +127,8 @@ Task<> Leader::confirm_unreleased(Position position) {
 
 Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   require_unreleased(from);
-  const std::vector<Span> spans = committed_spans();
-  const Span* span = span_reaching(spans, from);
+  const std::vector<LogSpan> spans = committed_spans();
+  const LogSpan* span = span_reaching(spans, from);
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
@@ -136,16 +136,16 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (!records.empty()) co_return records;
 
   co_await confirm_unreleased(from);
-  const std::vector<Span> spans_now = committed_spans();
+  const std::vector<LogSpan> spans_now = committed_spans();
   if (span_reaching(spans_now, from)->nodes() == span->nodes()) co_await note_loss(from);
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
 }
 
 Task<> Leader::note_loss(Position first) {
   Loss loss{first, released_.time};
-  const std::vector<Span> spans = committed_spans();
+  const std::vector<LogSpan> spans = committed_spans();
   Position before;
-  for (const Span& span : spans) {
+  for (const LogSpan& span : spans) {
     if (span.first < first) before = std::min(span.last, first - 1);
   }
   if (before > released_.position) {
@@ -187,7 +187,7 @@ Task<> Leader::release(GroupState shipped) {
   if (shipped.position <= released_.position) co_return;
   invariant(shipped.position <= committed_.position, "only committed records are shipped");
   std::set<NodeName> holders;
-  for (const Span& span : committed_spans()) {
+  for (const LogSpan& span : committed_spans()) {
     for (const Holder& holder : span.holders) holders.insert(holder.node);
   }
   // The expectation keeps an earlier release that lands late from moving the mark back.
@@ -196,7 +196,7 @@ Task<> Leader::release(GroupState shipped) {
   if (recorded.value.position > shipped.position) shipped = recorded.value;
   co_await update_placement(
       [&](Placement& placement) {
-        const auto is_shipped = [&](const Span& span) { return span.last <= shipped.position; };
+        const auto is_shipped = [&](const LogSpan& span) { return span.last <= shipped.position; };
         const auto is_known = [&](const auto& entry) {
           return entry.second.attachments <= shipped.attachments;
         };

@@ -55,7 +55,7 @@ class Leader : public GroupLog {
   void require_leading() const;
   void require_unreleased(Position position) const;
   Task<> confirm_unreleased(Position position);
-  std::vector<Span> committed_spans() const;
+  std::vector<LogSpan> committed_spans() const;
   Task<> note_loss(Position first);
   Task<> send_trim(NodeName node);
 

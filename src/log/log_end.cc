@@ -11,7 +11,7 @@ constexpr size_t kReplayBytes = 8 * kMiB;
 using Answers = std::map<NodeName, SealReply>;
 
 // Stops at the first live copy, as one seal is enough: a commit needs every copy.
-Task<Answers> seal(LogContext& context, StreamId stream, const Span& open) {
+Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
   Answers answers;
   bool found_live = false;
   Signal changed;
@@ -36,7 +36,7 @@ Task<Answers> seal(LogContext& context, StreamId stream, const Span& open) {
 }
 
 // A wiped or damaged journal means "unknown", never "empty".
-bool is_believable(const Holder& holder, const SealReply& answer, const Span& open, Position released) {
+bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan& open, Position released) {
   return answer.journal == holder.journal && !answer.may_have_lost_records &&
          (answer.extent || released >= open.first);
 }
@@ -44,7 +44,7 @@ bool is_believable(const Holder& holder, const SealReply& answer, const Span& op
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
 Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement,
                     const GroupState& released, const Answers& answers) {
-  Span open = placement.open;
+  LogSpan open = placement.open;
   open.last = {};
   Position on_two_nodes;
   Position next = released.position + 1;
@@ -54,13 +54,13 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
     open.last = std::max(open.last, answer.extent->last);
     next = std::max(next, answer.extent->last_snapshot);
   }
-  std::vector<Span> spans = placement.closed;
+  std::vector<LogSpan> spans = placement.closed;
   if (open.last >= open.first) spans.push_back(open);
 
   LogEnd end{.tail = {.committed = released}, .from_disks = true};
   std::deque<Record> tail;
   bool skipped = next != released.position + 1;
-  while (const Span* span = span_reaching(spans, next)) {
+  while (const LogSpan* span = span_reaching(spans, next)) {
     auto records = co_await read_span(context, group, *span, std::max(next, span->first), kReplayBytes);
     Position committed = std::max(on_two_nodes, placement.open.first);
     if (!records.empty())
@@ -102,7 +102,7 @@ GroupState state_at_end(const LogTail& tail) {
 
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
                           const GroupState& released, Testimonies testimonies) {
-  const Span& open = placement.open;
+  const LogSpan& open = placement.open;
   if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
   Answers answers = co_await seal(context, {group, open.epoch}, open);
   for (auto& [node, answer] : answers) {

@@ -14,7 +14,7 @@ struct Holder {
 };
 
 // A range of the log, all from one epoch's stream.
-struct Span {
+struct LogSpan {
   Epoch epoch;
   Position first;
   Position last;  // Not known while the span is open.
@@ -32,10 +32,10 @@ struct Span {
 
 struct Placement {
   std::string group;
-  std::vector<Span> closed;  // In order. A position in no span was released, lost or jumped over.
-  Span open;                 // Its first holder leads. Its epoch is zero until the log has begun.
-  uint64_t attachments = 0;  // Raised before a volume that was not attached is attached.
-  bool deleted = false;      // The key stays, so that a node drops records only on a positive word.
+  std::vector<LogSpan> closed;  // In order. A position in no span was released, lost or jumped over.
+  LogSpan open;                 // Its first holder leads. Its epoch is zero until the log has begun.
+  uint64_t attachments = 0;     // Raised before a volume that was not attached is attached.
+  bool deleted = false;         // The key stays, so that a node drops records only on a positive word.
   std::map<VolumeId, Attach> announced;  // Those attachments, until they are released.
 
   const NodeName& leader() const { return open.holders.front().node; }

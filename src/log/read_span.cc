@@ -18,7 +18,7 @@ Task<> mend(LogContext& context, NodeName node, StreamId stream, std::vector<Rec
 
 }  // namespace
 
-Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span span, Position from,
+Task<std::vector<Record>> read_span(LogContext& context, GroupId group, LogSpan span, Position from,
                                     size_t max_bytes) {
   const StreamId stream{group, span.epoch};
   std::vector<NodeName> nodes = span.nodes();
@@ -55,8 +55,8 @@ Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span spa
   co_return std::vector<Record>{};
 }
 
-const Span* span_reaching(const std::vector<Span>& spans, Position position) {
-  const auto found = std::ranges::lower_bound(spans, position, {}, &Span::last);
+const LogSpan* span_reaching(const std::vector<LogSpan>& spans, Position position) {
+  const auto found = std::ranges::lower_bound(spans, position, {}, &LogSpan::last);
   return found == spans.end() ? nullptr : &*found;
 }
 

@@ -7,10 +7,10 @@ namespace varve {
 // Records of `span` from `from`, and none past its `last`, from whichever holder has them. A damaged copy
 // that it meets is rewritten from the good one. Returns none if every holder has answered that it lacks
 // them, or has been removed. Throws kUnavailable while one that might have them is silent.
-Task<std::vector<Record>> read_span(LogContext& context, GroupId group, Span span, Position from,
+Task<std::vector<Record>> read_span(LogContext& context, GroupId group, LogSpan span, Position from,
                                     size_t max_bytes);
 
 // The first span that ends at or after `position`, or null.
-const Span* span_reaching(const std::vector<Span>& spans, Position position);
+const LogSpan* span_reaching(const std::vector<LogSpan>& spans, Position position);
 
 }  // namespace varve

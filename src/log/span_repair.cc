@@ -10,11 +10,11 @@ constexpr size_t kCopyBytes = 2 * kMiB;
 constexpr Duration kAskTimeout = 500ms;
 constexpr Duration kStoreTimeout = 10s;
 
-Position first_unreleased(const Leader& leader, const Span& span) {
+Position first_unreleased(const Leader& leader, const LogSpan& span) {
   return std::max(span.first, leader.released().position + 1);
 }
 
-Task<std::vector<NodeName>> sound_holders(LogContext& context, const Leader& leader, const Span& span) {
+Task<std::vector<NodeName>> sound_holders(LogContext& context, const Leader& leader, const LogSpan& span) {
   std::vector<NodeName> sound;
   co_await parallel_for(span.holders.size(), span.holders.size(), [&](size_t index) -> Task<> {
     const NodeName& node = span.holders[index].node;
@@ -28,7 +28,8 @@ Task<std::vector<NodeName>> sound_holders(LogContext& context, const Leader& lea
 }
 
 // Returns the identity of the journal that took the copy, or nothing if there was nothing left to copy.
-Task<std::optional<uint64_t>> copy_span(LogContext& context, Leader& leader, const Span& span, NodeName to) {
+Task<std::optional<uint64_t>> copy_span(LogContext& context, Leader& leader, const LogSpan& span,
+                                        NodeName to) {
   std::optional<uint64_t> journal;
   for (Position next = first_unreleased(leader, span); next <= span.last;
        next = std::max(next, first_unreleased(leader, span))) {
@@ -50,9 +51,9 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
   const size_t wanted = leader.group().policy.copies;
   bool missing = false;
   // The newest first: the oldest are about to be shipped.
-  std::vector<Span> spans = leader.placement().closed;
+  std::vector<LogSpan> spans = leader.placement().closed;
   std::ranges::reverse(spans);
-  for (const Span& span : spans) {
+  for (const LogSpan& span : spans) {
     if (span.last <= leader.released().position) continue;
     const std::vector<NodeName> sound = co_await sound_holders(context, leader, span);
     if (sound.size() >= wanted || span.last <= leader.released().position) continue;
@@ -65,7 +66,7 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
     if (!journal) continue;
     // The silent holders stay listed, as one may come back.
     co_await leader.update_placement([&](Placement& placement) {
-      const auto stored = std::ranges::find(placement.closed, span.first, &Span::first);
+      const auto stored = std::ranges::find(placement.closed, span.first, &LogSpan::first);
       if (stored == placement.closed.end() || stored->is_held_by(chosen.back())) return false;
       stored->holders.push_back({chosen.back(), *journal});
       return true;

@@ -88,7 +88,7 @@ Task<> Supervisor::run() {
 void Supervisor::follow_placements() {
   concerns_.clear();
   std::set<NodeName> partners;
-  const auto add = [&](GroupId id, const Span& open) {
+  const auto add = [&](GroupId id, const LogSpan& open) {
     concerns_.insert(id);
     groups_.try_emplace(id);
     for (const Holder& holder : open.holders) partners.insert(holder.node);
@@ -109,7 +109,7 @@ void Supervisor::follow_placements() {
 
 void Supervisor::review_led(GroupId id, Group& group) {
   const std::shared_ptr<Leader> leader = group.led.leader;
-  const Span& open = leader->placement().open;
+  const LogSpan& open = leader->placement().open;
   if (const Placement* current = placement(id); current != nullptr) {
     if (current->deleted || epoch_count(current->open.epoch) > epoch_count(open.epoch))
       return stop_leading(group);
