@@ -1,6 +1,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "hosts/frozen_bookmark.h"
 #include "node/report_json.h"
 
 namespace varve::cli {
@@ -10,6 +11,7 @@ struct Options {
   std::string group;
   std::string name;
   bool pin = false;
+  bool freeze = false;
 };
 
 template <class Request>
@@ -27,6 +29,12 @@ void print_bookmark(Invocation& invocation, const Options& options, const Bookma
 }
 
 Task<> create(Invocation& invocation, const Options& options) {
+  if (options.freeze) {
+    check_name("group", options.group);
+    const Bookmark made =
+        co_await create_frozen_bookmark(invocation.cluster(), options.group, options.name, options.pin);
+    co_return print_bookmark(invocation, options, made);
+  }
   const CreateBookmarkRequest request{.pinned = options.pin, .token = runtime().random()};
   print_bookmark(invocation, options, co_await ask(invocation, options, request));
 }
@@ -63,6 +71,7 @@ const Registration kBookmark([](CLI::App& varve) {
   };
   auto [command, options] = add("create", "Name the present moment of a group", create);
   command.add_flag("--pin", options.pin, "Keep it until it is unpinned, whatever the retention");
+  command.add_flag("--freeze", options.freeze, "Run the hosts' freeze commands before, and thaw after");
   add_examples(command, {"varve bookmark create orders before-upgrade --pin"});
   add("list", "List a group's bookmarks", list);
   add("pin", "Keep a bookmark's moment until it is unpinned", pin<true>);

@@ -80,6 +80,12 @@ inline Record make_write(uint64_t offset, Bytes content) {
   return record;
 }
 
+inline Record make_resize(uint64_t size) {
+  Record record = make_record(RecordKind::kResize);
+  record.length = size;
+  return record;
+}
+
 inline Record make_zero(uint64_t offset, uint64_t length) {
   Record record = make_record(RecordKind::kZero);
   record.offset = offset;

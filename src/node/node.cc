@@ -2,6 +2,7 @@
 
 #include "catalogue/catalogue_service.h"
 #include "history/service.h"
+#include "hosts/order_desk.h"
 #include "index/cluster_index.h"
 #include "log/cluster_client.h"
 #include "log/log_service.h"
@@ -31,6 +32,7 @@ class WiredNode : public Node {
         uplink_(
             name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
             server_),
+        orders_(*logs_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
   }
@@ -55,6 +57,7 @@ class WiredNode : public Node {
   HistoryService history_;
   std::unique_ptr<Shipper> shipper_;
   UplinkShare uplink_;
+  OrderDesk orders_;
   AdminService admin_;
 };
 

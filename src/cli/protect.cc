@@ -1,0 +1,89 @@
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include "base/local_disk.h"
+#include "cli/command.h"
+#include "splitter/file_primary.h"
+#include "splitter/shell.h"
+#include "splitter/splitter.h"
+
+namespace varve::cli {
+namespace {
+
+// Writes that the cluster has not saved by then were never acknowledged, and are dropped.
+constexpr Duration kDrainLimit = 10s;
+
+struct Options {
+  std::string state;
+  nbd::ServerOptions server;
+  std::vector<std::string> volumes;
+  uint64_t copy_rate = splitter::kDefaultCopyRate;
+};
+
+std::map<std::string, std::string> parse_volumes(const std::vector<std::string>& arguments) {
+  std::map<std::string, std::string> paths;
+  for (const std::string& argument : arguments) {
+    const size_t equals = argument.find('=');
+    if (equals == std::string::npos || equals + 1 == argument.size())
+      throw Error(ErrorCode::kUsage, "{:?} is not GROUP/VOLUME=PATH", argument);
+    const std::string name = splitter::VolumeName::parse(argument.substr(0, equals)).text();
+    if (!paths.emplace(name, argument.substr(equals + 1)).second)
+      throw Error(ErrorCode::kUsage, "{} is named twice", name);
+  }
+  return paths;
+}
+
+Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter& volumes) {
+  co_await volumes.start();
+  nbd::Server server(options.server, volumes.exports());
+  Json names = Json::array();
+  for (const auto& [name, volume] : volumes.exports()) names.push_back(name);
+  invocation.print({{"listen", options.server.listen}, {"exports", names}}, "");
+  spdlog::info("serving {} on {}", fmt::join(names.get<std::vector<std::string>>(), ", "),
+               options.server.listen);
+  sd_notify(0, "READY=1");
+  co_await race(invocation.wait_for_stop(), volumes.watch_for_failures());
+  co_await volumes.thaw();
+  co_await race(server.drain(), sleep_for(kDrainLimit));
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  const auto paths = parse_volumes(options.volumes);
+  nbd::Server::check(options.server);
+  splitter::SplitterOptions settings{
+      .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = splitter::run_in_shell};
+  std::vector<std::unique_ptr<splitter::Primary>> primaries;
+  for (const auto& [name, path] : paths) {
+    primaries.push_back(splitter::open_primary(path));
+    settings.volumes.push_back({splitter::VolumeName::parse(name), primaries.back().get()});
+  }
+  ClusterClient& cluster = invocation.cluster();
+  LocalDisk state(options.state);
+  splitter::Splitter volumes(state, cluster, settings);
+  const Promise<> served;
+  co_await deliver(serve(invocation, options, volumes), served);
+  co_await volumes.stop();
+  co_await served.get();
+}
+
+const Registration kProtect([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "protect", "Export this host's volumes over NBD, and protect every write", run);
+  command
+      .add_option("--state", options.state, "Where the splitter keeps its state. It must survive a reboot")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--listen", options.server.listen, "unix:PATH or HOST:PORT")->required();
+  command
+      .add_option("--tls-certificates", options.server.tls_certificates,
+                  "Require TLS, with ca-cert.pem, server-cert.pem and server-key.pem from here")
+      ->type_name("DIR");
+  add_rate(command, "--copy-rate", options.copy_rate, "The limit for first copies and resyncs; 0 for none");
+  command.add_option("VOLUMES", options.volumes, "Each a file or block device, as GROUP/VOLUME=PATH")
+      ->required();
+  add_examples(command, {"varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+                         "orders/data=/dev/vg0/data orders/wal=/srv/wal.img"});
+});
+
+}  // namespace
+}  // namespace varve::cli

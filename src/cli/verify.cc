@@ -1,0 +1,65 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "hosts/orders.h"
+#include "splitter/replica.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string target;
+  bool repair = false;
+};
+
+Task<std::vector<splitter::VolumeName>> volumes_named(ClusterClient& cluster, const std::string& target) {
+  if (target.find('/') != std::string::npos) co_return std::vector{splitter::VolumeName::parse(target)};
+  check_name("group", target);
+  const LogStatus log = co_await cluster.call_leader(target, LogStatusRequest{}, kPatience);
+  std::vector<splitter::VolumeName> names;
+  for (const auto& [id, volume] : log.state.volumes) names.push_back({target, volume.name});
+  if (names.empty()) throw Error(ErrorCode::kNotFound, "{} has no volumes", target);
+  co_return names;
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  Json results = Json::array();
+  std::vector<std::string> lines;
+  uint64_t differing = 0;
+  for (const splitter::VolumeName& name : co_await volumes_named(invocation.cluster(), options.target)) {
+    Progress progress("verifying " + name.text());
+    const OrderStatus found = co_await give_order(
+        invocation.cluster(), name.group, name.volume,
+        {.kind = options.repair ? OrderKind::kRepair : OrderKind::kVerify}, kPatience,
+        [&](const OrderStatus& status) { progress.update(status.progress, status.total); });
+    differing += found.bytes;
+    Json ranges = Json::array();
+    for (const Range& range : found.ranges)
+      ranges.push_back({{"offset", range.offset}, {"length", range.length}});
+    results.push_back({{"volume", name.text()},
+                       {"size", found.total},
+                       {"differing_bytes", found.bytes},
+                       {"first_ranges", ranges},
+                       {"repaired", options.repair && found.bytes > 0}});
+    lines.push_back(found.ranges.empty()
+                        ? fmt::format("{} equals its history", name.text())
+                        : fmt::format("{}: {} of history {} wrong or damaged, from offset {}{}", name.text(),
+                                      format_size(found.bytes), options.repair ? "was" : "is",
+                                      found.ranges.front().offset, options.repair ? "; repaired" : ""));
+  }
+  invocation.print({{"volumes", results}}, fmt::format("{}", fmt::join(lines, "\n")));
+  if (differing > 0 && !options.repair) {
+    throw Error(ErrorCode::kDamaged,
+                "history differs from the primary. If the primary is right, run this again with --repair");
+  }
+}
+
+const Registration kVerify([](CLI::App& varve) {
+  auto [command, options] = add_command(varve, "verify", "Compare live volumes with their history", run);
+  command.add_option("TARGET", options.target, "GROUP or GROUP/VOLUME")->required();
+  command.add_flag("--repair", options.repair, "Copy what differs from the primary to history");
+  add_examples(command, {"varve verify orders", "varve verify orders/data --repair"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,158 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "hosts/orders.h"
+#include "splitter/replica.h"
+
+namespace varve::cli {
+namespace {
+
+using splitter::VolumeName;
+
+constexpr Duration kReportPatience = 2s;
+
+struct Options {
+  std::string target;
+  uint64_t size = 0;
+  std::string host;
+  bool yes = false;
+};
+
+std::string_view phase_name(VolumePhase phase) {
+  if (phase == VolumePhase::kProtected) return "protected";
+  return phase == VolumePhase::kFirstCopy ? "first-copy" : "resync";
+}
+
+Task<VolumeState> describe(ClusterClient& cluster, const VolumeName& name) {
+  const LogStatus log = co_await cluster.call_leader(name.group, LogStatusRequest{}, kPatience);
+  const std::optional<VolumeId> id = log.state.find_volume(name.volume);
+  if (!id) throw Error(ErrorCode::kNotFound, "{} has no volume {}", name.group, name.volume);
+  co_return log.state.volumes.at(*id);
+}
+
+// Nothing if the splitter is silent.
+Task<std::optional<OrderStatus>> ask_splitter(ClusterClient& cluster, std::string group, VolumeState volume) {
+  try {
+    if (volume.attached) co_return co_await give_order(cluster, group, volume.name, {}, kReportPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+  co_return std::nullopt;
+}
+
+Task<> list(Invocation& invocation, const Options& options) {
+  const std::string& group = options.target;
+  check_name("group", group);
+  const LogStatus log = co_await invocation.cluster().call_leader(group, LogStatusRequest{}, kPatience);
+  std::vector<VolumeState> volumes;
+  for (const auto& [id, volume] : log.state.volumes) volumes.push_back(volume);
+  std::ranges::sort(volumes, {}, &VolumeState::name);
+  std::vector<std::optional<OrderStatus>> reports(volumes.size());
+  co_await parallel_for(volumes.size(), volumes.size(), [&](size_t index) -> Task<> {
+    reports[index] = co_await ask_splitter(invocation.cluster(), group, volumes[index]);
+  });
+
+  Json rows = Json::array();
+  Table table{{"VOLUME", "SIZE", "HOST", "STATE", "SPLITTER", "CLIENTS", "TO COPY"}};
+  for (size_t i = 0; i < volumes.size(); ++i) {
+    const VolumeState& volume = volumes[i];
+    const std::optional<OrderStatus>& report = reports[i];
+    const std::string absence = volume.attached ? "silent" : "stopped";
+    const std::string running = report ? "running" : absence;
+    rows.push_back({{"group", group},
+                    {"name", volume.name},
+                    {"size", volume.size},
+                    {"host", volume.host},
+                    {"state", phase_name(volume.phase)},
+                    {"splitter", running},
+                    {"clients", report ? Json(report->clients) : Json()},
+                    {"bytes_to_copy", report ? Json(report->bytes) : Json()}});
+    table.push_back({group + "/" + volume.name, format_size(volume.size), volume.host,
+                     std::string(phase_name(volume.phase)), running,
+                     report ? std::to_string(report->clients) : "-",
+                     report ? format_size(report->bytes) : "-"});
+  }
+  invocation.print(rows, format_table(table));
+}
+
+Task<> resize(Invocation& invocation, const Options& options) {
+  const VolumeName name = VolumeName::parse(options.target);
+  const VolumeState volume = co_await describe(invocation.cluster(), name);
+  if (!volume.attached)
+    throw Error(ErrorCode::kUnavailable, "start the splitter of {} on {} first", name.text(), volume.host);
+  if (options.size < volume.size) {
+    confirm(fmt::format("The last {} of {} will be cut off. Earlier points keep them.",
+                        format_size(volume.size - options.size), name.text()),
+            options.yes);
+  }
+  co_await give_order(invocation.cluster(), name.group, name.volume,
+                      {.kind = OrderKind::kResize, .size = options.size});
+  invocation.print({{"volume", name.text()}, {"size", options.size}},
+                   fmt::format("{} now holds {}. Clients see that when they next connect.", name.text(),
+                               format_size(options.size)));
+}
+
+Task<> reassign(Invocation& invocation, const VolumeName& name, std::optional<std::string> host, bool yes) {
+  const VolumeState volume = co_await describe(invocation.cluster(), name);
+  if (volume.attached && host != volume.host) {
+    confirm(
+        fmt::format("The splitter on {} has not stopped. It will stop serving {}, and its clients will get "
+                    "I/O errors.",
+                    volume.host, name.text()),
+        yes);
+  }
+  try {
+    co_await invocation.cluster().call_leader(
+        name.group, ReassignVolumeRequest{.volume = name.volume, .host = host}, kPatience);
+  } catch (const Error& error) {
+    // A request that was sent twice finds the volume retired already.
+    if (host || error.code() != ErrorCode::kNotFound) throw;
+  }
+}
+
+Task<> retire(Invocation& invocation, const Options& options) {
+  const VolumeName name = VolumeName::parse(options.target);
+  co_await reassign(invocation, name, std::nullopt, options.yes);
+  invocation.print({{"volume", name.text()}, {"retired", true}},
+                   fmt::format("{} has left its group. Earlier points keep it.", name.text()));
+}
+
+Task<> move(Invocation& invocation, const Options& options) {
+  const VolumeName name = VolumeName::parse(options.target);
+  check_name("host", options.host);
+  co_await reassign(invocation, name, options.host, options.yes);
+  invocation.print(
+      {{"volume", name.text()}, {"host", options.host}},
+      fmt::format("{} now belongs to {}: run `varve protect` there.", name.text(), options.host));
+}
+
+const Registration kVolume([](CLI::App& varve) {
+  CLI::App& family = add_family(varve, "volume", "List, resize, retire and move a group's volumes");
+  const auto add_change = [&](const std::string& name, const std::string& summary, auto run) {
+    const auto added = add_command(family, name, summary, run);
+    added.first.add_option("VOLUME", added.second.target, "GROUP/VOLUME")->required();
+    added.first.add_flag("--yes", added.second.yes, "Don't ask first");
+    return added;
+  };
+  {
+    auto [command, options] =
+        add_command(family, "list", "Show a group's volumes, and their splitters", list);
+    command.add_option("GROUP", options.target, "The group")->required();
+  }
+  {
+    auto [command, options] =
+        add_change("resize", "Grow or shrink a live volume, and keep its history", resize);
+    add_size(command, "SIZE", options.size, "The new size")->required();
+    add_examples(command, {"varve volume resize orders/data 2TiB"});
+  }
+  {
+    auto [command, options] =
+        add_change("move", "Let another host protect a volume, and keep its history", move);
+    command.add_option("HOST", options.host, "The name in that host's certificate")->required();
+    add_examples(command, {"varve volume move orders/data db2"});
+  }
+  add_change("retire", "Take a volume out of its group. Earlier points keep it", retire);
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,65 @@
+// Sends a volume's dirty ranges to the log while the host writes: its first copy, or a resync.
+#pragma once
+
+#include "splitter/write_path.h"
+
+namespace varve::splitter {
+
+// The share of a journal above which copies yield. Hosts are slowed only well above it.
+constexpr double kCrowded = 0.5;
+
+// Shared by all of a host's copies.
+class CopyThrottle {
+ public:
+  // A rate of zero is no limit.
+  CopyThrottle(uint64_t bytes_per_second, size_t volumes) : rate_(bytes_per_second), volumes_(volumes) {}
+
+  Task<> admit(uint64_t bytes);
+
+  // How much one volume's copy may have unsaved.
+  uint64_t window() const;
+
+ private:
+  uint64_t rate_;
+  size_t volumes_;
+  Instant paid_until_;
+};
+
+// A copy leaves out every byte that a live change touched while it was being read. The log has those
+// bytes already, so no copy lands behind a newer write, and no write ever waits for a copy.
+class Copier {
+ public:
+  // Every change that has not ended must be in `log`.
+  Copier(Primary& primary, Ledger& ledger, WritePath& path, Attachment& log, CopyThrottle& throttle)
+      : primary_(primary), ledger_(ledger), path_(path), log_(log), throttle_(throttle) {}
+
+  // Returns once nothing is dirty. Throws if the primary cannot be read, or the attachment is over.
+  Task<> run();
+
+ private:
+  struct Sent {
+    WriteId last;
+    Range covered;  // From the start of its run, since a granule may take several pieces.
+    uint64_t bytes = 0;
+  };
+
+  Task<> copy_run(Range run);
+  Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
+  Task<> copy_piece(Range piece);
+  void append_zeros(const WritePath::Watch& watch, Range range);
+  void append(Record record);
+  Task<> wait_for_room(uint64_t allowed);
+  bool is_outdated() const { return generation_ != ledger_.generation() || !path_.spell_in_log(); }
+
+  Primary& primary_;
+  Ledger& ledger_;
+  WritePath& path_;
+  Attachment& log_;
+  CopyThrottle& throttle_;
+  uint64_t generation_ = 0;
+  WriteId last_;
+  std::deque<Sent> unsaved_;
+  uint64_t unsaved_bytes_ = 0;
+};
+
+}  // namespace varve::splitter

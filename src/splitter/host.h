@@ -1,0 +1,36 @@
+// What all the volumes of one splitter share.
+#pragma once
+
+#include "history/messages.h"
+#include "splitter/copier.h"
+
+namespace varve::splitter {
+
+struct Host {
+  Disk& state;
+  ClusterClient& cluster;
+  CopyThrottle throttle;
+  Semaphore history_reads{2};  // Each reply takes megabytes.
+
+  // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
+  Task<> read_history(ReadVolumeRequest request, Duration patience,
+                      std::function<Task<>(const VolumeRuns&)> use) {
+    while (true) {
+      const auto room = co_await history_reads.acquire();
+      const VolumeRuns reply = co_await cluster.call_any(request, patience, Lane::kBulk);
+      for (const VolumeRun& run : reply.runs) {
+        if (!run.content.empty() && checksum(run.content) != run.checksum)
+          throw Error(ErrorCode::kUnavailable, "history was damaged on its way to this host");
+      }
+      co_await use(reply);
+      if (reply.next >= std::min(reply.size, request.end)) co_return;
+      request.offset = reply.next;
+    }
+  }
+};
+
+inline Edit edit_for(const VolumeRun& run) {
+  return {run.is_zeros ? make_zero(run.offset, run.length) : make_write(run.offset, run.content)};
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,92 @@
+#include "splitter/ledger.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::splitter {
+namespace {
+
+DirtyMap fine_map(uint64_t size) { return {size, 4 * kKiB, 1 << 22}; }
+DirtyMap coarse_map(uint64_t size) { return {size, 256 * kKiB, 1 << 18}; }
+
+}  // namespace
+
+Ledger::Ledger(Disk& disk, std::string file)
+    : disk_(disk), file_(std::move(file)), dirty_(fine_map(0)), coarse_(coarse_map(0)) {
+  saver_.spawn(keep_saving());
+}
+
+Task<> Ledger::load(uint64_t size) {
+  try {
+    if (const auto sealed = co_await disk_.load(file_)) note_ = open_note(*sealed);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    spdlog::warn("ignoring the damaged state file {}: {}", file_, error.what());
+  }
+  dirty_ = fine_map(size);
+  dirty_.mark(note_.dirty);
+  coarse_ = coarse_map(size);
+  coarse_.mark(dirty_);
+}
+
+void Ledger::mark_dirty(Range range) {
+  dirty_.mark(range);
+  if (coarse_.mark(range)) ++version_;
+  ++generation_;
+  dirtied_.notify();
+}
+
+void Ledger::mark_copied(Range range) {
+  dirty_.clear(range);
+  coarse_is_stale_ = true;
+}
+
+void Ledger::resize(uint64_t size) {
+  const DirtyMap before = std::exchange(dirty_, fine_map(size));
+  dirty_.mark(before);
+  coarse_ = coarse_map(size);
+  coarse_.mark(dirty_);
+  ++generation_;
+  ++version_;
+}
+
+Task<> Ledger::save() { co_await wait_until_saved(++version_); }
+
+Task<> Ledger::get_ahead() {
+  if (!std::exchange(note_.ahead, true)) ++version_;
+  co_await wait_until_saved(version_);
+}
+
+Task<> Ledger::wait_until_saved(uint64_t version) {
+  if (saved_ >= version) co_return;
+  wanted_ = std::max(wanted_, version);
+  changed_.notify();
+  for (const uint64_t failures = failures_; saved_ < version; co_await changed_.wait()) {
+    if (failures_ != failures) std::rethrow_exception(failure_);
+  }
+}
+
+Task<> Ledger::keep_saving() {
+  while (true) {
+    while (wanted_ <= saved_) co_await changed_.wait();
+    if (std::exchange(coarse_is_stale_, false)) {
+      coarse_ = coarse_map(dirty_.size());
+      coarse_.mark(dirty_);
+    }
+    const uint64_t version = version_;
+    note_.dirty = coarse_.store();
+    Note saving = note_;
+    saving.saved_at = runtime().wall_time();
+    try {
+      co_await disk_.save(file_, seal_note(saving));
+      saved_ = version;
+      note_.saved_at = saving.saved_at;
+    } catch (const Error&) {
+      failure_ = std::current_exception();
+      ++failures_;
+      wanted_ = saved_;
+    }
+    changed_.notify();
+  }
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,58 @@
+// One volume's note and dirty map, and their way to the disk.
+#pragma once
+
+#include "base/disk.h"
+#include "base/scope.h"
+#include "splitter/note.h"
+
+namespace varve::splitter {
+
+// The dirty map is fine in memory, so that little is sent again, and coarse on disk, so that few writes
+// wait for a save.
+class Ledger {
+ public:
+  Ledger(Disk& disk, std::string file);
+
+  // A missing or damaged note counts as an empty one. The dirty map is made for `size`.
+  Task<> load(uint64_t size);
+
+  // Changes to it last from the next save().
+  Note& note() { return note_; }
+  Task<> save();
+
+  const DirtyMap& dirty() const { return dirty_; }
+  void mark_dirty(Range range);
+  void mark_copied(Range range);
+  void resize(uint64_t size);
+
+  // Counts the calls of mark_dirty(). A copy that was read before one must not be reported after it.
+  uint64_t generation() const { return generation_; }
+  Signal& dirtied() { return dirtied_; }
+
+  // Notes that the primary is about to get changes that the log lacks. Returns once that, and all that has
+  // been marked dirty, is on disk.
+  Task<> get_ahead();
+
+ private:
+  Task<> wait_until_saved(uint64_t version);
+  Task<> keep_saving();
+
+  Disk& disk_;
+  std::string file_;
+  Note note_;
+  DirtyMap dirty_;
+  DirtyMap coarse_;  // Covers dirty_.
+  bool coarse_is_stale_ = false;
+  uint64_t generation_ = 0;
+  Signal dirtied_;
+
+  uint64_t version_ = 0;  // Of what is in memory.
+  uint64_t wanted_ = 0;
+  uint64_t saved_ = 0;
+  uint64_t failures_ = 0;
+  std::exception_ptr failure_;
+  Signal changed_;
+  Scope saver_;  // A cancelled save could land after a later one, so no caller runs its own.
+};
+
+}  // namespace varve::splitter

@@ -1,0 +1,53 @@
+#include "splitter/note.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr std::string_view kMagic = "varve note";
+constexpr uint32_t kVersion = 1;
+
+struct Envelope {
+  std::string magic;
+  uint32_t version = 0;
+  uint64_t checksum = 0;  // Of the body, seeded with the version.
+  Bytes body;
+};
+
+}  // namespace
+
+Bytes seal_note(const Note& note) {
+  const Bytes body = encode(note);
+  return encode(Envelope{std::string(kMagic), kVersion, checksum(body, kVersion), body});
+}
+
+Note open_note(const Bytes& sealed) {
+  const auto envelope = decode<Envelope>(sealed);
+  if (envelope.magic != kMagic || envelope.checksum != checksum(envelope.body, envelope.version))
+    throw Error(ErrorCode::kDamaged, "it fails its checksum");
+  if (envelope.version != kVersion)
+    throw Error(ErrorCode::kFailed, "the state directory was written by a later release of Varve");
+  return decode<Note>(envelope.body);
+}
+
+Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp) {
+  if (note.primary.empty()) return "this host has not protected it before";
+  if (note.primary != primary.identity()) return "its primary is another file or device than before";
+  if (note.size != primary.size() && note.resizing_to != primary.size())
+    return "its primary was resized while no splitter ran";
+  const bool written_late = stamp.modified && *stamp.modified > note.saved_at + 2 * kNoteLasts;
+  if (stamp != note.stamp && (note.stopped || written_late))
+    return "its primary was changed while no splitter ran";
+  return std::nullopt;
+}
+
+Objection object_to_log(const Note& note, const VolumeView& view, bool knows_last_write) {
+  if (view.id == VolumeId{}) return "the group does not have it";
+  if (view.state.session == Session{}) return "the cluster has lost some of its history";
+  if (!note.is_ours(view.state.session)) return "another splitter has protected it since";
+  if (view.state.last_write < note.acknowledged) return "the cluster has lost saved writes";
+  if (view.state.doubt == Doubt::kStrong && !knows_last_write)
+    return "the cluster may have lost saved writes";
+  return std::nullopt;
+}
+
+}  // namespace varve::splitter

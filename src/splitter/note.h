@@ -1,0 +1,57 @@
+// What a splitter keeps on disk about one volume, and what it may conclude from that when it starts.
+#pragma once
+
+#include "log/messages.h"
+#include "splitter/dirty_map.h"
+#include "splitter/primary.h"
+
+namespace varve::splitter {
+
+// A running splitter saves its note at least this often, and writes to no primary on an older one.
+constexpr Duration kNoteLasts = 30s;
+
+// A place in the log, and the volume's last record there.
+struct Mark {
+  Position position;
+  WriteId write;
+};
+
+struct Note {
+  std::string primary;  // Its identity.
+  uint64_t size = 0;
+  std::vector<Session> sessions;  // The last few, each saved before it was first used.
+  WriteId acknowledged;           // The log has had this one.
+  Mark synced;                    // The primary durably holds every change up to here,
+  Stamp stamp;                    // and had this stamp then.
+  Timestamp saved_at;
+  DirtyMap::Stored dirty;
+
+  // The primary may hold newer bytes than the log's after `synced`, so it must not be rolled forward.
+  bool ahead = false;
+
+  // It stopped with every change on the primary, and none in flight.
+  bool stopped = false;
+
+  // Set while the log knows that this splitter may go on alone.
+  std::optional<Duration> max_stall;
+
+  // Begun, and maybe not finished.
+  std::optional<uint64_t> resizing_to;
+  std::optional<Position> rolling_back_to;
+
+  bool is_ours(Session session) const { return std::ranges::count(sessions, session) > 0; }
+};
+
+Bytes seal_note(const Note& note);
+
+// Throws kDamaged, or kFailed for a later release's note.
+Note open_note(const Bytes& sealed);
+
+// Each says why history cannot be taken for a mirror of this primary, or nothing if it can.
+using Objection = std::optional<std::string_view>;
+Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp);
+
+// `knows_last_write` says that no write was acknowledged after `note.acknowledged`.
+Objection object_to_log(const Note& note, const VolumeView& view, bool knows_last_write);
+
+}  // namespace varve::splitter

@@ -1,0 +1,294 @@
+#include "splitter/protection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr Duration kGlance = 100ms;
+constexpr Duration kVouchEvery = 400ms;
+constexpr Duration kCheckpointEvery = kNoteLasts / 3;
+constexpr Duration kReportEvery = 10s;
+constexpr Duration kPatience = 15s;
+constexpr Duration kStopPatience = 3s;
+constexpr size_t kSessionsKept = 16;
+
+// With journals fuller than this, a volume that came back from a gap would only stall again.
+constexpr double kTooFullToReturn = 0.65;
+
+bool is_final(const Error& error) {
+  return error.code() == ErrorCode::kFenced || error.code() == ErrorCode::kDenied ||
+         error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kUsage;
+}
+
+}  // namespace
+
+Protection::~Protection() {
+  life_.cancel();
+  replica_.path.unlink();
+}
+
+Task<> Protection::start() {
+  co_await replica_.open();
+  knows_last_write_ = note_.stopped;
+  life_.spawn(live());
+  while (!serving_ && !replica_.path.failure()) co_await changed_.wait();
+  if (const auto& failure = replica_.path.failure()) throw Error(*failure);
+}
+
+Task<Error> Protection::wait_for_failure() {
+  while (true) {
+    if (const auto& failure = replica_.path.failure()) co_return *failure;
+    co_await changed_.wait_for(kGlance);
+  }
+}
+
+Duration Protection::patience() const {
+  return !serving_ && note_.max_stall ? std::clamp<Duration>(*note_.max_stall, 2s, kPatience) : kPatience;
+}
+
+Task<> Protection::live() {
+  for (std::string complaint; !replica_.path.failure(); co_await sleep_for(kGlance)) {
+    try {
+      if (!serving_ && note_.max_stall && !complaint.empty()) {
+        spdlog::warn("{}: starting alone, inside a gap", replica_.name.text());
+        co_await replica_.ledger.get_ahead();
+        replica_.path.go_alone();
+        co_await begin_serving();
+      }
+      co_await join();
+      complaint.clear();
+      co_await race(stay(), keep_copying());
+    } catch (const Error& error) {
+      const bool is_passing = error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kExists ||
+                              error.code() == ErrorCode::kInGap;
+      if (is_final(error) || (!serving_ && (!is_passing || note_.sessions.empty()))) {
+        fail(error);
+      } else if (std::exchange(complaint, error.what()) != error.what()) {
+        spdlog::warn("{}: {}; trying again", replica_.name.text(), error.what());
+      }
+    }
+    leave();
+  }
+}
+
+Task<> Protection::join() {
+  WritePath& path = replica_.path;
+  const VolumeView view = co_await attach();
+  co_await replica_.reconcile(view, serving_ || !note_.max_stall ? 4 * kPatience : patience());
+  log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
+  next_session_ = {};
+  const bool lapsed = admit_differences(view);
+  co_await vouch();
+  if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
+    while (log_->progress().journal_pressure > kCrowded) {
+      co_await sleep_for(kVouchEvery);
+      co_await vouch();
+    }
+  }
+  if (path.is_alone() && !lapsed) admit_differences(view);
+  path.log_to(*log_);
+  note_acknowledged();
+  knows_last_write_ = true;
+  co_await path.settle();
+  co_await replica_.checkpoint();
+  co_await begin_serving();
+}
+
+Task<VolumeView> Protection::attach() {
+  ClusterClient& cluster = replica_.host.cluster;
+  const VolumeName& name = replica_.name;
+  if (session_ != Session{})
+    co_await cluster.locate(name.group, patience(), {{volume_, session_, note_.acknowledged}});
+  VolumeView view =
+      co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience());
+  const Session last = view.state.session;
+  if (session_ != Session{} && last != Session{} && !note_.is_ours(last))
+    throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
+  if (const Objection objection = object_to_log(note_, view, knows_last_write_))
+    replica_.distrust(*objection);
+
+  if (next_session_ == Session{}) {
+    next_session_ = Session{runtime().random() | 1};
+    if (note_.sessions.size() >= kSessionsKept)
+      note_.sessions.erase(note_.sessions.begin() + (note_.sessions.front() == last ? 1 : 0));
+    note_.sessions.push_back(next_session_);
+  }
+  co_await replica_.ledger.save();
+  const AttachRequest request{
+      .volume = name.volume, .size = replica_.primary.size(), .session = next_session_, .replaces = last};
+  view = co_await cluster.call_leader(name.group, request, patience());
+
+  // The log may have been through a recovery in between.
+  if (const Objection objection = object_to_log(note_, view, knows_last_write_))
+    replica_.distrust(*objection);
+  volume_ = view.id;
+  session_ = next_session_;
+  co_return view;
+}
+
+// Opens a gap if history differs from the primary or is about to, and returns whether it did.
+bool Protection::admit_differences(const VolumeView& view) {
+  const uint64_t size = replica_.primary.size();
+  const bool differs = replica_.ledger.dirty().any() || replica_.path.is_alone() || view.state.size != size;
+  log_awaits_copy_ = differs || view.state.phase != VolumePhase::kProtected;
+  if (differs) log_->append(make_record(RecordKind::kLapse));
+  if (view.state.size != size) {
+    log_->append(make_resize(size));
+    replica_.ledger.mark_dirty(Range::between(view.state.size, size));
+  }
+  admitted_ = replica_.ledger.generation();
+  return differs;
+}
+
+// Returns once the volume has gone alone.
+Task<> Protection::stay() {
+  Scope vouching;
+  for (Instant vouched = now(); replica_.path.spell_in_log(); co_await changed_.wait_for(kGlance)) {
+    if (const auto& failure = log_->failure()) throw Error(*failure);
+    note_acknowledged();
+    const WriteReply& progress = log_->progress();
+    const bool is_due =
+        progress.on_overload == OverloadPolicy::kGap ? now() - vouched >= kVouchEvery : vouches_;
+    if ((is_due || progress.doubted) && vouching.size() == 0) {
+      vouched = now();
+      vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
+    }
+  }
+}
+
+// The note may allow going alone only while the log knows of it: so from after a vouch that says so is
+// saved, until before one that takes it back is sent.
+Task<> Protection::vouch() {
+  const WriteReply progress = log_->progress();
+  const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap;
+  if (!may_go_alone) {
+    note_.max_stall.reset();
+    co_await replica_.ledger.save();
+  }
+  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt};
+  co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
+  vouches_ = may_go_alone;
+  if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
+    co_await replica_.ledger.save();
+}
+
+Task<> Protection::keep_copying() {
+  Ledger& ledger = replica_.ledger;
+  const std::string name = replica_.name.text();
+
+  co_await repeat("copying " + name, 1s, [&]() -> Task<> {
+    while (true) {
+      while (!log_awaits_copy_ && admitted_ == ledger.generation()) co_await ledger.dirtied().wait();
+      log_awaits_copy_ = true;
+      Scope reporting;
+      reporting.spawn([&]() -> Task<> {
+        while (true) {
+          co_await sleep_for(kReportEvery);
+          spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
+        }
+      });
+      co_await Copier(replica_.primary, ledger, replica_.path, *log_, replica_.host.throttle).run();
+      // A note that still had dirty ranges would open a needless gap after a crash.
+      co_await ledger.save();
+      if (ledger.dirty().any()) continue;
+      log_awaits_copy_ = false;
+      admitted_ = ledger.generation();
+      co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kSynced)));
+      spdlog::info("{} is protected", name);
+    }
+  });
+}
+
+Task<> Protection::recopy(const std::vector<Range>& ranges, bool was_wrong) {
+  for (const Range& range : ranges) replica_.ledger.mark_dirty(range);
+  // Without a log, the next attachment opens the gap.
+  if (was_wrong && log_ && replica_.ledger.dirty().any()) {
+    log_->append(make_record(RecordKind::kLapse));
+    log_awaits_copy_ = true;
+  }
+  while (!is_mirrored() || log_awaits_copy_) {
+    if (const auto& failure = replica_.path.failure()) throw Error(*failure);
+    co_await sleep_for(kGlance);
+  }
+}
+
+Task<> Protection::watch_for_stalls() {
+  for (std::optional<Instant> synced_for;; co_await sleep_for(kGlance)) {
+    const std::optional<Instant> since = note_.max_stall ? replica_.path.waiting_since() : std::nullopt;
+    if (!since || !note_.max_stall || replica_.path.failure()) continue;
+    // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
+    if (now() - *since >= *note_.max_stall / 2 && std::exchange(synced_for, since) != since)
+      chores_.spawn(deliver(replica_.checkpoint(), Promise<>()));
+    if (now() - *since < *note_.max_stall) continue;
+    spdlog::warn("{}: a write has waited {}: going on alone, inside a gap", replica_.name.text(),
+                 format_duration(*note_.max_stall));
+    note_acknowledged();
+    replica_.path.go_alone();
+    changed_.notify();
+  }
+}
+
+Task<> Protection::begin_serving() {
+  if (serving_) co_return;
+  note_.stopped = false;
+  co_await replica_.ledger.save();
+  serving_ = true;
+  chores_.spawn(watch_for_stalls());
+  chores_.spawn([this]() -> Task<> {
+    co_await sleep_for(kCheckpointEvery);
+    co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery,
+                    [this] { return replica_.checkpoint(); });
+  });
+  changed_.notify();
+}
+
+void Protection::note_acknowledged() {
+  if (log_) note_.acknowledged = std::max(note_.acknowledged, log_->progress().saved);
+}
+
+void Protection::leave() {
+  note_acknowledged();
+  replica_.path.unlink();
+  log_.reset();
+  changed_.notify();
+}
+
+void Protection::fail(const Error& reason) {
+  replica_.path.fail(reason);
+  // Its history is no longer this primary's business, so a later start must ask the cluster first.
+  note_.max_stall.reset();
+  if (serving_) chores_.spawn(deliver(replica_.ledger.save(), Promise<>()));
+}
+
+Task<> Protection::stop() {
+  WritePath& path = replica_.path;
+  life_.cancel();
+  if (!serving_ || path.failure()) co_return;
+  bool log_answers = path.spell_in_log().has_value();
+  try {
+    if (log_answers) co_await with_timeout(kStopPatience, "", vouch());
+    co_await with_timeout(kStopPatience, "", path.settle());
+  } catch (const Error&) {
+    log_answers = false;
+  }
+  chores_.cancel();
+  note_acknowledged();
+  const bool is_whole = path.is_idle() && replica_.is_reconciled() && knows_last_write_;
+  log_answers = log_answers && is_whole && path.spell_in_log();
+  co_await replica_.checkpoint();
+  note_.stopped = is_whole;
+  if (log_answers) note_.max_stall.reset();
+  co_await replica_.ledger.save();
+  try {
+    if (!log_answers) throw Error(ErrorCode::kUnavailable, "the cluster does not answer");
+    co_await with_timeout(kStopPatience, "detaching",
+                          log_->wait_until_saved(log_->append(make_record(RecordKind::kDetach))));
+  } catch (const Error& error) {
+    spdlog::warn("{} stays attached until the next start: {}", replica_.name.text(), error.what());
+  }
+}
+
+}  // namespace varve::splitter

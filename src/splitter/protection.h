@@ -1,0 +1,66 @@
+// Keeps one volume attached to its group's log, and its history equal to its primary.
+#pragma once
+
+#include "splitter/replica.h"
+
+namespace varve::splitter {
+
+class Protection {
+ public:
+  explicit Protection(Replica& replica) : replica_(replica), note_(replica.ledger.note()) {}
+  Protection(const Protection&) = delete;
+  Protection& operator=(const Protection&) = delete;
+  ~Protection();
+
+  // Returns once the volume may be served. A volume that this host has protected before waits for the
+  // cluster for as long as it takes, unless the log knows that it may go on alone.
+  Task<> start();
+
+  // Returns why the volume can be served no longer.
+  Task<Error> wait_for_failure();
+
+  // Leaves everything so that the next start has nothing to do, as far as the cluster answers.
+  Task<> stop();
+
+  // Sends ranges to the log again, and returns once nothing is dirty. If history has been wrong in
+  // them, and not just unreadable, that is recorded as a gap.
+  Task<> recopy(const std::vector<Range>& ranges, bool was_wrong);
+
+  // Whether writes are logged, and history holds all of the primary.
+  bool is_mirrored() const { return replica_.path.spell_in_log() && !replica_.ledger.dirty().any(); }
+
+  VolumeId volume() const { return volume_; }
+  Session session() const { return session_; }
+
+ private:
+  Task<> live();
+  Task<> join();
+  Task<VolumeView> attach();
+  bool admit_differences(const VolumeView& view);
+  Task<> stay();
+  Task<> vouch();
+  Task<> keep_copying();
+  Task<> watch_for_stalls();
+  Task<> begin_serving();
+  void leave();
+  void fail(const Error& reason);
+  void note_acknowledged();
+  Duration patience() const;
+
+  Replica& replica_;
+  Note& note_;
+  VolumeId volume_;
+  Session session_;       // The last that this process has attached.
+  Session next_session_;  // Noted, and perhaps attached without our knowing.
+  std::unique_ptr<Attachment> log_;
+  bool knows_last_write_ = false;
+  bool serving_ = false;
+  bool log_awaits_copy_ = false;
+  uint64_t admitted_ = 0;  // The ledger's generation when log_awaits_copy_ was last worked out.
+  bool vouches_ = false;
+  Signal changed_;
+  Scope life_;
+  Scope chores_;
+};
+
+}  // namespace varve::splitter

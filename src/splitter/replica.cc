@@ -1,0 +1,110 @@
+#include "splitter/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/names.h"
+#include "base/units.h"
+
+namespace varve::splitter {
+
+VolumeName VolumeName::parse(std::string_view text) {
+  const size_t slash = text.find('/');
+  if (slash == std::string_view::npos) throw Error(ErrorCode::kUsage, "{:?} is not GROUP/VOLUME", text);
+  VolumeName name{std::string(text.substr(0, slash)), std::string(text.substr(slash + 1))};
+  check_name("group", name.group);
+  check_name("volume", name.volume);
+  return name;
+}
+
+Replica::Replica(Host& shared, VolumeName of, Primary& on)
+    : host(shared),
+      name(std::move(of)),
+      primary(on),
+      ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume)),
+      path(primary, ledger) {}
+
+Task<> Replica::open() {
+  co_await ledger.load(primary.size());
+  Note& note = ledger.note();
+  const Stamp stamp = co_await primary.stamp();
+  written_since_checkpoint_ = stamp != note.stamp && !note.ahead;
+  if (const Objection objection = object_to_primary(note, primary, stamp)) {
+    distrust(*objection);
+    note.resizing_to.reset();
+    note.rolling_back_to.reset();
+  }
+  note.primary = primary.identity();
+  note.size = primary.size();
+  reconciled_ = reconciled_ || (note.stopped && !note.ahead) || (note.ahead && ledger.dirty().all());
+}
+
+void Replica::distrust(std::string_view why) {
+  if (!ledger.dirty().all()) spdlog::info("{} will be copied in full: {}", name.text(), why);
+  ledger.mark_dirty({0, primary.size()});
+  ledger.note().ahead = true;
+  ledger.note().acknowledged = {};
+  reconciled_ = true;
+}
+
+Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
+  if (reconciled_) co_return;
+  const Note& note = ledger.note();
+  uint64_t changed = 0;
+  try {
+    if (!note.ahead && note.resizing_to == view.state.size && primary.size() != view.state.size)
+      co_await path.replay({{make_resize(view.state.size)}});
+    const ReadVolumeRequest request{.group = name.group,
+                                    .volume = view.id,
+                                    .since = note.synced.position,
+                                    .at = view.position,
+                                    .end = primary.size(),
+                                    .ranges_only = note.ahead};
+    if (view.state.last_write > note.synced.write) {
+      co_await host.read_history(request, patience, [&](const VolumeRuns& changes) {
+        for (const VolumeRun& run : changes.runs) changed += run.length;
+        return roll_forward(changes);
+      });
+    }
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kDamaged) throw;
+    distrust(fmt::format("its last writes cannot be read back: {}", error.what()));
+    co_return;
+  }
+  if (changed == 0 && written_since_checkpoint_ && !note.resizing_to)
+    distrust("its primary was changed while no splitter ran");
+  if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
+  ledger.note().resizing_to.reset();
+  reconciled_ = true;
+}
+
+Task<> Replica::roll_forward(const VolumeRuns& changes) {
+  std::vector<Edit> edits;
+  for (const VolumeRun& run : changes.runs) {
+    const Range range{run.offset, run.length};
+    // An inexact run may cover bytes that only the primary has.
+    const auto dirty = changes.exact ? std::nullopt : ledger.dirty().next(range.offset);
+    if (ledger.note().ahead || (dirty && dirty->offset < range.end())) {
+      ledger.mark_dirty(range);
+    } else {
+      edits.push_back(edit_for(run));
+    }
+  }
+  if (!edits.empty()) co_await path.replay(std::move(edits));
+}
+
+Task<> Replica::checkpoint() {
+  const auto turn = co_await checkpointing_.acquire();
+  if (reconciled_) {
+    const Mark applied = path.applied();
+    const std::optional<uint64_t> spell = path.spell_in_log();
+    const Stamp stamp = co_await primary.stamp();
+    co_await path.sync(true);
+    Note& note = ledger.note();
+    note.stamp = stamp;
+    if (applied.position != Position{}) note.synced = applied;
+    if (spell && spell == path.spell_in_log()) note.ahead = false;
+  }
+  co_await ledger.save();
+}
+
+}  // namespace varve::splitter

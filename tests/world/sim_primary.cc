@@ -1,0 +1,126 @@
+#include "world/sim_primary.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr uint64_t kSector = 512;
+
+uint64_t sector_of(uint64_t offset) { return offset / kSector * kSector; }
+
+Record part_of(const Record& record, Range range) {
+  range = range.within({record.offset, record.length});
+  return record.kind == RecordKind::kZero
+             ? make_zero(range.offset, range.length)
+             : make_write(range.offset, record.payload.slice(range.offset - record.offset, range.length));
+}
+
+}  // namespace
+
+void SimPrimary::Content::change(const Record& record) {
+  const bool resizes = record.kind == RecordKind::kResize;
+  const Range range = resizes ? Range::between(record.length, size) : Range{record.offset, record.length};
+  if (resizes) size = record.length;
+  if (record.kind == RecordKind::kWrite) {
+    for (uint64_t at = sector_of(range.offset); at < range.end(); at += kSector) {
+      const Range part = range.within({at, kSector});
+      std::copy_n(record.payload.data() + (part.offset - range.offset), part.length,
+                  sectors.try_emplace(at, kSector).first->second.data() + (part.offset - at));
+    }
+    return;
+  }
+  for (auto it = sectors.lower_bound(sector_of(range.offset));
+       it != sectors.end() && it->first < range.end();) {
+    const Range part = range.within({it->first, kSector});
+    std::fill_n(it->second.data() + (part.offset - it->first), part.length, 0);
+    it = part.length == kSector ? sectors.erase(it) : std::next(it);
+  }
+}
+
+Bytes SimPrimary::peek(Range range) const {
+  std::vector<uint8_t> bytes(range.length);
+  for (auto it = cached_.sectors.lower_bound(sector_of(range.offset));
+       it != cached_.sectors.end() && it->first < range.end(); ++it) {
+    const Range part = range.within({it->first, kSector});
+    std::copy_n(it->second.data() + (part.offset - it->first), part.length,
+                bytes.data() + (part.offset - range.offset));
+  }
+  return Bytes(std::move(bytes));
+}
+
+void SimPrimary::tamper(const Record& change, bool leaves_trace) {
+  cached_.change(change);
+  unsynced_.push_back(change);
+  if (leaves_trace) cached_.modified = runtime().wall_time();
+}
+
+Task<splitter::Stamp> SimPrimary::stamp() {
+  co_await delay();
+  co_return splitter::Stamp{.modified = cached_.modified};
+}
+
+Task<Bytes> SimPrimary::read(uint64_t offset, size_t length) {
+  co_await delay();
+  if (failing_reads || offset + length > size())
+    throw Error(ErrorCode::kFailed, "the primary cannot be read");
+  bytes_read += length;
+  const Bytes bytes = peek({offset, length});
+  co_await delay();
+  co_return bytes;
+}
+
+Task<std::vector<nbd::Extent>> SimPrimary::extents(Range range, size_t at_most) {
+  std::vector<nbd::Extent> found;
+  for (uint64_t at = range.offset; at < range.end() && found.size() < at_most; at += found.back().length) {
+    auto next = cached_.sectors.lower_bound(sector_of(at));
+    const bool is_hole = next == cached_.sectors.end() || next->first > at;
+    uint64_t end = next == cached_.sectors.end() ? range.end() : next->first;
+    for (; !is_hole && next != cached_.sectors.end() && next->first == end; ++next) end += kSector;
+    found.push_back({std::min(end, range.end()) - at, is_hole});
+  }
+  co_await delay();
+  co_return found;
+}
+
+Task<> SimPrimary::apply(std::vector<splitter::Edit> edits) {
+  for (const auto& [record, keep_allocated] : edits) {
+    if (world_.chance(0.5)) co_await delay();
+    if (failing_edits) {
+      if (record.kind != RecordKind::kResize) tamper(part_of(record, {record.offset, record.length / 2}));
+      throw Error(ErrorCode::kNoSpace, "the primary is full");
+    }
+    tamper(record);
+  }
+}
+
+Task<> SimPrimary::sync(bool with_stamp) {
+  const uint64_t covered = synced_ + unsynced_.size();
+  const Timestamp modified = cached_.modified;
+  co_await delay();
+  if (failing_syncs) throw Error(ErrorCode::kFailed, "the primary cannot be synced");
+  for (; synced_ < covered; ++synced_, unsynced_.pop_front()) durable_.change(unsynced_.front());
+  if (with_stamp) durable_.modified = modified;
+}
+
+Task<> SimPrimary::prepare_resize(uint64_t /*size*/) { return delay(); }
+
+void SimPrimary::power_cut() {
+  bool resizes_last = true;  // A file system keeps resizes in order.
+  for (const Record& record : unsynced_) {
+    if (record.kind == RecordKind::kResize) {
+      resizes_last = resizes_last && world_.chance(0.5);
+      if (resizes_last) durable_.change(record);
+      continue;
+    }
+    const uint64_t end = std::min(record.offset + record.length, durable_.size);
+    const uint64_t step = std::max(kSector, sector_of(record.length / 64));
+    for (uint64_t at = sector_of(record.offset); std::max(at, record.offset) < end; at += step) {
+      if (world_.chance(0.5)) durable_.change(part_of(record, Range{at, step}.within({0, end})));
+    }
+  }
+  if (world_.chance(0.5)) durable_.modified = cached_.modified;
+  synced_ += unsynced_.size();
+  unsynced_.clear();
+  cached_ = durable_;
+}
+
+}  // namespace varve::sim
