@@ -23,3 +23,7 @@ target_link_libraries(clients_test PRIVATE varve_world GTest::gmock_main PkgConf
 target_compile_definitions(clients_test PRIVATE VARVE_LAB="$<TARGET_FILE:varve-lab>")
 add_dependencies(clients_test varve-lab)
 add_test(NAME clients COMMAND clients_test)
+
+file(GLOB simulator CONFIGURE_DEPENDS simulator/*.cc)
+add_executable(simulator ${simulator})
+target_link_libraries(simulator PRIVATE varve_world CLI11::CLI11)

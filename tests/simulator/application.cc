@@ -1,0 +1,161 @@
+#include "simulator/application.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/defer.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr uint64_t kBlock = 4 * kKiB;
+constexpr uint64_t kOverloadBytes = 30 * kMiB;
+
+// The same seed gives the same bytes to every volume, which makes duplicates.
+Image noise(uint64_t seed, size_t size) {
+  Image image(size);
+  for (size_t at = 0; at < size; at += sizeof seed) {
+    seed = (seed ^ (seed >> 29)) * 0x9e3779b97f4a7c15 + 1;
+    std::memcpy(image.data() + at, &seed, std::min(sizeof seed, size - at));
+  }
+  return image;
+}
+
+Image first_content(World& world, uint64_t size) {
+  Image image = noise(world.below(4), world.below(size));
+  image.resize(size);
+  return image;
+}
+
+}  // namespace
+
+Application::Application(Estate& estate, const VolumePlan& of)
+    : plan(of),
+      group(estate.plan.groups[of.group]),
+      primary(estate.world, first_content(estate.world, of.size), estate.plan.latency),
+      estate_(estate),
+      world_(estate.world) {}
+
+bool Application::may_lapse() const {
+  const bool is_gap_group = group.policy.on_overload == OverloadPolicy::kGap;
+  const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.plan.harm == Harm::kBeyond);
+  return in_doubt || (is_gap_group && (stalled_ || estate_.host_restarted));
+}
+
+void Application::power_cut() {
+  primary.power_cut();
+  lost_power_ = true;
+}
+
+void Application::before_start() {
+  starting_since_ = world_.true_time();
+  stopping_ = false;
+  // A copy of the primary as it is now can become history before the splitter has finished starting.
+  if (!has_started_ || may_lapse()) truth.allow(checksum(primary.content()), starting_since_);
+}
+
+void Application::after_start() {
+  const Image& found = primary.content();
+  if (std::exchange(has_started_, true)) {
+    const Timestamp time = world_.true_time();
+    const bool is_whole = !intersect(truth.windows_of(checksum(found)), {{time, time}}).empty();
+    const bool has_enough =
+        lost_power_ ? truth.has_bytes_since_flushed(found) : truth.has_bytes_since_saved(found);
+    require(may_lapse() ? has_enough : is_whole, "at {} the primary of {}/{} came back without saved writes",
+            clock_text(time), group.name, plan.name);
+  }
+  lost_power_ = false;
+  truth.mark_saved(truth.replace(found, starting_since_), world_.true_time());
+}
+
+void Application::stop() {
+  stopping_ = true;
+  estate_.trouble_ahead.notify();
+}
+
+Task<> Application::run(splitter::Volume& volume) {
+  const Duration pause = spread(world_, 100ms, 2s);
+  try {
+    while (!stopping_) {
+      co_await (world_.chance(0.01) ? resize(volume) : burst(volume));
+      if (world_.chance(0.1)) {
+        const size_t saved = truth.last_saved();
+        co_await volume.flush();
+        truth.mark_flushed(saved);
+      }
+      const bool is_flooding = estate_.plan.overload && estate_.bytes_written < kOverloadBytes;
+      if (!stopping_) co_await estate_.trouble_ahead.wait_for(is_flooding ? 10ms : world_.between({}, pause));
+    }
+  } catch (const Error& error) {
+    require(false, "at {} the application on {}/{} got an error: {}", clock_text(world_.true_time()),
+            group.name, plan.name, error.what());
+  }
+  require(primary.content() == truth.newest(), "the primary of {}/{} is not as it was written", group.name,
+          plan.name);
+}
+
+Task<> Application::burst(splitter::Volume& volume) {
+  return parallel_for(spread(world_, 1, 12), 1 + world_.below(4),
+                      [this, &volume](size_t) { return change(volume); });
+}
+
+Image Application::make_content(Range range) {
+  const ByteView before = ByteView(truth.newest()).subspan(range.offset, range.length);
+  Image content(before.begin(), before.end());
+  switch (world_.below(4)) {
+    case 0:  // An update in place.
+      for (int edits = 0; edits < 3; ++edits) content[world_.below(content.size())] = world_.random();
+      return content;
+    case 1:
+      return noise(world_.below(4), range.length);
+    case 2:  // Data that has moved.
+      std::copy_n(truth.newest().data() + world_.below(truth.newest().size() - range.length + 1),
+                  range.length, content.data());
+      return content;
+    default:
+      return noise(world_.random(), range.length);
+  }
+}
+
+Task<> Application::change(splitter::Volume& volume) {
+  const uint64_t size = truth.newest().size();
+  Range range{world_.below(size), spread(world_, 1, 32 * kKiB)};
+  if (world_.chance(0.6)) range = {range.offset / kBlock * kBlock, kBlock << world_.below(3)};
+  if (estate_.plan.overload && estate_.bytes_written < kOverloadBytes) range.length = 256 * kKiB;
+  range = range.within({0, size});
+  const bool zeros = world_.chance(0.1);
+  const Bytes content(zeros ? Image(range.length) : make_content(range));
+  const size_t version = truth.write(range.offset, content, world_.true_time());
+  spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
+                range.offset);
+  const Defer time_it(
+      [this, sent = now()] { stalled_ = stalled_ || world_.now() - sent >= group.policy.max_stall; });
+  co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
+  spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);
+  truth.mark_saved(version, world_.true_time());
+  ++estate_.tally.writes;
+  estate_.bytes_written += range.length;
+}
+
+Task<> Application::resize(splitter::Volume& volume) {
+  Image resized = truth.newest();
+  resized.resize(plan.size / 2 + world_.below(plan.size));
+  spdlog::info("{}/{} is resized to {}", group.name, plan.name, resized.size());
+  const Order order{.kind = OrderKind::kResize, .size = resized.size()};
+  const Timestamp sent = world_.true_time();
+  truth.replace(std::move(resized), sent);
+  const Defer time_it(
+      [this, sent] { stalled_ = stalled_ || world_.true_time() - sent >= group.policy.max_stall; });
+  try {
+    OrderStatus status;
+    co_await volume.carry_out(order, status);
+    require(primary.content() == truth.newest(), "{}/{} was resized wrongly", group.name, plan.name);
+  } catch (const Error&) {
+    if (!may_lapse()) throw;
+  }
+  truth.mark_saved(truth.replace(primary.content(), sent), world_.true_time());
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,47 @@
+// One volume on its host, and the application that writes to it.
+#pragma once
+
+#include "simulator/estate.h"
+#include "simulator/primary.h"
+#include "splitter/volume.h"
+
+namespace varve::sim {
+
+class Application {
+ public:
+  Application(Estate& estate, const VolumePlan& of);
+
+  // Around each start of the splitter. The second checks what the primary has come back as.
+  void before_start();
+  void after_start();
+
+  // Returns after stop(), once nothing is in flight. Any error from the volume fails the run.
+  Task<> run(splitter::Volume& volume);
+  void stop();
+
+  void power_cut();
+
+  // Whether its group may have a gap on its account.
+  bool may_lapse() const;
+
+  const VolumePlan plan;
+  const GroupInfo& group;
+  FilePrimary primary;
+  VolumeTruth truth;
+
+ private:
+  Task<> burst(splitter::Volume& volume);
+  Task<> change(splitter::Volume& volume);
+  Task<> resize(splitter::Volume& volume);
+  Image make_content(Range range);
+
+  Estate& estate_;
+  World& world_;
+  Timestamp starting_since_;
+  bool has_started_ = false;
+  bool lost_power_ = false;
+  bool stalled_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace varve::sim

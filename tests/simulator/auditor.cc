@@ -1,0 +1,237 @@
+#include "simulator/auditor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "history/moment.h"
+#include "history/relayed_store.h"
+#include "ship/messages.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr size_t kReaderMemory = 8 * kMiB;
+constexpr Duration kLongestRecovery = 2min;
+
+bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
+  return std::ranges::any_of(outages, [&](const Outage& outage) { return outage.contains(time); });
+}
+
+}  // namespace
+
+Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Application*> volumes)
+    : estate_(estate), world_(estate.world), group_(group), volumes_(std::move(volumes)) {}
+
+Auditor::Target Auditor::at(Timestamp label) const {
+  return {clock_text(label), label, estate_.plan.wild_clocks ? Window{} : Window{label, label}};
+}
+
+Auditor::Target Auditor::latest(bool from_store) const {
+  const bool may_go_back = estate_.plan.harm == Harm::kBeyond && estate_.disk_harmed;
+  return {
+      "latest", Latest{}, {from_store ? (may_go_back ? Timestamp::min() : shipped_) : world_.true_time()}};
+}
+
+Auditor::Target Auditor::random_time() const {
+  const Duration age = world_.true_time() - born_;
+  return at(world_.true_time() - (world_.chance(0.5) ? world_.between({}, age) : spread(world_, 1ms, 4s)));
+}
+
+Task<Auditor::Restored> Auditor::read(Target target, bool from_store) {
+  Restored restored{.target = target, .from_store = from_store, .began = world_.true_time()};
+  const auto direct = estate_.store.attach("admin");
+  RelayedStore relayed(estate_.admin);
+  Archive archive({from_store ? *direct : relayed, estate_.key}, kReaderMemory);
+  Source source(archive, group_.name, from_store ? nullptr : &estate_.admin);
+  if (!from_store) source.pin();
+  restored.label = co_await resolve_point(source, target.point);
+  restored.target.window.to = std::min(target.window.to, world_.true_time());
+  const auto moment = co_await Moment::open(source, {.time = restored.label});
+  if (world_.chance(0.15)) co_await sleep_for(spread(world_, 100ms, 8s));  // Shipping and collection go on.
+  for (const auto& [id, shape] : Shapes(moment->volumes())) {
+    restored.digests[shape.name] = checksum(co_await moment->read(id, 0, shape.size));
+  }
+  if (!from_store) co_await source.unpin();
+  co_return restored;
+}
+
+Task<std::optional<Error>> Auditor::restore(Target target, bool from_store) {
+  const std::string what =
+      fmt::format("{}@{}{}", group_.name, target.name, from_store ? " from the store" : "");
+  spdlog::info("restoring {}", what);
+  try {
+    restored_.push_back(co_await with_timeout(kLongestRecovery, "a restore", read(target, from_store)));
+  } catch (const Error& error) {
+    spdlog::info("{} is refused: {}", what, error.what());
+    ++estate_.tally.refusals;
+    co_return error;
+  }
+  spdlog::info("{} is restored, as of {}", what, clock_text(restored_.back().label));
+  ++estate_.tally.restores;
+  co_return std::nullopt;
+}
+
+Task<> Auditor::make_bookmark() {
+  const Timestamp asked = world_.true_time();
+  const CreateBookmarkRequest request{
+      .name = fmt::format("b{}", world_.random()), .pinned = world_.chance(0.5), .token = world_.random()};
+  const auto made = co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, 5s));
+  if (!made) co_return;
+  spdlog::info("{} has the bookmark {} at {}", group_.name, request.name, clock_text(made->time));
+  bookmarks_.push_back({request.name, request.name, {asked, world_.true_time()}, request.pinned});
+  bookmark_labels_[request.name] = made->time;
+}
+
+Task<bool> Auditor::wait_until_shipped(Duration patience) {
+  const Timestamp asked = world_.true_time();
+  const WaitShippedRequest request{.patience = patience};
+  if (!co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, patience + 1s)))
+    co_return false;
+  shipped_ = std::max(shipped_, asked);
+  co_return true;
+}
+
+bool Auditor::may_have_expired(const Target& target) const {
+  return estate_.plan.short_memory && !target.pinned &&
+         target.window.from <= world_.true_time() - group_.policy.keep_all;
+}
+
+// What the status calls shipped, the store alone must restore.
+Task<> Auditor::check_reported_lag() {
+  const auto status =
+      co_await estate_.attempt(estate_.admin.call_leader(group_.name, ShipStatusRequest{}, 3s));
+  if (!status || !status->shipped_until) co_return;
+  const Target target = at(*status->shipped_until);
+  const auto error = co_await restore(target, true);
+  require(!error || error->code() == ErrorCode::kUnavailable ||
+              (error->code() == ErrorCode::kNotRetained && may_have_expired(target)) ||
+              (error->code() == ErrorCode::kInGap && estate_.plan.harm == Harm::kBeyond),
+          "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
+}
+
+Task<> Auditor::probe() {
+  const bool from_store = world_.chance(0.5);
+  Target target = random_time();
+  switch (world_.below(7)) {
+    case 0:
+      co_return co_await make_bookmark();
+    case 1:
+      co_await wait_until_shipped(5s);
+      co_return;
+    case 2:
+      co_return co_await check_reported_lag();
+    case 3:
+      target = latest(from_store);
+      break;
+    case 4:
+      if (!bookmarks_.empty()) target = pick(world_, bookmarks_);
+      break;
+    case 5:
+      if (!restored_.empty()) target = at(pick(world_, restored_).label);
+      break;
+    default:
+      break;
+  }
+  const auto error = co_await restore(target, from_store);
+  if (!error) co_return;
+  const ErrorCode code = error->code();
+  require(code == ErrorCode::kUnavailable || code == ErrorCode::kInGap || code == ErrorCode::kNotRetained ||
+              (from_store && (code == ErrorCode::kNotFound || shipped_ == Timestamp::min()) &&
+               code != ErrorCode::kDamaged),
+          "at {} a restore of {}@{} failed: {}", clock_text(world_.true_time()), group_.name, target.name,
+          error->what());
+}
+
+Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damaged) {
+  Timestamp label = final_.time;
+  if (const auto* time = std::get_if<Timestamp>(&target.point)) label = *time;
+  if (const auto* name = std::get_if<std::string>(&target.point)) label = bookmark_labels_.at(*name);
+  if (label > final_.time) co_return;
+  const bool in_gap = is_inside(final_.gaps, label);
+  const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
+  const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
+                           std::ranges::find(restored_, label, &Restored::label) != restored_.end();
+  require(!was_a_point || !(in_gap || too_early) || estate_.plan.harm == Harm::kBeyond,
+          "{}@{} was a point, and is none any more", group_.name, target.name);
+
+  const auto error = co_await restore(target, from_store);
+  if (!error)
+    co_return require(!in_gap && !too_early, "{}@{} was restored inside an outage", group_.name, target.name);
+  const ErrorCode code = error->code();
+  const bool is_excused = (code == ErrorCode::kInGap && in_gap) ||
+                          (code == ErrorCode::kNotRetained &&
+                           (too_early || (label != final_.time && may_have_expired(target)))) ||
+                          (code == ErrorCode::kNotFound && may_have_expired(target)) ||
+                          (code == ErrorCode::kDamaged && is_damaged);
+  require(is_excused, "with no fault left, {}@{}{} was refused: {}", group_.name, target.name,
+          from_store ? " from the store" : "", error->what());
+}
+
+void Auditor::check_outages() const {
+  estate_.tally.gaps += final_.gaps.size();
+  if (final_.gaps.empty() || std::ranges::any_of(volumes_, &Application::may_lapse)) return;
+  require(false, "{} has a gap from {} that no fault accounts for", group_.name,
+          clock_text(final_.gaps[0].from));
+}
+
+Task<> Auditor::audit_cluster() {
+  for (const Instant deadline = now() + kLongestRecovery;; co_await sleep_for(300ms)) {
+    const auto status =
+        co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
+    const bool is_well = status && status->state.is_protected() && !status->degraded &&
+                         status->state.volumes.size() == volumes_.size();
+    if (is_well) {
+      final_ = status->state;
+      if (co_await wait_until_shipped(20s)) break;
+    }
+    require(now() < deadline, "with no fault left, {} is not {}", group_.name,
+            !status            ? "led"
+            : is_well          ? "shipped"
+            : status->degraded ? "on all its copies"
+                               : "protected");
+  }
+  check_outages();
+  co_await restore_or_excuse(latest(false), false);
+  co_await audit_points(false, false);
+}
+
+Task<> Auditor::audit_store(bool is_damaged) {
+  co_await restore_or_excuse(latest(true), true, is_damaged);
+  co_await audit_points(true, is_damaged);
+}
+
+Task<> Auditor::audit_points(bool from_store, bool is_damaged) {
+  std::vector<Target> targets = {random_time(), random_time()};
+  for (int i = 0; i < 2; ++i) {
+    if (!bookmarks_.empty()) targets.push_back(pick(world_, bookmarks_));
+    if (!restored_.empty()) targets.push_back(at(pick(world_, restored_).label));
+  }
+  co_await parallel_for(targets.size(), targets.size(), [&](size_t index) {
+    return restore_or_excuse(targets[index], from_store, is_damaged);
+  });
+}
+
+void Auditor::judge() const {
+  std::map<Timestamp, const Restored*> by_label;
+  for (const Restored& restored : restored_) {
+    const std::string what = fmt::format(
+        "{}@{} (as of {}), restored{} at {},", group_.name, restored.target.name, clock_text(restored.label),
+        restored.from_store ? " from the store" : "", clock_text(restored.began));
+    Windows common = intersect({restored.target.window}, {at(restored.label).window});
+    std::string facts = "it should be the moment " + describe(common);
+    for (const Application* volume : volumes_) {
+      const auto found = restored.digests.find(volume->plan.name);
+      const Windows windows =
+          volume->truth.windows_of(found == restored.digests.end() ? VolumeTruth::kAbsent : found->second);
+      facts += fmt::format("; {} was so {}", volume->plan.name, describe(windows));
+      common = intersect(common, windows);
+    }
+    require(!common.empty(), "{} is wrong: {}", what, facts);
+    const Restored* first = by_label.try_emplace(restored.label, &restored).first->second;
+    require(first->digests == restored.digests, "{} differs from the same point restored at {}", what,
+            clock_text(first->began));
+  }
+}
+
+}  // namespace varve::sim

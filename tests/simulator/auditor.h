@@ -1,0 +1,66 @@
+// Restores one group again and again, as its users would, and judges what comes back.
+#pragma once
+
+#include "history/point.h"
+#include "simulator/application.h"
+
+namespace varve::sim {
+
+class Auditor {
+ public:
+  Auditor(Estate& estate, const GroupInfo& group, std::vector<const Application*> volumes);
+
+  // While faults go on: one random bookmark, wait or restore.
+  Task<> probe();
+
+  // Once faults and writes have ended, all that is not in a justified gap must restore: through the cluster,
+  // and then from the store with every node stopped.
+  Task<> audit_cluster();
+  Task<> audit_store(bool is_damaged);
+
+  // Compares every restore with what the applications did.
+  void judge() const;
+
+ private:
+  using Digests = std::map<std::string, uint64_t>;  // By volume.
+
+  struct Target {
+    std::string name;
+    Point point;
+    Window window;  // The moment that it must stand for.
+    bool pinned = false;
+  };
+  struct Restored {
+    Target target;
+    bool from_store = false;
+    Timestamp label;
+    Timestamp began;
+    Digests digests;
+  };
+
+  Target at(Timestamp label) const;
+  Target latest(bool from_store) const;
+  Target random_time() const;
+  Task<Restored> read(Target target, bool from_store);
+  Task<std::optional<Error>> restore(Target target, bool from_store);
+  Task<> restore_or_excuse(Target target, bool from_store, bool is_damaged = false);
+  Task<> audit_points(bool from_store, bool is_damaged);
+  Task<> make_bookmark();
+  Task<bool> wait_until_shipped(Duration patience);
+  Task<> check_reported_lag();
+  bool may_have_expired(const Target& target) const;
+  void check_outages() const;
+
+  Estate& estate_;
+  World& world_;
+  const GroupInfo& group_;
+  std::vector<const Application*> volumes_;
+  Timestamp born_ = world_.true_time();
+  Timestamp shipped_ = Timestamp::min();  // When the last wait that succeeded began.
+  std::vector<Target> bookmarks_;
+  std::map<std::string, Timestamp> bookmark_labels_;
+  std::vector<Restored> restored_;
+  GroupState final_;
+};
+
+}  // namespace varve::sim

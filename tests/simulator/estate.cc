@@ -1,0 +1,73 @@
+#include "simulator/estate.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/node.h"
+
+namespace varve::sim {
+
+Machine::Machine(Estate& estate, std::string name)
+    : process(estate.world.add_process(std::move(name))), disk(estate.world), estate_(estate) {
+  disk.set_sync_time(50us, estate.plan.latency);
+}
+
+void Machine::start() {
+  if (life_.size() == 0)
+    process.enter([&] { life_.spawn(repeat("the process ended", 1s, [&] { return live(); })); });
+}
+
+void Machine::kill() {
+  process.enter([&] { life_.cancel(); });
+  process.resume();
+}
+
+void Machine::power_cut() {
+  kill();
+  disk.power_cut();
+}
+
+World& NodeMachine::world() const { return estate_.world; }
+
+void NodeMachine::power_cut() {
+  Machine::power_cut();
+  index_disk.power_cut();
+}
+
+Task<> NodeMachine::live() {
+  const auto network = estate_.network.attach({Role::kNode, name()});
+  const auto kv = estate_.kv.attach(name());
+  const auto store = estate_.store.attach(name());
+  Node::Parts parts{.self = {name(), name() + ":1"},
+                    .network = *network,
+                    .kv = *kv,
+                    .bucket = {*store, estate_.key},
+                    .journal_disk = disk,
+                    .index_disk = index_disk,
+                    .journal_size = 16 * kMiB,
+                    .index_memory = kMiB};
+  parts.ship.batch_bytes = estate_.plan.batch_bytes;
+  parts.ship.batch_age = estate_.plan.batch_age;
+  parts.ship.cache_size = 4 * kMiB;
+  parts.ship.effort = 1;
+  const auto node = co_await Node::start(parts);
+  co_await node->wait_until_removed();
+}
+
+Estate::Estate(uint64_t seed) : world(seed) {
+  network.set_latency(20us, plan.latency);
+  kv.faults().most = 2 * plan.latency;
+  store.faults().most = spread(world, 10ms, 300ms);
+  store.faults().list_delay = world.chance(0.5) ? 30s : 0s;
+  store.faults().late = 20s;
+  for (size_t i = 0; i < plan.nodes; ++i) nodes.emplace_back(*this, fmt::format("node{}", i));
+}
+
+std::vector<Address> Estate::addresses() const {
+  std::vector<Address> all(plan.nodes);
+  for (size_t i = 0; i < plan.nodes; ++i) all[i] = fmt::format("node{}:1", i);
+  return all;
+}
+
+void Estate::note_failure(const Error& error) { spdlog::info("a request failed: {}", error.what()); }
+
+}  // namespace varve::sim

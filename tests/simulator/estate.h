@@ -1,0 +1,96 @@
+// Everything that a run consists of, apart from the hosts' software: the services, and the machines.
+#pragma once
+
+#include "format/cipher.h"
+#include "log/cluster_client.h"
+#include "simulator/scenario.h"
+#include "simulator/verdict.h"
+#include "world/sim_disk.h"
+#include "world/sim_kv.h"
+#include "world/sim_network.h"
+#include "world/sim_store.h"
+
+namespace varve::sim {
+
+struct Estate;
+
+// A machine with one process, which is started again a second after it fails.
+class Machine {
+ public:
+  Machine(Estate& estate, std::string name);
+  virtual ~Machine() = default;
+
+  void start();
+  void kill();
+  virtual void power_cut();
+
+  const std::string& name() const { return process.name(); }
+
+  Process& process;
+  SimDisk disk;
+  bool claimed = false;  // By a fault that stops or starts it.
+
+ protected:
+  // All that the process has lives in this task.
+  virtual Task<> live() = 0;
+
+  Estate& estate_;
+
+ private:
+  Scope life_;
+};
+
+class NodeMachine : public Machine {
+ public:
+  using Machine::Machine;
+  ~NodeMachine() override { kill(); }
+  void power_cut() override;
+
+  SimDisk index_disk{world()};
+
+ private:
+  World& world() const;
+  Task<> live() override;
+};
+
+struct Estate {
+  explicit Estate(uint64_t seed);
+
+  std::vector<Address> addresses() const;
+
+  // An administrator's request, whose failure is no fault of the product while faults go on.
+  template <class Reply>
+  Task<std::optional<Reply>> attempt(Task<Reply> call) {
+    try {
+      co_return co_await call;
+    } catch (const Error& error) {
+      note_failure(error);
+    }
+    co_return std::nullopt;
+  }
+
+  World world;
+  const Scenario plan = Scenario::draw(world);
+  const Key key{1};
+  Tally tally;
+  SimNetwork network{world};
+  SimKv kv{world};
+  SimStore store{world};
+  std::deque<NodeMachine> nodes;
+
+  // What has happened so far that can excuse a gap.
+  bool disk_harmed = false;
+  bool host_restarted = false;
+
+  uint64_t bytes_written = 0;
+  Signal trouble_ahead;  // Applications write then, so that a fault meets writes in flight.
+
+  std::unique_ptr<Network> admin_network = network.attach({Role::kAdmin, "admin"});
+  RpcClient admin_rpc{*admin_network};
+  ClusterClient admin{admin_rpc, addresses()};
+
+ private:
+  static void note_failure(const Error& error);
+};
+
+}  // namespace varve::sim

@@ -1,0 +1,70 @@
+#include "simulator/host.h"
+
+#include "base/defer.h"
+#include "splitter/splitter.h"
+
+namespace varve::sim {
+
+HostMachine::HostMachine(Estate& estate, size_t number) : Machine(estate, fmt::format("host{}", number)) {
+  for (const VolumePlan& volume : estate.plan.volumes) {
+    if (volume.host == number) applications.emplace_back(estate, volume);
+  }
+}
+
+void HostMachine::power_cut() {
+  Machine::power_cut();
+  for (Application& application : applications) application.power_cut();
+}
+
+void HostMachine::enter(Phase phase) {
+  phase_ = phase;
+  changed_.notify();
+}
+
+Task<> HostMachine::live() {
+  const Defer ended([this] {
+    estate_.host_restarted = true;
+    terminated_ = false;
+    enter(Phase::kStarting);
+  });
+  const auto network = estate_.network.attach({Role::kHost, name()});
+  RpcClient rpc(*network);
+  ClusterClient cluster(rpc, estate_.addresses());
+  splitter::SplitterOptions options{.copy_rate = spread(estate_.world, 200'000, 100'000'000)};
+  for (Application& application : applications) {
+    options.volumes.push_back({{application.group.name, application.plan.name}, &application.primary});
+    application.before_start();
+  }
+  splitter::Splitter splitter(disk, cluster, options);
+  co_await splitter.start();
+  for (Application& application : applications) application.after_start();
+  enter(Phase::kServing);
+  co_await parallel_for(applications.size(), applications.size(), [&](size_t index) {
+    nbd::Export* volume = splitter.exports().at(options.volumes[index].name.text());
+    return applications[index].run(dynamic_cast<splitter::Volume&>(*volume));
+  });
+  enter(Phase::kResting);
+  while (!terminated_) co_await changed_.wait();
+  co_await splitter.stop();
+  enter(Phase::kStopped);
+  co_await sleep_for(24h);
+}
+
+Task<> HostMachine::come_to_rest() {
+  while (phase_ != Phase::kResting) {
+    for (Application& application : applications) {
+      if (phase_ == Phase::kServing) application.stop();
+    }
+    co_await changed_.wait();
+  }
+}
+
+Task<> HostMachine::shut_down() {
+  co_await come_to_rest();
+  terminated_ = true;
+  changed_.notify();
+  while (phase_ == Phase::kResting) co_await changed_.wait();
+  kill();
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,34 @@
+// A host: a real splitter, and an application on each of its volumes.
+#pragma once
+
+#include "simulator/application.h"
+
+namespace varve::sim {
+
+class HostMachine : public Machine {
+ public:
+  HostMachine(Estate& estate, size_t number);
+  ~HostMachine() override { kill(); }
+
+  void power_cut() override;
+
+  // Returns once it has served, and its applications have stopped with nothing in flight.
+  Task<> come_to_rest();
+
+  // As SIGTERM does. It is down when this returns.
+  Task<> shut_down();
+
+  std::deque<Application> applications;
+
+ private:
+  enum class Phase : uint8_t { kStarting, kServing, kResting, kStopped };
+
+  Task<> live() override;
+  void enter(Phase phase);
+
+  Phase phase_ = Phase::kStarting;
+  bool terminated_ = false;
+  Signal changed_;
+};
+
+}  // namespace varve::sim

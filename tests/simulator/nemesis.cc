@@ -1,0 +1,252 @@
+#include "simulator/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/messages.h"
+
+namespace varve::sim {
+
+Nemesis::Nemesis(Estate& estate, std::deque<HostMachine>& hosts)
+    : estate_(estate), world_(estate.world), hosts_(hosts), first_victim_(any_node()) {}
+
+Task<> Nemesis::run() {
+  const Scenario& plan = estate_.plan;
+  // Each run has only some kinds, so that those meet each other often.
+  std::vector<Fault> kinds = {&Nemesis::kill_node};
+  for (const Fault kind :
+       {&Nemesis::cut_power, &Nemesis::black_out, &Nemesis::pause, &Nemesis::partition, &Nemesis::isolate,
+        &Nemesis::reset_connections, &Nemesis::slow_disk, &Nemesis::fill_disk, &Nemesis::upset_etcd,
+        &Nemesis::upset_store, &Nemesis::crash_host, &Nemesis::restart_host, &Nemesis::drain_node,
+        &Nemesis::move_log, &Nemesis::change_copies, &Nemesis::damage_index}) {
+    kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
+  }
+  if (plan.wild_clocks) kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
+
+  Scope faults;
+  Scope copying;
+  const bool wipes_two =
+      plan.harm == Harm::kCovered && plan.groups[0].policy.copies == 3 && world_.chance(0.5);
+  if (wipes_two) {
+    co_await wipe_two_at_once();
+  } else if (plan.harm != Harm::kNone) {
+    for (const Fault kind :
+         {&Nemesis::swap_disk, &Nemesis::damage_disk, &Nemesis::break_disk, &Nemesis::remove_node}) {
+      kinds.insert(kinds.end(), world_.below(3), kind);
+    }
+    kinds.push_back(&Nemesis::swap_disk);
+    copying.spawn(keep_old_disks());
+  }
+  if (plan.overload)
+    estate_.store.faults().bytes_per_second = static_cast<double>(spread(world_, 100'000, 2'000'000));
+
+  const Duration longest_calm = spread(world_, 500ms, 8s);
+  for (const Instant end = now() + plan.storm; now() < end;) {
+    co_await sleep_for(world_.chance(0.3) ? spread(world_, 100us, 100ms) : world_.between({}, longest_calm));
+    estate_.trouble_ahead.notify();
+    co_await sleep_for(world_.between({}, 6 * plan.latency));
+    ++estate_.tally.faults;
+    faults.spawn((this->*pick(world_, kinds))());
+  }
+  co_await faults.join();
+  estate_.store.faults().bytes_per_second = 400e6;
+}
+
+Machine& Nemesis::any_machine() {
+  return world_.chance(0.75) ? static_cast<Machine&>(any_node()) : pick(world_, hosts_);
+}
+
+void Nemesis::silence(const Machine& machine) {
+  const auto cut = [&](const std::string& other) {
+    if (other == machine.name()) return;
+    estate_.network.cut(machine.name(), other);
+    estate_.network.cut(other, machine.name());
+  };
+  for (const Machine& node : estate_.nodes) cut(node.name());
+  for (const Machine& host : hosts_) cut(host.name());
+  cut("admin");
+}
+
+Task<> Nemesis::take_down(std::vector<Machine*> machines, bool by_power,
+                          std::function<void(Machine&)> meanwhile) {
+  std::vector<Machine*> taken;
+  for (Machine* machine : machines) {
+    if (std::exchange(machine->claimed, true)) continue;
+    taken.push_back(machine);
+    spdlog::info("FAULT: {} {}", machine->name(), by_power ? "loses power" : "is killed");
+    if (by_power) silence(*machine);
+    by_power ? machine->power_cut() : machine->kill();
+    if (meanwhile) meanwhile(*machine);
+  }
+  co_await parallel_for(taken.size(), taken.size(), [&](size_t index) -> Task<> {
+    co_await linger();
+    spdlog::info("FAULT ENDS: {} starts{}", taken[index]->name(), by_power ? ", and the network heals" : "");
+    if (by_power) estate_.network.heal();
+    taken[index]->claimed = false;
+    taken[index]->start();
+  });
+}
+
+Task<> Nemesis::kill_node() { return take_down({&any_node()}, false); }
+Task<> Nemesis::cut_power() { return take_down({&any_node()}, true); }
+Task<> Nemesis::crash_host() { return take_down({&pick(world_, hosts_)}, world_.chance(0.5)); }
+
+Task<> Nemesis::black_out() {
+  std::vector<Machine*> machines;
+  for (Machine& node : estate_.nodes) machines.push_back(&node);
+  if (world_.chance(0.3)) {
+    for (Machine& host : hosts_) machines.push_back(&host);
+  }
+  return take_down(machines, true);
+}
+
+Task<> Nemesis::restart_host() {
+  HostMachine& host = pick(world_, hosts_);
+  if (std::exchange(host.claimed, true)) co_return;
+  spdlog::info("FAULT: {} is told to stop", host.name());
+  co_await race(host.shut_down(), sleep_for(10s));
+  host.claimed = false;
+  co_await take_down({&host}, world_.chance(0.5));
+}
+
+Task<> Nemesis::pause() {
+  Machine& machine = any_machine();
+  if (std::exchange(machine.claimed, true)) co_return;
+  spdlog::info("FAULT: {} is paused", machine.name());
+  machine.process.pause();
+  co_await linger();
+  spdlog::info("FAULT ENDS: {} resumes", machine.name());
+  machine.process.resume();
+  machine.claimed = false;
+}
+
+Task<> Nemesis::partition() {
+  for (uint64_t cuts = 1 + world_.below(4); cuts > 0; --cuts) {
+    const std::string from = any_machine().name();
+    const std::string to = any_machine().name();
+    if (from == to) continue;
+    spdlog::info("FAULT: {} cannot send to {}", from, to);
+    estate_.network.cut(from, to);
+  }
+  co_await linger();
+  spdlog::info("FAULT ENDS: the network heals");
+  estate_.network.heal();
+}
+
+Task<> Nemesis::isolate() {
+  const Machine& machine = any_machine();
+  const bool from_etcd = world_.chance(0.5);
+  const bool from_store = world_.chance(0.5);
+  spdlog::info("FAULT: {} is cut off (from etcd: {}, from the store: {})", machine.name(), from_etcd,
+               from_store);
+  silence(machine);
+  if (from_etcd) estate_.kv.cut(machine.name());
+  if (from_store) estate_.store.cut(machine.name());
+  co_await linger();
+  spdlog::info("FAULT ENDS: the network heals, to etcd and the store too");
+  estate_.network.heal();
+  estate_.kv.heal();
+  estate_.store.heal();
+}
+
+Task<> Nemesis::reset_connections() {
+  const Machine& machine = any_machine();
+  spdlog::info("FAULT: the connections of {} are reset", machine.name());
+  estate_.network.reset_connections(machine.name());
+  co_return;
+}
+
+Task<> Nemesis::slow_disk() {
+  Machine& machine = any_machine();
+  const Duration sync = spread(world_, 50ms, 4s);
+  spdlog::info("FAULT: a sync on {} takes up to {} ms", machine.name(), sync / 1ms);
+  machine.disk.set_sync_time(sync / 2, sync);
+  co_await linger();
+  spdlog::info("FAULT ENDS: the disk of {} is quick", machine.name());
+  machine.disk.set_sync_time(50us, estate_.plan.latency);
+}
+
+Task<> Nemesis::fill_disk() {
+  Machine& node = any_node();
+  spdlog::info("FAULT: the disk of {} is full", node.name());
+  node.disk.set_space(node.disk.bytes_used());
+  co_await linger();
+  spdlog::info("FAULT ENDS: the disk of {} has room", node.name());
+  node.disk.set_space(UINT64_MAX);
+}
+
+Task<> Nemesis::upset_etcd() {
+  KvFaults& faults = estate_.kv.faults();
+  faults.down = world_.chance(0.4);
+  faults.errors = faults.watch_breaks = static_cast<double>(world_.below(4)) / 6;
+  faults.watch_lag = spread(world_, 1ms, 4s);
+  spdlog::info("FAULT: etcd is {}, and watches lag {} ms", faults.down ? "down" : "unreliable",
+               faults.watch_lag / 1ms);
+  co_await linger();
+  spdlog::info("FAULT ENDS: etcd works");
+  faults = {.most = faults.most};
+}
+
+Task<> Nemesis::upset_store() {
+  StoreFaults& faults = estate_.store.faults();
+  faults.down = world_.chance(0.4);
+  faults.errors = faults.duplicates = static_cast<double>(1 + world_.below(4)) / 8;
+  spdlog::info("FAULT: the store is {}", faults.down ? "down" : "unreliable");
+  co_await linger();
+  spdlog::info("FAULT ENDS: the store works");
+  faults.down = false;
+  faults.errors = faults.duplicates = 0;
+}
+
+Task<> Nemesis::jump_clock() {
+  Machine& machine = any_machine();
+  const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
+  spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
+  machine.process.shift_wall_clock(jump);
+  co_await linger();
+  spdlog::info("FAULT ENDS: the clock of {} jumps back", machine.name());
+  machine.process.shift_wall_clock(-jump);
+}
+
+Task<> Nemesis::damage_index() {
+  NodeMachine& node = any_node();
+  spdlog::info("FAULT: the index of {} is damaged", node.name());
+  node.index_disk.flip_bit();
+  return take_down({&node}, false);
+}
+
+Task<> Nemesis::admit(const NodeName& node) {
+  const ChangeNodeRequest request{node, NodeChange::kAdmit};
+  while (!co_await estate_.attempt(estate_.admin.call_any(request, 5s))) co_await sleep_for(500ms);
+}
+
+Task<> Nemesis::drain_node() {
+  const NodeName node = any_node().name();
+  spdlog::info("FAULT: {} is drained", node);
+  co_await estate_.attempt(estate_.admin.call_any(ChangeNodeRequest{node, NodeChange::kDrain}, 3s));
+  co_await linger();
+  co_await admit(node);
+  spdlog::info("FAULT ENDS: {} is admitted", node);
+}
+
+Task<> Nemesis::move_log() {
+  const GroupInfo& group = pick(world_, estate_.plan.groups);
+  MoveLogRequest request;
+  for (size_t next = world_.below(estate_.nodes.size()); request.copies.size() < group.policy.copies;
+       ++next) {
+    request.copies.push_back(estate_.nodes[next % estate_.nodes.size()].name());
+  }
+  spdlog::info("FAULT: {} is moved to {}", group.name, fmt::join(request.copies, ", "));
+  co_await estate_.attempt(estate_.admin.call_leader(group.name, request, 3s));
+}
+
+Task<> Nemesis::change_copies() {
+  const std::string name = pick(world_, estate_.plan.groups).name;
+  const auto inventory = co_await estate_.attempt(estate_.admin.call_any(InventoryRequest{name}, 3s));
+  if (!inventory) co_return;
+  SetPolicyRequest request{inventory->groups.at(0), inventory->groups.at(0).policy};
+  request.policy.copies = request.policy.copies == 2 ? 3 : 2;
+  spdlog::info("FAULT: {} is set to {} copies", name, request.policy.copies);
+  co_await estate_.attempt(estate_.admin.call_any(request, 3s));
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,63 @@
+// The faults. Each begins, lasts a while and is undone, and many overlap.
+#pragma once
+
+#include "simulator/host.h"
+
+namespace varve::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Estate& estate, std::deque<HostMachine>& hosts);
+
+  // Returns once the storm is over and every fault has been undone.
+  Task<> run();
+
+ private:
+  using Fault = Task<> (Nemesis::*)();
+
+  Task<> kill_node();
+  Task<> cut_power();
+  Task<> black_out();
+  Task<> pause();
+  Task<> partition();
+  Task<> isolate();
+  Task<> reset_connections();
+  Task<> slow_disk();
+  Task<> fill_disk();
+  Task<> upset_etcd();
+  Task<> upset_store();
+  Task<> jump_clock();
+  Task<> crash_host();
+  Task<> restart_host();
+  Task<> drain_node();
+  Task<> move_log();
+  Task<> change_copies();
+  Task<> damage_index();
+
+  // These lose what was synced.
+  Task<> swap_disk();
+  Task<> damage_disk();
+  Task<> break_disk();
+  Task<> remove_node();
+  Task<> wipe_two_at_once();
+
+  // Stops the machines, calls `meanwhile` on each, and starts them again one by one. Skips any that another
+  // fault has.
+  Task<> take_down(std::vector<Machine*> machines, bool by_power,
+                   std::function<void(Machine&)> meanwhile = {});
+  Task<> admit(const NodeName& node);
+  Task<> linger() { return sleep_for(spread(world_, 1ms, 12s)); }
+  Task<> keep_old_disks();
+  void silence(const Machine& machine);
+  Machine& any_machine();
+  NodeMachine& any_node() { return pick(world_, estate_.nodes); }
+  NodeMachine& victim();
+
+  Estate& estate_;
+  World& world_;
+  std::deque<HostMachine>& hosts_;
+  NodeMachine& first_victim_;
+  std::vector<SimDisk::Image> old_disks_;  // Of the first victim.
+};
+
+}  // namespace varve::sim

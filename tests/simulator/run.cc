@@ -1,0 +1,164 @@
+#include "simulator/run.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "node/messages.h"
+#include "simulator/auditor.h"
+#include "simulator/nemesis.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr Duration kLongestStorm = 10min;
+constexpr Duration kLongestWait = 2min;
+
+// Labels each line with the simulated time and the process.
+class SimulatedLog : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit SimulatedLog(const World& world) : world_(world) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    Runtime* current = enter_runtime(nullptr);
+    enter_runtime(current);
+    fmt::print(stderr, "{:>11} {:6} {}\n", clock_text(world_.true_time()),
+               current == nullptr ? "" : dynamic_cast<Process&>(*current).name(), message.payload);
+  }
+  void flush_() override {}
+
+  const World& world_;
+};
+
+class Run {
+ public:
+  explicit Run(Estate& estate) : estate_(estate), world_(estate.world) {
+    for (size_t host = 0; host < estate.plan.hosts; ++host) hosts_.emplace_back(estate, host);
+    for (const GroupInfo& group : estate.plan.groups) {
+      std::vector<const Application*> volumes;
+      for (const HostMachine& host : hosts_) {
+        for (const Application& application : host.applications) {
+          if (application.group.id == group.id) volumes.push_back(&application);
+        }
+      }
+      auditors_.emplace_back(estate, group, volumes);
+    }
+  }
+
+  Task<> all() {
+    co_await begin();
+    co_await with_timeout(kLongestStorm, "undoing the faults", storm());
+    spdlog::info("the faults are over");
+    co_await calm_down();
+    judge();
+    for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
+    for (Machine& host : hosts_) host.kill();
+    for (Machine& node : estate_.nodes) node.power_cut();
+    co_await audit_store();
+    judge();
+  }
+
+ private:
+  Task<> begin() {
+    for (Machine& node : estate_.nodes) node.start();
+    for (const GroupInfo& group : estate_.plan.groups) {
+      while (!co_await estate_.attempt(estate_.admin.call_any(CreateGroupRequest{group}, 5s)))
+        co_await sleep_for(50ms);
+    }
+    for (Machine& host : hosts_) {
+      const Duration delay = world_.chance(0.2) ? world_.between({}, estate_.plan.storm) : 0s;
+      latecomers_.spawn([&host, delay]() -> Task<> {
+        co_await sleep_for(delay);
+        if (!host.claimed) host.start();
+      });
+    }
+    co_await sleep_for(spread(world_, 10ms, 2s));
+  }
+
+  Task<> storm() {
+    Scope probes;
+    Scope prober;
+    prober.spawn([&]() -> Task<> {
+      while (true) {
+        co_await sleep_for(world_.between({}, 1s));
+        if (probes.size() < 4) probes.spawn(pick(world_, auditors_).probe());
+      }
+    });
+    co_await Nemesis(estate_, hosts_).run();
+    prober.cancel();
+    co_await latecomers_.join();
+    co_await readmit_nodes();
+    co_await probes.join();
+  }
+
+  // A drain or a removal that seemed to fail may have landed after it was undone.
+  Task<> readmit_nodes() {
+    for (const Machine& node : estate_.nodes) {
+      const ChangeNodeRequest request{node.name(), NodeChange::kAdmit};
+      while (!co_await estate_.attempt(estate_.admin.call_any(request, 5s))) co_await sleep_for(500ms);
+    }
+  }
+
+  Task<> calm_down() {
+    for (HostMachine& host : hosts_) {
+      host.start();
+      co_await with_timeout(kLongestWait, "with no fault left, serving and saving writes",
+                            host.come_to_rest());
+    }
+  }
+
+  Task<> audit_store() {
+    for (Auditor& auditor : auditors_) co_await auditor.audit_store(false);
+    const std::string key = pick(world_, estate_.store.objects()).first;
+    if (!key.starts_with("packs/") && !key.starts_with("timelines/")) co_return;
+    spdlog::info("FAULT: {} is damaged or lost", key);
+    world_.chance(0.5) ? estate_.store.damage(key) : void(estate_.store.objects().erase(key));
+    for (Auditor& auditor : auditors_) co_await auditor.audit_store(true);
+  }
+
+  void judge() const {
+    for (const Auditor& auditor : auditors_) auditor.judge();
+  }
+
+  Estate& estate_;
+  World& world_;
+  std::deque<HostMachine> hosts_;
+  std::deque<Auditor> auditors_;
+  Scope latecomers_;
+};
+
+// Packs and timelines are immutable, so a late put or remove can never hit a key that is in use again.
+void forbid_reused_keys(SimStore& store) {
+  store.observe([seen = std::map<std::string, uint64_t>()](const std::string& key,
+                                                           const std::optional<Bytes>& content) mutable {
+    if (content) spdlog::debug("the store gets {}", key);
+    if (!content) spdlog::debug("the store drops {}", key);
+    if (!content || (!key.starts_with("packs/") && !key.starts_with("timelines/"))) return;
+    const uint64_t digest = checksum(*content);
+    require(seen.try_emplace(key, digest).first->second == digest, "{} was written twice, differently", key);
+  });
+}
+
+}  // namespace
+
+Tally run_seed(uint64_t seed) {
+  Estate estate(seed);
+  spdlog::default_logger()->sinks() = {std::make_shared<SimulatedLog>(estate.world)};
+  spdlog::info("{}", estate.plan.describe());
+  forbid_reused_keys(estate.store);
+  const Instant began = estate.world.now();
+  Run run(estate);
+  try {
+    estate.world.run([&] { return run.all(); }, 1h);
+  } catch (const Error& error) {
+    require(false, "{}", error.what());
+  }
+  estate.tally.seconds = (estate.world.now() - began) / 1s;
+  estate.tally.trace = estate.world.random() ^ estate.world.now().time_since_epoch().count();
+  for (const auto& [key, content] : estate.store.objects()) {
+    estate.tally.trace = checksum(as_view(key), estate.tally.trace + content.size());
+  }
+  return estate.tally;
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,65 @@
+#include "simulator/scenario.h"
+
+#include <bit>
+
+#include "base/bytes.h"
+
+namespace varve::sim {
+
+uint64_t spread(World& world, uint64_t least, uint64_t most) {
+  const uint64_t floor = least << world.below(std::bit_width(std::max<uint64_t>(most / least, 1)));
+  return std::min(most, floor + world.below(floor));
+}
+
+Duration spread(World& world, Duration least, Duration most) {
+  return Duration(spread(world, least.count(), most.count()));
+}
+
+Scenario Scenario::draw(World& world) {
+  Scenario plan{.nodes = world.chance(0.6) ? 3 : 4 + world.below(2),
+                .hosts = 1 + world.below(3),
+                .harm = static_cast<Harm>(world.below(5) / 2),
+                .overload = world.chance(0.04),
+                .wild_clocks = world.chance(0.15),
+                .short_memory = world.chance(0.35),
+                .storm = world.between(3s, 20s),
+                .latency = spread(world, 200us, 20ms),
+                .batch_age = spread(world, 100ms, 4s),
+                .batch_bytes = spread(world, 64 * kKiB, 4 * kMiB)};
+  const bool three_copies = world.chance(0.25);
+  for (size_t count = 1 + world.below(2); plan.groups.size() < count;) {
+    GroupPolicy policy{.on_overload = world.chance(0.3) ? OverloadPolicy::kGap : OverloadPolicy::kSlow,
+                       .max_stall = spread(world, 300ms, 5s),
+                       .copies = three_copies ? 3U : 2U};
+    if (plan.short_memory) {
+      policy.keep_all = world.between(1s, 6s);
+      policy.keep.assign(world.below(2), {2s, 12s});
+    }
+    const size_t group = plan.groups.size();
+    plan.groups.push_back({GroupId{world.random() | 1}, fmt::format("g{}", group), policy});
+    for (size_t volume = 0, volumes = 1 + world.below(3); volume < volumes; ++volume) {
+      const uint64_t size = plan.overload ? 600 * kKiB : spread(world, 8 * kKiB, 300 * kKiB);
+      const size_t host = plan.volumes.size() < plan.hosts ? plan.volumes.size() : world.below(plan.hosts);
+      plan.volumes.push_back({group, host, fmt::format("v{}", volume), size});
+    }
+  }
+  plan.hosts = std::min(plan.hosts, plan.volumes.size());
+  return plan;
+}
+
+std::string Scenario::describe() const {
+  constexpr std::array kHarms{"no harm to disks", "harm that the copies cover", "harm beyond the copies"};
+  std::string text =
+      fmt::format("{} nodes, {}, latency up to {} us{}{}{}", nodes, kHarms.at(static_cast<size_t>(harm)),
+                  latency / 1us, overload ? ", overload" : "", wild_clocks ? ", wild clocks" : "",
+                  short_memory ? ", short retention" : "");
+  for (const VolumePlan& volume : volumes) {
+    const GroupInfo& group = groups[volume.group];
+    text += fmt::format("; {}/{} on host{} ({} bytes, {} copies, {})", group.name, volume.name, volume.host,
+                        volume.size, group.policy.copies,
+                        group.policy.on_overload == OverloadPolicy::kGap ? "gap" : "slow");
+  }
+  return text;
+}
+
+}  // namespace varve::sim

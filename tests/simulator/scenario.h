@@ -1,0 +1,51 @@
+// What a seed decides before the run begins.
+#pragma once
+
+#include "format/group.h"
+#include "world/world.h"
+
+namespace varve::sim {
+
+// How much the faults may destroy.
+enum class Harm : uint8_t {
+  kNone,     // No disk loses anything that was synced.
+  kCovered,  // Fewer nodes do than there are copies, so no saved write may be lost.
+  kBeyond,   // Any do. Writes may be lost, but only inside a recorded gap.
+};
+
+struct VolumePlan {
+  size_t group = 0;
+  size_t host = 0;
+  std::string name;
+  uint64_t size = 0;
+};
+
+struct Scenario {
+  static Scenario draw(World& world);
+
+  size_t nodes = 3;
+  size_t hosts = 1;
+  std::vector<GroupInfo> groups;
+  std::vector<VolumePlan> volumes;
+  Harm harm = Harm::kNone;
+  bool overload = false;      // Hosts write enough to fill the journals.
+  bool wild_clocks = false;   // So times are labels, and say nothing of when a write was made.
+  bool short_memory = false;  // Retention ends within the run.
+  Duration storm{};           // How long faults go on.
+  Duration latency{};         // The longest, of the network and of a sync.
+  Duration batch_age{};
+  uint64_t batch_bytes = 0;
+
+  std::string describe() const;
+};
+
+// As likely in any order of magnitude as in another, since narrow races and long outages both matter.
+uint64_t spread(World& world, uint64_t least, uint64_t most);
+Duration spread(World& world, Duration least, Duration most);
+
+template <class Range>
+auto& pick(World& world, Range& from) {
+  return *std::next(from.begin(), static_cast<ptrdiff_t>(world.below(from.size())));
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,76 @@
+// What was written to a volume and when, as its application saw it. It shares nothing with the product.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace varve::sim {
+
+using Image = std::vector<uint8_t>;
+
+// In true time, with both ends.
+struct Window {
+  Timestamp from = Timestamp::min();
+  Timestamp to = Timestamp::max();
+};
+using Windows = std::vector<Window>;
+
+Windows intersect(const Windows& first, const Windows& second);
+std::string describe(const Windows& windows);
+
+// Changes are made in order, so at any moment a volume is one of a list of versions. One that was sent and
+// never saved is possible until a later one is saved.
+class VolumeTruth {
+ public:
+  static constexpr uint64_t kAbsent = 0;  // The digest of a volume that has not joined its group.
+
+  // Each returns the new version's number.
+  size_t write(uint64_t offset, ByteView content, Timestamp sent);
+  size_t replace(Image image, Timestamp sent);
+
+  // Content that a restore may show from `since` until the next save, though nobody wrote it.
+  void allow(uint64_t digest, Timestamp since) { allowed_.push_back({digest, since}); }
+
+  void mark_saved(size_t version, Timestamp when);
+  void mark_flushed(size_t version);
+  size_t last_saved() const { return saved_; }
+  const Image& newest() const { return newest_; }
+
+  // When the volume can have had the content with this checksum.
+  Windows windows_of(uint64_t digest) const;
+
+  // Whether each byte is the last saved one, or the last flushed one, or one written since.
+  bool has_bytes_since_saved(const Image& image) const { return has_bytes_since(saved_, image); }
+  bool has_bytes_since_flushed(const Image& image) const { return has_bytes_since(flushed_, image); }
+
+ private:
+  struct Version {
+    uint64_t digest = kAbsent;
+    Timestamp sent = Timestamp::min();
+    Timestamp saved = Timestamp::max();
+  };
+  struct Change {
+    uint64_t offset = 0;
+    Bytes content;
+    uint64_t size = 0;  // Of the volume afterwards.
+
+    void apply_to(Image& image) const;
+  };
+
+  size_t add(Change change, Timestamp sent);
+  bool has_bytes_since(size_t version, const Image& image) const;
+
+  std::vector<Version> versions_{1};
+  std::vector<Version> allowed_;  // Here `saved` is when the next version was.
+  size_t saved_ = 0;
+  size_t flushed_ = 0;
+  Image at_flush_;
+  std::deque<Change> since_flush_;
+  Image newest_;
+};
+
+}  // namespace varve::sim
