@@ -23,20 +23,24 @@ Image noise(uint64_t seed, size_t size) {
   return image;
 }
 
-Image first_content(World& world, uint64_t size) {
-  Image image = noise(world.below(4), world.below(size));
-  image.resize(size);
-  return image;
-}
-
 }  // namespace
 
 Application::Application(Estate& estate, const VolumePlan& of)
     : plan(of),
       group(estate.plan.groups[of.group]),
-      primary(estate.world, first_content(estate.world, of.size), estate.plan.latency),
-      estate_(estate),
-      world_(estate.world) {}
+      primary(estate.world, of.size), estate_(estate), world_(estate.world) {
+  primary.slowest = estate.plan.latency / 4;
+}
+
+Task<> Application::install() {
+  primary.tamper(make_write(0, Bytes(noise(world_.below(4), 1 + world_.below(plan.size)))));
+  co_await primary.sync(true);
+}
+
+Image Application::primary_content() const {
+  const Bytes content = primary.content();
+  return {content.view().begin(), content.view().end()};
+}
 
 bool Application::may_lapse() const {
   const bool is_gap_group = group.policy.on_overload == OverloadPolicy::kGap;
@@ -57,7 +61,7 @@ void Application::before_start() {
 }
 
 void Application::after_start() {
-  const Image& found = primary.content();
+  const Image found = primary_content();
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
     const bool is_whole = !intersect(truth.windows_of(checksum(found)), {{time, time}}).empty();
@@ -92,7 +96,7 @@ Task<> Application::run(splitter::Volume& volume) {
     require(false, "at {} the application on {}/{} got an error: {}", clock_text(world_.true_time()),
             group.name, plan.name, error.what());
   }
-  require(primary.content() == truth.newest(), "the primary of {}/{} is not as it was written", group.name,
+  require(primary_content() == truth.newest(), "the primary of {}/{} is not as it was written", group.name,
           plan.name);
 }
 
@@ -151,11 +155,11 @@ Task<> Application::resize(splitter::Volume& volume) {
   try {
     OrderStatus status;
     co_await volume.carry_out(order, status);
-    require(primary.content() == truth.newest(), "{}/{} was resized wrongly", group.name, plan.name);
+    require(primary_content() == truth.newest(), "{}/{} was resized wrongly", group.name, plan.name);
   } catch (const Error&) {
     if (!may_lapse()) throw;
   }
-  truth.mark_saved(truth.replace(primary.content(), sent), world_.true_time());
+  truth.mark_saved(truth.replace(primary_content(), sent), world_.true_time());
 }
 
 }  // namespace varve::sim

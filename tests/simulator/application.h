@@ -2,7 +2,8 @@
 #pragma once
 
 #include "simulator/estate.h"
-#include "simulator/primary.h"
+#include "simulator/truth.h"
+#include "world/sim_primary.h"
 #include "splitter/volume.h"
 
 namespace varve::sim {
@@ -10,6 +11,9 @@ namespace varve::sim {
 class Application {
  public:
   Application(Estate& estate, const VolumePlan& of);
+
+  // Gives the volume what it holds before it is protected.
+  Task<> install();
 
   // Around each start of the splitter. The second checks what the primary has come back as.
   void before_start();
@@ -26,13 +30,14 @@ class Application {
 
   const VolumePlan plan;
   const GroupInfo& group;
-  FilePrimary primary;
+  SimPrimary primary;
   VolumeTruth truth;
 
  private:
   Task<> burst(splitter::Volume& volume);
   Task<> change(splitter::Volume& volume);
   Task<> resize(splitter::Volume& volume);
+  Image primary_content() const;
   Image make_content(Range range);
 
   Estate& estate_;

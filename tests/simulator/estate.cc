@@ -49,6 +49,7 @@ Task<> NodeMachine::live() {
   parts.ship.batch_age = estate_.plan.batch_age;
   parts.ship.cache_size = 4 * kMiB;
   parts.ship.effort = 1;
+  parts.ship.journal_size = parts.journal_size;
   const auto node = co_await Node::start(parts);
   co_await node->wait_until_removed();
 }

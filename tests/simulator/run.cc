@@ -60,6 +60,7 @@ class Run {
 
  private:
   Task<> begin() {
+ for (HostMachine& host : hosts_) { for (Application& application : host.applications) co_await application.install(); }
     for (Machine& node : estate_.nodes) node.start();
     for (const GroupInfo& group : estate_.plan.groups) {
       while (!co_await estate_.attempt(estate_.admin.call_any(CreateGroupRequest{group}, 5s)))
