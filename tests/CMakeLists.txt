@@ -27,3 +27,14 @@ add_test(NAME clients COMMAND clients_test)
 file(GLOB simulator CONFIGURE_DEPENDS simulator/*.cc)
 add_executable(simulator ${simulator})
 target_link_libraries(simulator PRIVATE varve_world CLI11::CLI11)
+
+# The parsers are compiled once more, for libFuzzer to see their branches. The linker prefers these copies.
+if(VARVE_SANITIZE MATCHES address)
+  file(GLOB fuzzed CONFIGURE_DEPENDS fuzz/*.cc ../src/base/codec.cc ../src/base/units.cc ../src/journal/*.cc
+       ../src/nbd/negotiation.cc ../src/nbd/transmission.cc ../src/pack/column.cc ../src/pack/frame.cc
+       ../src/pack/pack_directory.cc ../src/timeline/block.cc ../src/timeline/columns.cc ../src/timeline/segment.cc)
+  add_executable(fuzz ${fuzzed})
+  target_compile_options(fuzz PRIVATE -fsanitize=fuzzer)
+  target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(fuzz PRIVATE varve_world)
+endif()

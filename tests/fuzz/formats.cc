@@ -1,0 +1,126 @@
+// Stored formats are fuzzed behind their encryption, which random bytes would never pass.
+#include "base/units.h"
+#include "catalogue/catalogue.h"
+#include "fuzz/target.h"
+#include "history/point.h"
+#include "log/messages.h"
+#include "pack/frame.h"
+#include "pack/pack_directory.h"
+#include "timeline/block.h"
+#include "timeline/segment.h"
+
+namespace varve::fuzz {
+namespace {
+
+constexpr PackId kPack{7, 1};
+constexpr uint32_t kFrameLength = 64;
+constexpr std::array<uint32_t, 2> kBaseLengths{100, 4096};
+
+Bytes text(std::string content) { return Bytes(std::move(content)); }
+
+template <class T>
+void decode_and_encode(const Bytes& input) {
+  const Bytes encoded = encode(decode<T>(input));
+  invariant(encode(decode<T>(encoded)) == encoded, "what was decoded encodes to the same again");
+}
+
+const Registration kMessages("codec_message",
+                             {[](const Bytes& input) {
+                                decode_and_encode<WriteRequest>(input);
+                                for (const Record& record : decode<WriteRequest>(input).records)
+                                  check_record({.size = kGiB}, record);
+                              },
+                              [] {
+                                return std::vector{encode(WriteRequest{
+                                    .records = {make_write(512, text("content")), make_zero(0, 9),
+                                                make_record(RecordKind::kVouch, encode(Vouch{}))}})};
+                              }});
+
+const Registration kCatalogue("codec_catalogue",
+                              {decode_and_encode<Catalogue>, [] {
+                                 return std::vector{
+                                     encode(Catalogue{.state = {.volumes = {{{1}, {"v", "h"}}}, .gaps = {{}}},
+                                                      .bookmarks = {{"b"}}})};
+                               }});
+
+const Registration kUnits("units", {[](const Bytes& input) {
+                                      if (input.empty()) return;
+                                      const std::string_view rest = input.text().substr(1);
+                                      const auto round_trip = [&](auto parse, auto format) {
+                                        const auto value = parse(rest);
+                                        try {
+                                          invariant(parse(format(value)) == value,
+                                                    "what is printed parses to the same");
+                                        } catch (const Error& error) {
+                                          panic(error.what());
+                                        }
+                                      };
+                                      if (input.text()[0] == 's') parse_size(rest);
+                                      if (input.text()[0] == 'r') parse_rate(rest);
+                                      if (input.text()[0] == 'p') parse_group_point(rest);
+                                      if (input.text()[0] == 'd') round_trip(parse_duration, format_duration);
+                                      if (input.text()[0] == 't') round_trip(parse_time, format_time);
+                                    },
+                                    [] {
+                                      return std::vector{text("s1.5 GiB"), text("r10Gbit/s"),
+                                                         text("d1h30.5m"), text("pg@-15m"),
+                                                         text("t2027-01-04T22:51:33.000000001+05:30")};
+                                    }});
+
+const Registration kFrame(
+    "pack_frame",
+    {[](const Bytes& input) {
+       const Frame frame = decode_frame(input, kFrameLength, kBaseLengths);
+       invariant(frame.length() == kFrameLength, "the steps add up");
+       frame.for_each_step(0, kFrameLength, [&](const Step& step) {
+         uint64_t source_length = step.source == Step::kLiteral ? frame.literals.size() : kFrameLength;
+         if (step.source >= Step::kFirstBase) source_length = kBaseLengths.at(step.source - Step::kFirstBase);
+         invariant(step.source == Step::kZeros || uint64_t{step.from} + step.length <= source_length,
+                   "a step stays inside its source");
+         return true;
+       });
+     },
+     [] {
+       const std::string literals(40, 'a');
+       const Frame frame{
+           {{0, 40, 0}, {40, 8, 0, Step::kZeros}, {48, 8, 3, Step::kSelf}, {56, 8, 90, Step::kFirstBase}},
+           as_view(literals)};
+       return std::vector{encode_frame(frame, std::nullopt), encode_frame(frame, 1)};
+     }});
+
+const Registration kDirectory(
+    "pack_directory",
+    {[](const Bytes& input) { decode_directory(kPack, input).frames_of({kPack, 50, 100}); },
+     [] {
+       return std::vector{encode_directory(
+           {{{{kPack, 0, 100}, {0, 60}}, {{kPack, 100, 100}, {60, 40}, {{kPack, 0, 100}, {{9, 2}, 0, 50}}}},
+            {100, 40}})};
+     }});
+
+const Registration kSegment(
+    "timeline_segment",
+    {[](const Bytes& input) {
+       Replay replay({});
+       replay.apply(unpack_segment(decode<Segment>(input)), {});
+       replay.take_extents();
+     },
+     [] {
+       const auto at = [](uint64_t position) { return Mark{Timestamp(Duration(position)), {position}}; };
+       const Changes changes{
+           {{.kind = Change::Kind::kAdd, .volume = {1}, .mark = at(1), .length = kMiB},
+            {.volume = {1}, .mark = at(2), .offset = 512, .length = 4096, .pieces = 1},
+            {.kind = Change::Kind::kZero, .volume = {1}, .mark = at(3), .offset = 1000, .length = 9}},
+           {{kPack, 0, 4096, 5}},
+           {"v"}};
+       return std::vector{encode(pack_segment(changes))};
+     }});
+
+const Registration kLeaf("timeline_leaf",
+                         {[](const Bytes& input) { flatten_extents(decode_block(input, 0).extents); },
+                          [] {
+                            return std::vector{encode_leaf(
+                                Extents{{{1}, 5, 0, 100, {kPack, 0, 4096, 5}}, {{2}, 0, 4096, 512}})};
+                          }});
+
+}  // namespace
+}  // namespace varve::fuzz
