@@ -22,10 +22,12 @@ class NodeShipper : public Shipper {
                   .cache_size = parts_.options.cache_size,
                   .effort = parts_.options.effort}),
         bookmarks_(parts_.kv, parts_.bucket),
-        shared_{{parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs},
-                parts_.directory,
-                uploader_,
-                reducer_},
+        shared_{
+            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs},
+            parts_.directory,
+            uploader_,
+            reducer_,
+            {.span_segments = parts_.options.span_segments, .block_entries = parts_.options.block_entries}},
         batcher_(shared_, groups_, parts_.options) {
     handle_shipping();
     handle_bookmarks();

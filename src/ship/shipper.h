@@ -17,6 +17,8 @@ struct ShipOptions {
   size_t cache_size = 768 * kMiB;      // The reducer's.
   std::optional<int> effort;           // The reducer's.
   uint64_t journal_size = UINT64_MAX;  // A batch is at most a small share of it.
+  size_t span_segments = 48;           // These two are TimelineChores'.
+  size_t block_entries = 2048;
 };
 
 class Shipper {
