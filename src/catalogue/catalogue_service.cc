@@ -31,7 +31,7 @@ CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, 
                                   [this](const Identity& caller, CatalogueRequest request) {
                                     if (request.pin != PinId{} && caller.role == Role::kViewer)
                                       throw Error(ErrorCode::kDenied, "a viewer may not pin history");
-                                    return get(std::move(request.group), request.pin);
+                                    return get(std::move(request.group), request.pin, request.point);
                                   });
   server.handle<RenewPinRequest>(
       readers, [this](const Identity&, RenewPinRequest request) { return renew_pin(kv_, request.pin); });
@@ -39,22 +39,23 @@ CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, 
       readers, [this](const Identity&, ReleasePinRequest request) { return release_pin(kv_, request.pin); });
 }
 
-Task<Catalogue> CatalogueService::get(std::string group, PinId pin) {
+Task<Catalogue> CatalogueService::get(std::string group, PinId pin, std::optional<Timestamp> point) {
   const GroupInfo info = co_await directory_.find_group(std::move(group));
   try {
-    co_return co_await with_timeout(kEtcdPatience, "asking etcd", get_committed(info, pin));
+    co_return co_await with_timeout(kEtcdPatience, "asking etcd", get_committed(info, pin, point));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;
   }
   co_return co_await get_published(info);
 }
 
-Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin) {
+Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point) {
   while (true) {
     const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(group.name));
     Catalogue catalogue = record.value.catalogue.group.id == group.id ? record.value.catalogue : Catalogue{};
     catalogue.group = group;
-    catalogue.bookmarks = (co_await load<BookmarkList>(kv_, bookmarks_key(group.id))).value.bookmarks;
+    auto list = co_await load<BookmarkList>(kv_, bookmarks_key(group.id));
+    catalogue.bookmarks = list.value.bookmarks;
     if (pin == PinId{}) co_return catalogue;
 
     // A collector reads the catalogues and then the pins, so it sees this timeline in one or the other.
@@ -62,10 +63,14 @@ Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin) {
     auto& timelines = held.value.timelines;
     if (timelines.size() >= kMaxTimelinesInPin) timelines.erase(timelines.begin() + 1);
     timelines.emplace_back(group, catalogue.timeline);
-    if (co_await kv_.commit(
-            {.expect = {{catalogue_key(group.name), record.revision}, {pin_key(pin), held.revision}},
-             .changes = {{pin_key(pin), encode(held.value)}}}))
-      co_return catalogue;
+    KvTransaction transaction{
+        .expect = {{catalogue_key(group.name), record.revision}, {pin_key(pin), held.revision}},
+        .changes = {{pin_key(pin), encode(held.value)}}};
+    if (point && list.value.held.emplace(pin, *point).second) {
+      transaction.expect.emplace_back(bookmarks_key(group.id), list.revision);
+      transaction.changes.push_back({bookmarks_key(group.id), encode(list.value)});
+    }
+    if (co_await kv_.commit(std::move(transaction))) co_return catalogue;
   }
 }
 

@@ -11,10 +11,10 @@ class CatalogueService {
   CatalogueService(Kv& kv, Directory& directory, Bucket bucket, RpcServer& server);
 
   // As CatalogueRequest, for the node's own use.
-  Task<Catalogue> get(std::string group, PinId pin = {});
+  Task<Catalogue> get(std::string group, PinId pin = {}, std::optional<Timestamp> point = {});
 
  private:
-  Task<Catalogue> get_committed(GroupInfo group, PinId pin);
+  Task<Catalogue> get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point);
   Task<Catalogue> get_published(GroupInfo group);
 
   Kv& kv_;

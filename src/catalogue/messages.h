@@ -22,6 +22,7 @@ struct CatalogueRequest {
   using Reply = Catalogue;
   std::string group;
   PinId pin;
+  std::optional<Timestamp> point;  // With `pin`: retention also keeps this moment in later catalogues.
 };
 
 // Send it about twice a minute. Throws kNotFound if the pin has been dropped.

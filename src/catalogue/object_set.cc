@@ -41,19 +41,27 @@ std::vector<PackId> ObjectSet::of_writer(uint64_t writer) const {
   return ids;
 }
 
-Bytes ObjectSet::encode_writer(uint64_t writer) const {
-  Roaring serials = serials_.at(writer);
-  serials.runOptimize();
-  std::string encoded(serials.getSizeInBytes(), '\0');
-  serials.write(encoded.data());
+void ObjectSet::add_before(PackId end) {
+  if (end.serial > 1) serials_[end.writer].addRange(1, end.serial);
+}
+
+uint32_t ObjectSet::last_serial(uint64_t writer) const {
+  const auto found = serials_.find(writer);
+  return found == serials_.end() ? 0 : found->second.maximum();
+}
+
+Bytes encode_bitmap(Roaring bitmap) {
+  bitmap.runOptimize();
+  std::string encoded(bitmap.getSizeInBytes(), '\0');
+  bitmap.write(encoded.data());
   return Bytes(std::move(encoded));
 }
 
-void ObjectSet::add_encoded(uint64_t writer, const Bytes& encoded) {
+Roaring decode_bitmap(const Bytes& encoded) {
   try {
-    serials_[writer] |= Roaring::readSafe(encoded.text().data(), encoded.size());
+    return Roaring::readSafe(encoded.text().data(), encoded.size());
   } catch (const std::runtime_error&) {
-    throw Error(ErrorCode::kDamaged, "a set of objects is malformed");
+    throw Error(ErrorCode::kDamaged, "a bitmap is malformed");
   }
 }
 

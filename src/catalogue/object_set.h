@@ -9,6 +9,10 @@
 
 namespace varve {
 
+// In Roaring's portable format. Decoding throws kDamaged.
+Bytes encode_bitmap(Roaring bitmap);
+Roaring decode_bitmap(const Bytes& encoded);
+
 class ObjectSet {
  public:
   // Returns whether it is new.
@@ -22,9 +26,14 @@ class ObjectSet {
   std::vector<uint64_t> writers() const;
   std::vector<PackId> of_writer(uint64_t writer) const;
 
-  // One writer's part, in Roaring's portable format. Adding throws kDamaged.
-  Bytes encode_writer(uint64_t writer) const;
-  void add_encoded(uint64_t writer, const Bytes& encoded);
+  Bytes encode_writer(uint64_t writer) const { return encode_bitmap(serials_.at(writer)); }
+  void add_encoded(uint64_t writer, const Bytes& encoded) { serials_[writer] |= decode_bitmap(encoded); }
+
+  // Adds the serials from 1 up to, but not including, that of `end`.
+  void add_before(PackId end);
+
+  // Zero if it has none of that writer.
+  uint32_t last_serial(uint64_t writer) const;
 
  private:
   std::map<uint64_t, Roaring> serials_;

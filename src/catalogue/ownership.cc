@@ -48,9 +48,11 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   co_return owner.era;
 }
 
-Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group) {
+Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group,
+                                                     uint64_t* published) {
   const Series series = catalogue_series(bucket, group);
   const auto stored = co_await series.newest_unopened();
+  if (published != nullptr) *published = stored ? stored->sequence : 0;
   auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
   require_current(stored, record.value.catalogue.sequence, fmt::format("catalogue of {}", group));
   co_return record;

@@ -22,8 +22,9 @@ constexpr std::string_view kRosterKey = "bucket/roster";
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
 
 // A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it
-// does when etcd was restored from a backup.
-Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group);
+// does when etcd was restored from a backup. `published` gets the sequence that the store has.
+Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group,
+                                                     uint64_t* published = nullptr);
 
 // Returns once the bucket's roster has all of `names`, with that roster.
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);

@@ -1,6 +1,8 @@
 // What etcd holds about stored history.
 #pragma once
 
+#include <set>
+
 #include "catalogue/messages.h"
 #include "control/table.h"
 
@@ -18,7 +20,8 @@ inline std::string catalogue_key(std::string_view group) { return fmt::format("c
 // The truth about a group's bookmarks. Each catalogue carries a copy.
 struct BookmarkList {
   std::vector<Bookmark> bookmarks;
-  std::vector<uint64_t> deletions;  // The tokens of the last few.
+  std::vector<uint64_t> deletions;             // The tokens of the last few.
+  std::set<std::pair<PinId, Timestamp>> held;  // Moments that are retained for as long as their pins live.
 };
 
 inline std::string bookmarks_key(GroupId group) { return fmt::format("bookmarks/{}", group); }

@@ -35,7 +35,8 @@ Task<> serve(Invocation& invocation) {
        .index_memory = config.node.index_memory,
        .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort},
        .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
-                  std::bind_front(&S3Store::queued_bytes, &store)}});
+                  std::bind_front(&S3Store::queued_bytes, &store)},
+.collect = {.uplink = config.store.uplink}});
   spdlog::info("{} is ready at {}", self.name, config.node.address);
   sd_notify(0, "READY=1");
   co_await node->wait_until_removed();

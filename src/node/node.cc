@@ -33,6 +33,7 @@ class WiredNode : public Node {
             name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
             server_),
         orders_(*logs_, server_),
+        collector_(Collector::start({name_, kv_, *directory_, parts.bucket, rpc_, server_, parts.collect})),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
   }
@@ -58,6 +59,7 @@ class WiredNode : public Node {
   std::unique_ptr<Shipper> shipper_;
   UplinkShare uplink_;
   OrderDesk orders_;
+  std::unique_ptr<Collector> collector_;
   AdminService admin_;
 };
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/disk.h"
+#include "collect/collector.h"
 #include "control/directory.h"
 #include "format/bucket.h"
 #include "node/uplink_share.h"
@@ -24,6 +25,7 @@ class Node {
     size_t index_memory = 4 * kGiB;
     ShipOptions ship;
     UplinkCap uplink;
+    CollectOptions collect;
   };
 
   // Returns once it is listening, which waits for etcd.

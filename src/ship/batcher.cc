@@ -97,13 +97,14 @@ Task<> Batcher::take(Share share) {
 
 Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   ++reducing_;
-  const auto batch = std::make_shared<Batch>(Batch{.hold = shared_.uploader.hold()});
+  const auto batch = std::make_shared<Shipment>(Shipment{.hold = shared_.uploader.hold()});
   std::vector<HostWrite> writes;
   co_await offload(Pool::kCompute, [&] {
     for (const auto& window : windows) {
       for (Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
         writes.push_back({window->group, record.volume, record.offset, record.payload});
+        record = slim(std::move(record));
       }
     }
   });

@@ -47,11 +47,13 @@ Task<> require_restorable(GroupLog& log, Timestamp time) {
 
 }  // namespace
 
-std::vector<Timestamp> pinned_times(const std::vector<Bookmark>& bookmarks) {
+std::vector<Timestamp> pinned_times(const BookmarkList& list) {
   std::vector<Timestamp> times;
-  for (const Bookmark& bookmark : bookmarks) {
+  for (const Bookmark& bookmark : list.bookmarks) {
     if (bookmark.pinned) times.push_back(bookmark.time);
   }
+  for (const auto& [pin, time] : list.held) times.push_back(time);
+  std::ranges::sort(times);
   return times;
 }
 
@@ -74,9 +76,9 @@ Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
       transaction.expect.emplace_back(catalogue_key(group.name), record.revision);
     }
     auto [list, revision] = co_await load<BookmarkList>(kv_, key);
-    const std::vector<Bookmark> before = list.bookmarks;
+    const BookmarkList before = list;
     change(list, kept);
-    if (list.bookmarks == before) co_return;
+    if (list.bookmarks == before.bookmarks && list.held == before.held) co_return;
     transaction.expect.emplace_back(key, revision);
     transaction.changes.push_back({key, encode(list)});
     if (co_await kv_.commit(std::move(transaction))) co_return;
@@ -143,6 +145,17 @@ Task<> Bookmarks::remove(GroupInfo group, DeleteBookmarkRequest request) {
     list.bookmarks.erase(bookmark);
     if (list.deletions.size() >= kDeletionsRemembered) list.deletions.erase(list.deletions.begin());
     list.deletions.push_back(request.token);
+  });
+}
+
+Task<> Bookmarks::drop_dead_holds(GroupInfo group) {
+  std::set<PinId> dead;
+  for (const auto& [pin, time] : (co_await load<BookmarkList>(kv_, bookmarks_key(group.id))).value.held) {
+    if (!co_await kv_.get(pin_key(pin))) dead.insert(pin);
+  }
+  if (dead.empty()) co_return;
+  co_await update(std::move(group), false, [&](BookmarkList& list, const Retention&) {
+    std::erase_if(list.held, [&](const auto& hold) { return dead.contains(hold.first); });
   });
 }
 

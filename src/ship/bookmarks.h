@@ -20,6 +20,9 @@ class Bookmarks {
   Task<> remove(GroupInfo group, DeleteBookmarkRequest request);
   Task<std::vector<Bookmark>> list(GroupId group);
 
+  // Lets go of the moments that readers held, once their pins are gone.
+  Task<> drop_dead_holds(GroupInfo group);
+
   // Drops the scheduled bookmarks whose points have expired.
   Task<> drop_expired(GroupInfo group);
 
@@ -33,6 +36,6 @@ class Bookmarks {
   Bucket bucket_;
 };
 
-std::vector<Timestamp> pinned_times(const std::vector<Bookmark>& bookmarks);
+std::vector<Timestamp> pinned_times(const BookmarkList& list);
 
 }  // namespace varve

@@ -48,7 +48,7 @@ RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
 }
 
 Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs,
-                                   std::function<bool(const std::vector<Bookmark>&)> still_right) {
+                                   std::function<bool(const BookmarkList&)> still_right) {
   co_await parts_.tenancy.confirm();
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);
@@ -56,7 +56,7 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
   while (true) {
     const auto list = co_await load<BookmarkList>(parts_.kv, bookmarks_key(next.group.id));
     next.bookmarks = list.value.bookmarks;
-    if (still_right && !still_right(next.bookmarks)) co_return false;
+    if (still_right && !still_right(list.value)) co_return false;
     const ObjectSet& condemned = parts_.condemned.objects();
     if (std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); })) co_return false;
 

@@ -201,6 +201,7 @@ Task<> GroupShipper::after_publishing() {
 }
 
 Task<Timeline> GroupShipper::thin(bool dry_run) {
+  co_await wait_for_claim();
   const auto alone = co_await committing_.acquire();
   require_leadership();
   if (!claimed_)
@@ -219,16 +220,13 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     Catalogue next = catalogue_.published().value();
     const GroupInfo group = (co_await load<GroupInfo>(kv, group_key(next.group.name))).value;
     if (group.id != next.group.id) throw Error(ErrorCode::kNotFound, "the group has been deleted");
-    const auto pinned =
-        pinned_times((co_await load<BookmarkList>(kv, bookmarks_key(group.id))).value.bookmarks);
+    const auto pinned = pinned_times((co_await load<BookmarkList>(kv, bookmarks_key(group.id))).value);
     const Retention kept = co_await load_retention(shared_.catalogue.bucket, next.timeline);
     const Retention plan =
         plan_retention(group.policy, next.state, kept, catalogue_.clock(group.policy).now, pinned);
     if (plan == kept) co_return next.timeline;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
-    const auto same_pins = [&](const std::vector<Bookmark>& bookmarks) {
-      return pinned_times(bookmarks) == pinned;
-    };
+    const auto same_pins = [&](const BookmarkList& list) { return pinned_times(list) == pinned; };
     if (dry_run || co_await catalogue_.commit(next, timeline_.drawn(), same_pins)) co_return next.timeline;
     timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
   }

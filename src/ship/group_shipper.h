@@ -57,6 +57,7 @@ class GroupShipper {
  private:
   Task<> run();
   Task<> ship();
+  Task<> wait_for_claim();
   Task<> take_committed(uint64_t max_bytes);
   Task<> move_time_on();
   size_t ready_windows() const;
@@ -84,7 +85,7 @@ class GroupShipper {
   std::optional<std::tuple<std::optional<Timestamp>, std::vector<Outage>, std::vector<Outage>>> verdicts_;
 
   uint64_t bytes_seen_;
-  RateMeter written_{20s};
+  RateMeter written_{10s};
   RateMeter drained_{20s};
   std::string trouble_;
   Signal changed_;

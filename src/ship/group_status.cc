@@ -5,8 +5,8 @@
 namespace varve {
 namespace {
 
-// How long a status waits for a new leader to find out what the store has.
-constexpr Duration kClaimPatience = 4s;
+// How long a caller waits for a new leader to find out what the store has.
+constexpr Duration kClaimPatience = 6s;
 
 // The newest moment by which a log at `state` has given back all that was saved.
 std::optional<Timestamp> covered_until(const GroupState& state) {
@@ -42,10 +42,14 @@ std::optional<Duration> GroupShipper::lag() const {
   return std::max(shared_.catalogue.logs.cluster_time(), log_->committed().time) - *oldest;
 }
 
-Task<ShipStatus> GroupShipper::status() {
+Task<> GroupShipper::wait_for_claim() {
   const Instant deadline = now() + kClaimPatience;
   while (!catalogue_.published() && trouble_.empty() && !stopped_ && now() < deadline)
     co_await changed_.wait_for(deadline - now());
+}
+
+Task<ShipStatus> GroupShipper::status() {
+  co_await wait_for_claim();
   co_await log_->tick();
   const auto& published = catalogue_.published();
   const std::optional<Duration> behind = lag();

@@ -33,7 +33,8 @@ struct ShipCounters {
   uint64_t retries = 0;  // Times that a group went back to its last commit.
   uint64_t backlog_bytes = 0;
   double drain_rate = 0;
-  std::string trouble;  // Why the bucket cannot be used, if it cannot.
+  std::string trouble;          // Why the bucket cannot be used, if it cannot.
+  bool uplink_is_full = false;  // Batches wait for uploads.
 };
 
 // To any node, about itself.
@@ -89,18 +90,27 @@ struct DeleteBookmarkRequest {
   uint64_t token = 0;
 };
 
-// Applies the group's retention, and returns the timeline that is left. A dry run commits nothing.
+struct Thinned {
+  std::optional<Timeline> timeline;  // What is left.
+  std::string trouble;               // Or why it could not be done.
+};
+
+// Applies the group's retention. A dry run commits nothing.
 struct ThinRequest {
   static constexpr std::string_view kMethod = "ship.thin";
-  using Reply = Timeline;
+  using Reply = Thinned;
   GroupId group;
   bool dry_run = false;
 };
 
 // What a node may yet commit, so that a collector does not take it for an orphan.
 struct OpenObjects {
-  PackId first;  // This one, and all later ones of its writer,
-  std::set<ObjectId> others;
+  PackId first;               // This one, and all later ones of its writer,
+  std::set<ObjectId> others;  // and these.
+
+  bool contains(PackId id) const {
+    return (id.writer == first.writer && id.serial >= first.serial) || others.contains(id);
+  }
 };
 
 struct OpenObjectsRequest {

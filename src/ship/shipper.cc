@@ -42,6 +42,7 @@ class NodeShipper : public Shipper {
       counters.drain_rate += group->drain_rate();
     }
     counters.trouble = tenancy_.refusal().empty() ? uploader_.trouble() : tenancy_.refusal();
+    counters.uplink_is_full = !uploader_.has_room();
     return counters;
   }
 
@@ -101,11 +102,17 @@ class NodeShipper : public Shipper {
           co_return co_await find(request.group)
               ->wait_shipped(request.until, std::min<Duration>(request.patience, 24h));
         });
-    server.handle<ThinRequest>({Role::kNode}, [this](Identity, ThinRequest request) -> Task<Timeline> {
+    server.handle<ThinRequest>({Role::kNode}, [this](Identity, ThinRequest request) -> Task<Thinned> {
       const auto group = find(request.group);
-      Timeline timeline = co_await group->thin(request.dry_run);
-      if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
-      co_return timeline;
+      try {
+        co_await bookmarks_.drop_dead_holds(group->log().group());
+        Timeline timeline = co_await group->thin(request.dry_run);
+        if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
+        co_return Thinned{std::move(timeline)};
+      } catch (const Error& error) {
+        if (error.code() == ErrorCode::kNotLeader) throw;
+        co_return Thinned{.trouble = error.what()};
+      }
     });
     server.handle<OpenObjectsRequest>({Role::kNode},
                                       [this](Identity, OpenObjectsRequest) -> Task<OpenObjects> {

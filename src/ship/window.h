@@ -7,7 +7,7 @@
 namespace varve {
 
 // The windows of several groups that were reduced together.
-struct Batch {
+struct Shipment {
   Uploader::Hold hold;
   std::vector<PackId> packs;  // Its own.
   std::set<PackId> needs;     // Those, and all that they lean on.
@@ -27,7 +27,7 @@ struct Window {
 
   // Set once it is reduced, if it has writes.
   std::vector<Recipe> recipes;
-  std::shared_ptr<Batch> batch;
+  std::shared_ptr<Shipment> batch;
 };
 
 // About what a record and its recipe take in memory, without the payload.

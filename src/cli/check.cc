@@ -1,0 +1,109 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/steps.h"
+#include "collect/checker.h"
+#include "collect/jobs.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string group;
+  bool read_data = false;
+  std::string kit;
+};
+
+// Nothing pins what it reads, so damage counts only if a collection cannot explain it.
+Task<CheckReport> check_store(Bucket bucket, const Options& options) {
+  const auto show = show_steps();
+  std::string doing = "reading catalogues";
+  Scope progress;
+  progress.spawn([&]() -> Task<> {
+    for (;; co_await sleep_for(1s)) show(doing);
+  });
+  const auto names = options.group.empty() ? co_await find_group_names(bucket) : std::vector{options.group};
+  std::set<std::string> complaints;
+  for (int attempt = 1;; ++attempt) {
+    std::vector<Catalogue> catalogues;
+    co_await parallel_for(names.size(), 16, [&](size_t index) -> Task<> {
+      try {
+        Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
+        catalogues.push_back(std::move(catalogue));
+      } catch (const Error& error) {
+        if (error.code() != ErrorCode::kNotFound || !options.group.empty()) throw;
+      }
+    });
+    std::ranges::sort(catalogues, {}, [](const Catalogue& catalogue) { return catalogue.group.name; });
+    Checker checker(bucket, kGiB, doing);
+    co_await checker.run(std::move(catalogues), options.read_data);
+    CheckReport report = checker.report();
+    bool seen_before = false;
+    for (const Damage& damage : report.damage) seen_before |= complaints.contains(damage.what);
+    if (report.damage.empty() || seen_before) co_return report;
+    if (attempt == 5) throw Error(ErrorCode::kFailed, "a cluster keeps collecting this history: check it there");
+    for (const Damage& damage : report.damage) complaints.insert(damage.what);
+  }
+}
+
+Json to_json(const Damage& damage) {
+  Json spoils = Json::array();
+  for (const SpoiledPoints& spoiled : damage.spoils) {
+    spoils.push_back({{"group", spoiled.group},
+                      {"from", spoiled.from == Timestamp{} ? Json() : Json(format_time(spoiled.from))},
+                      {"volumes", spoiled.volumes},
+                      {"healing", spoiled.healing}});
+  }
+  return {{"key", damage.key}, {"what", damage.what}, {"spoils", spoils}};
+}
+
+std::string describe(const Damage& damage) {
+  std::string text = fmt::format("Damaged: {}\n", damage.what);
+  for (const SpoiledPoints& spoiled : damage.spoils) {
+    text += fmt::format("  It may spoil points of {}{}{}{}.\n", spoiled.group,
+                        spoiled.from == Timestamp{} ? "" : " from " + format_time(spoiled.from),
+                        spoiled.healing.empty() ? "" : "; ", spoiled.healing);
+  }
+  return text;
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  if (!options.group.empty()) check_name("group", options.group);
+  CheckReport report;
+  if (options.kit.empty()) {
+    const CheckRequest request{.group = options.group, .read_data = options.read_data};
+    report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
+  } else {
+    report = co_await check_store(invocation.open_kit(options.kit), options);
+  }
+  Json damage = Json::array();
+  std::string text;
+  for (const Damage& each : report.damage) {
+    damage.push_back(to_json(each));
+    text += describe(each);
+  }
+  text += fmt::format("Checked {} groups, {} packs and {} timeline objects{}.{}", report.groups.size(), report.packs,
+                      report.timeline_objects,
+                      options.read_data ? fmt::format(", and read back {}", format_size(report.read_bytes)) : "",
+                      report.damage.empty() ? " No damage was found." : "");
+  invocation.print({{"ok", report.damage.empty()},
+                    {"groups", report.groups},
+                    {"packs", report.packs},
+                    {"timeline_objects", report.timeline_objects},
+                    {"read_bytes", report.read_bytes},
+                    {"damage", damage}},
+                   text);
+  if (!report.damage.empty()) throw Error(ErrorCode::kDamaged, "stored data is damaged: {}", report.damage.front().what);
+}
+
+const Registration kCheck([](CLI::App& varve) {
+  auto [command, options] = add_command(varve, "check", "Verify that every retained point can be restored", run);
+  command.add_option("GROUP", options.group, "Only this group");
+  command.add_flag("--read-data", options.read_data, "Also download and verify every byte");
+  command.add_option("--from-store", options.kit, "Use this recovery kit and no cluster; nothing is healed")
+      ->type_name("KIT");
+  add_examples(command, {"varve check", "varve check orders --read-data"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,51 @@
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/steps.h"
+#include "collect/jobs.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  bool dry_run = false;
+};
+
+std::string describe(const CollectReport& report, bool dry_run) {
+  std::string text;
+  for (const std::string& group : report.deleted_groups)
+    text += fmt::format("{} the history of the deleted group {}.\n", dry_run ? "Would drop" : "Dropped", group);
+  text += fmt::format("{} {} objects ({}), and {} {} inside {} packs by uploading {}. {} objects are needed.",
+                      dry_run ? "Would delete" : "Deleted", report.deleted_objects, format_size(report.deleted_bytes),
+                      dry_run ? "free about" : "freed", format_size(report.hollowed_bytes), report.hollowed_packs,
+                      format_size(report.uploaded_bytes), report.live_objects);
+  if (report.pins > 0) text += "\nRunning restores, mounts or checks hold some history.";
+  for (const std::string& problem : report.problems) text += fmt::format("\nLeft for later: {}.", problem);
+  return text;
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  const CollectReport report =
+      co_await await_job(invocation.cluster(), CollectRequest{.dry_run = options.dry_run}, kPatience, show_steps());
+  invocation.print({{"dry_run", options.dry_run},
+                    {"deleted_objects", report.deleted_objects},
+                    {"deleted_bytes", report.deleted_bytes},
+                    {"hollowed_packs", report.hollowed_packs},
+                    {"hollowed_bytes", report.hollowed_bytes},
+                    {"uploaded_bytes", report.uploaded_bytes},
+                    {"downloaded_bytes", report.downloaded_bytes},
+                    {"live_objects", report.live_objects},
+                    {"pins", report.pins},
+                    {"deleted_groups", report.deleted_groups},
+                    {"problems", report.problems}},
+                   describe(report, options.dry_run));
+}
+
+const Registration kGc([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "gc", "Expire history and free its space now; this also runs by itself", run);
+  command.add_flag("--dry-run", options.dry_run, "Only say what would go");
+  add_examples(command, {"varve gc --dry-run", "varve gc"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,169 @@
+#include "collect/checker.h"
+
+#include "base/offload.h"
+#include "base/units.h"
+#include "collect/mark.h"
+#include "collect/trace.h"
+#include "history/moment.h"
+#include "timeline/walk.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kGroupsAtOnce = 8;
+constexpr size_t kMarkMemory = 64 * kMiB;
+constexpr size_t kPiecesInRead = 500'000;
+
+PackRange range_of(const Piece& piece) { return {piece.pack, piece.offset, piece.length}; }
+
+}  // namespace
+
+Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects) {
+  doing_ = "reading timelines";
+  Marks named(kMarkMemory, 0);
+  std::vector<const Catalogue*> walked;
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = catalogues[index];
+    Marks marks(kMarkMemory / kGroupsAtOnce, 0);
+    try {
+      co_await mark_timeline(archive_.bucket, catalogue.timeline, {}, marks);
+      walked.push_back(&catalogue);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+      report_.damage.push_back({.what = error.what(), .spoils = {{.group = catalogue.group.name}}});
+    }
+    named.add(marks);
+  });
+  for (const Catalogue& catalogue : catalogues) report_.groups.push_back(catalogue.group.name);
+
+  doing_ = "reading the directories of packs";
+  const Trace trace = co_await trace_bases(frames_, named, {}, 0);
+  needed_ = trace.needed.packs();
+  ObjectSet readable = needed_;
+  ObjectSet unreadable;
+  for (const auto& [pack, why] : trace.unreadable) {
+    unreadable_.insert(pack);
+    unreadable.add(pack);
+    // A base that no needed byte copies from is rightly gone. Only reading can tell.
+    if (named.packs().contains(pack) ||
+        co_await archive_.bucket.store.get_tail(pack_key(pack), 1, Urgency::kBackground))
+      note_damage(pack, why);
+  }
+  readable -= unreadable;
+  report_.packs = readable.size();
+  report_.timeline_objects = named.objects().size();
+
+  doing_ = "verifying packs";
+  ObjectSet suspected;
+  for (const PackId pack : suspects) {
+    if (readable.contains(pack)) suspected.add(pack);
+  }
+  co_await verify_packs(read_data ? readable : suspected);
+
+  std::set<PackId> doubted = unreadable_;
+  for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
+  if (!read_data && doubted.empty()) co_return;
+  Taint taint(frames_, std::move(doubted), unreadable_);
+  for (const Catalogue* catalogue : walked) co_await read_group(*catalogue, read_data ? nullptr : &taint);
+}
+
+Task<> Checker::verify_packs(const ObjectSet& packs) {
+  Semaphore memory{128 * kMiB};
+  co_await for_each_object(packs, 32, [&](PackId pack) -> Task<> {
+    try {
+      const auto room = co_await memory.acquire((co_await frames_.tail(pack))->directory.stored_size);
+      co_await frames_.verify(pack);
+    } catch (const PackError& error) {
+      note_damage(pack, error.what());
+    }
+  });
+}
+
+Task<> Checker::read_group(const Catalogue& catalogue, Taint* only) {
+  const std::string& group = catalogue.group.name;
+  std::vector<Wanted> wanted;
+  const auto on_pieces = [&](std::vector<Piece> pieces, Timestamp from) -> Task<> {
+    for (const Piece& piece : pieces) {
+      if (only == nullptr || co_await only->touches(range_of(piece))) wanted.push_back({piece, from});
+    }
+    co_await yield();
+    if (wanted.size() >= kPiecesInRead) co_await read_pieces(group, std::exchange(wanted, {}));
+  };
+  co_await walk_timeline(archive_.bucket, catalogue.timeline, {.pieces = on_pieces});
+  co_await read_pieces(group, std::move(wanted));
+}
+
+// Each failure names a pack. What may need that pack is set aside as spoiled, and the rest is read again.
+Task<> Checker::read_pieces(const std::string& group, std::vector<Wanted> wanted) {
+  co_await offload(Pool::kCompute, [&] {
+    std::ranges::sort(wanted);
+    wanted.erase(std::ranges::unique(wanted, {}, &Wanted::piece).begin(), wanted.end());
+  });
+  while (!wanted.empty()) {
+    std::vector<Piece> pieces(wanted.size());
+    std::ranges::transform(wanted, pieces.begin(), &Wanted::piece);
+    std::vector<bool> is_read(wanted.size());
+    PackId culprit;
+    try {
+      co_await archive_.packs.stream(pieces, [&](size_t index, Bytes content) -> Task<> {
+        is_read[index] = true;
+        report_.read_bytes += content.size();
+        if (index % 256 == 0)
+          doing_ = fmt::format("reading {}: {} so far", group, format_size(report_.read_bytes));
+        co_return;
+      });
+      co_return;
+    } catch (const PackError& error) {
+      culprit = error.pack();
+      note_damage(culprit, error.what());
+    }
+    std::vector<Wanted> left;
+    std::optional<Timestamp> from;
+    for (size_t index = 0; index < wanted.size(); ++index) {
+      if (index % 4096 == 0) co_await yield();
+      if (is_read[index]) continue;
+      if (co_await taint_of(culprit).touches(range_of(wanted[index].piece))) {
+        from = std::min(from.value_or(Timestamp::max()), wanted[index].from);
+      } else {
+        left.push_back(wanted[index]);
+      }
+    }
+    if (!from) throw Error(ErrorCode::kDamaged, "{} cannot be read: {}", group, damaged_.at(culprit).what);
+    auto& spoils = damaged_.at(culprit).spoils;
+    if (spoils.empty() || spoils.back().group != group) spoils.push_back({.group = group, .from = *from});
+    spoils.back().from = std::min(spoils.back().from, *from);
+    wanted = std::move(left);
+  }
+}
+
+Damage& Checker::note_damage(PackId pack, std::string what) {
+  return damaged_.try_emplace(pack, Damage{pack_key(pack), std::move(what)}).first->second;
+}
+
+Taint& Checker::taint_of(PackId pack) {
+  return taints_.try_emplace(pack, frames_, std::set{pack}, unreadable_).first->second;
+}
+
+Task<std::map<std::string, std::vector<ByteRange>>> Checker::spoiled_ranges(std::string group, PackId pack) {
+  Source source(archive_, std::move(group));
+  const auto moment = co_await Moment::open(source, {(co_await source.catalogue())->state.time});
+  std::map<std::string, std::vector<ByteRange>> by_volume;
+  co_await moment->scan_all({}, [&](Extents extents) -> Task<> {
+    for (const Extent& extent : extents) {
+      if (!co_await taint_of(pack).touches(range_of(extent.piece))) continue;
+      auto& ranges = by_volume[moment->volumes().at(extent.volume).name];
+      if (ranges.empty() || ranges.back().end() != extent.offset) ranges.push_back({extent.offset, 0});
+      ranges.back().length += extent.length;
+    }
+    co_await yield();
+  });
+  co_return by_volume;
+}
+
+CheckReport Checker::report() const {
+  CheckReport report = report_;
+  for (const auto& [pack, damage] : damaged_) report.damage.push_back(damage);
+  return report;
+}
+
+}  // namespace varve

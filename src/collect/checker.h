@@ -1,0 +1,55 @@
+// Finds out whether every retained point of some catalogues can be restored. It needs only the bucket, and
+// changes nothing.
+#pragma once
+
+#include "catalogue/catalogue.h"
+#include "collect/messages.h"
+#include "collect/taint.h"
+#include "history/archive.h"
+
+namespace varve {
+
+class Checker {
+ public:
+  // `doing` is kept up to date.
+  Checker(Bucket bucket, size_t memory, std::string& doing)
+      : archive_(bucket, memory), frames_(bucket, memory / 2, Urgency::kBackground), doing_(doing) {}
+
+  // Reads the timelines, the directories of their packs, and all of the packs in `suspects`. With
+  // `read_data`, it also checks every byte of every pack, and rebuilds every piece. Call it once.
+  Task<> run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects = {});
+
+  CheckReport report() const;
+
+  // For healing, once it has run.
+  std::map<PackId, Damage>& damaged_packs() { return damaged_; }
+  const std::set<PackId>& unreadable_packs() const { return unreadable_; }  // Those rightly gone too.
+  const ObjectSet& needed_packs() const { return needed_; }
+
+  // By volume: the ranges of the newest shipped moment that may need `pack`.
+  Task<std::map<std::string, std::vector<ByteRange>>> spoiled_ranges(std::string group, PackId pack);
+
+ private:
+  struct Wanted {
+    Piece piece;
+    Timestamp from;
+    auto operator<=>(const Wanted&) const = default;
+  };
+
+  Task<> verify_packs(const ObjectSet& packs);
+  Task<> read_group(const Catalogue& catalogue, Taint* only);
+  Task<> read_pieces(const std::string& group, std::vector<Wanted> wanted);
+  Damage& note_damage(PackId pack, std::string what);
+  Taint& taint_of(PackId pack);
+
+  Archive archive_;
+  FrameSource frames_;
+  std::string& doing_;
+  CheckReport report_;
+  ObjectSet needed_;
+  std::set<PackId> unreadable_;
+  std::map<PackId, Damage> damaged_;
+  std::map<PackId, Taint> taints_;
+};
+
+}  // namespace varve

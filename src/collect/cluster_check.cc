@@ -1,0 +1,166 @@
+#include "collect/cluster_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "catalogue/condemned.h"
+#include "catalogue/ownership.h"
+#include "collect/checker.h"
+#include "collect/damage.h"
+#include "hosts/orders.h"
+#include "ship/messages.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kGroupsAtOnce = 16;
+constexpr size_t kRangesInOrder = 50'000;
+constexpr Duration kPatience = 15s;
+
+class ClusterCheck {
+ public:
+  ClusterCheck(const Collector::Parts& parts, ClusterClient& cluster, std::string& doing)
+      : parts_(parts),
+        cluster_(cluster),
+        doing_(doing),
+        checker_(parts.bucket, parts.options.read_memory, doing) {}
+
+  Task<CheckReport> run(std::string only, bool read_data, std::set<PackId> suspects) {
+    doing_ = "reading catalogues";
+    co_await confirm_ownership(parts_.kv, parts_.bucket);
+    std::vector<std::string> groups = {only};
+    if (only.empty()) {
+      groups.clear();
+      for (const KvEntry& entry : (co_await parts_.kv.list(group_key(""))).entries)
+        groups.push_back(decode<GroupInfo>(entry.value).name);
+    }
+    renewals_.spawn(
+        repeat("renewing pins", kPinLifetime / 10, [this] { return for_each_pin<RenewPinRequest>(); }));
+    co_await parallel_for(groups.size(), kGroupsAtOnce,
+                          [&](size_t index) { return pin(groups[index], only.empty()); });
+    std::ranges::sort(catalogues_, {}, [](const Catalogue& catalogue) { return catalogue.group.name; });
+
+    const auto known = co_await load_damage(parts_.kv);
+    for (const auto& [pack, damage] : known) suspects.insert(pack);
+    co_await checker_.run(catalogues_, read_data, std::move(suspects));
+    co_await act(known);
+    CheckReport report = checker_.report();
+    report.damage.insert(report.damage.end(), damaged_catalogues_.begin(), damaged_catalogues_.end());
+    co_return report;
+  }
+
+  Task<> unpin() {
+    renewals_.cancel();
+    co_await for_each_pin<ReleasePinRequest>();
+  }
+
+ private:
+  template <class Request>
+  Task<> for_each_pin() {
+    co_await parallel_for(pins_.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+      co_await cluster_.call_any(Request{pins_[index]}, kPatience);
+    });
+  }
+
+  // It also makes sure that a reader of the store alone finds the group.
+  Task<> pin(std::string group, bool may_be_gone) {
+    const PinId pin{runtime().random() | 1};
+    Catalogue catalogue;
+    try {
+      catalogue = co_await cluster_.call_any(CatalogueRequest{group, pin}, kPatience);
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kNotFound && may_be_gone) co_return;
+      throw;
+    }
+    pins_.push_back(pin);
+    catalogues_.push_back(catalogue);
+    if (catalogue.state.position == Position{}) co_return;
+    try {
+      if ((co_await find_catalogue(parts_.bucket, group)).sequence + 1 < catalogue.sequence)
+        throw Error(ErrorCode::kDamaged, "the store has lost its newest catalogues");
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged && error.code() != ErrorCode::kNotFound) throw;
+      damaged_catalogues_.push_back(
+          {.key = catalogue_series(parts_.bucket, group).folder(),
+           .what = fmt::format("the catalogue of {}: {}; the group's next commit replaces it", group,
+                               error.what())});
+    }
+  }
+
+  Task<> act(const std::map<PackId, Damage>& known) {
+    doing_ = "healing";
+    ObjectSet unusable;
+    for (const PackId pack : checker_.unreadable_packs()) unusable.add(pack);
+    for (const auto& [pack, damage] : checker_.damaged_packs()) unusable.add(pack);
+    co_await Condemned(parts_.kv).add(std::move(unusable));
+    for (auto& [pack, damage] : checker_.damaged_packs()) {
+      spdlog::error("{}", damage.what);
+      for (SpoiledPoints& spoiled : damage.spoils) co_await heal(pack, spoiled);
+      co_await save_damage(parts_.kv, pack, damage);
+    }
+    for (const auto& [pack, damage] : known) {
+      if (checker_.needed_packs().contains(pack) && !checker_.damaged_packs().contains(pack) &&
+          !checker_.unreadable_packs().contains(pack))
+        co_await clear_damage(parts_.kv, pack);
+    }
+  }
+
+  Task<> heal(PackId pack, SpoiledPoints& spoiled) {
+    try {
+      // What is on its way to the store may lean on the pack too. That is now stored again instead.
+      co_await cluster_.call_leader(spoiled.group, WaitShippedRequest{.patience = kPatience}, 2 * kPatience);
+    } catch (const Error& error) {
+      spdlog::info("healing {}: {}", spoiled.group, error.what());
+    }
+    try {
+      uint64_t bytes = 0;
+      const auto by_volume = co_await checker_.spoiled_ranges(spoiled.group, pack);
+      for (const auto& [volume, ranges] : by_volume) spoiled.volumes.push_back(volume);
+      for (const auto& [volume, ranges] : by_volume) {
+        for (size_t first = 0; first < ranges.size(); first += kRangesInOrder) {
+          Order order{.kind = OrderKind::kRecopy};
+          for (const ByteRange& range :
+               std::span(ranges).subspan(first, std::min(kRangesInOrder, ranges.size() - first))) {
+            order.ranges.push_back({range.offset, range.length});
+            bytes += range.length;
+          }
+          co_await give_order(cluster_, spoiled.group, volume, std::move(order));
+        }
+      }
+      spoiled.healing = bytes == 0 ? "the present does not need it"
+                                   : fmt::format(
+                                         "{} were copied again from the primary, so points from now on are "
+                                         "whole",
+                                         format_size(bytes));
+    } catch (const Error& error) {
+      spoiled.healing =
+          fmt::format("new points are spoiled too, until `varve check` can heal them: {}", error.what());
+    }
+  }
+
+  const Collector::Parts& parts_;
+  ClusterClient& cluster_;
+  std::string& doing_;
+  Checker checker_;
+  std::vector<Catalogue> catalogues_;
+  std::vector<Damage> damaged_catalogues_;
+  std::vector<PinId> pins_;
+  Scope renewals_;
+};
+
+}  // namespace
+
+Task<CheckReport> check_and_heal(const Collector::Parts& parts, ClusterClient& cluster, std::string group,
+                                 bool read_data, std::set<PackId> suspects, std::string& doing) {
+  ClusterCheck check(parts, cluster, doing);
+  const Promise<CheckReport> outcome;
+  co_await deliver(check.run(std::move(group), read_data, std::move(suspects)), outcome);
+  try {
+    co_await check.unpin();
+  } catch (const Error& error) {
+    spdlog::warn("the pins of a check are left to expire: {}", error.what());
+  }
+  co_return co_await outcome.get();
+}
+
+}  // namespace varve

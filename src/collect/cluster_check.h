@@ -1,0 +1,14 @@
+// A check on a running cluster, which also acts on what it finds: a damaged pack is condemned, so that no new
+// point leans on it, and the ranges that the present still needs from it are copied again from the primary.
+#pragma once
+
+#include "collect/collector.h"
+#include "log/cluster_client.h"
+
+namespace varve {
+
+// All groups, if `group` is empty. `suspects` are verified whole even without `read_data`.
+Task<CheckReport> check_and_heal(const Collector::Parts& parts, ClusterClient& cluster, std::string group,
+                                 bool read_data, std::set<PackId> suspects, std::string& doing);
+
+}  // namespace varve

@@ -1,0 +1,210 @@
+#include "collect/collection.h"
+
+#include "base/offload.h"
+#include "collect/damage.h"
+#include "collect/hollower.h"
+#include "collect/mark.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kGroupsAtOnce = 8;
+constexpr Duration kThinPatience = 2min;
+constexpr Duration kLeaderPatience = 5s;
+constexpr uint64_t kMaxOpenedBytes = 32 * kGiB;
+
+}  // namespace
+
+Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Settings settings,
+                       std::string& doing)
+    : parts_(parts),
+      cluster_(cluster),
+      settings_(settings),
+      doing_(doing),
+      condemned_(parts.kv),
+      frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground),
+      needed_(parts.options.mark_memory, seed_) {}
+
+Task<CollectReport> Collection::run() {
+  Kv& kv = parts_.kv;
+  doing_ = "applying retention";
+  const uint32_t era = co_await confirm_ownership(kv, parts_.bucket);
+  report_.deleted_groups = co_await bury_deleted_groups(kv, parts_.bucket, era, settings_.dry_run);
+  const std::map<GroupId, Timeline> thinned = co_await thin();
+
+  doing_ = "marking";
+  co_await ask_open_objects();
+  co_await condemned_.refresh();
+  const ObjectSet condemned_before = condemned_.objects();
+  Roots roots = co_await load_roots(kv);
+  report_.pins = roots.pinned.size();
+  if (settings_.dry_run) {
+    for (Catalogue& catalogue : roots.catalogues) {
+      if (thinned.contains(catalogue.group.id)) catalogue.timeline = thinned.at(catalogue.group.id);
+      if (std::ranges::count(report_.deleted_groups, catalogue.group.name) > 0) catalogue.timeline = {};
+    }
+  }
+  co_await mark(roots);
+
+  doing_ = "looking for garbage";
+  Inventory inventory(parts_.bucket);
+  co_await inventory.list(needed_);
+  co_await ask_open_objects();  // A node may have started since.
+  ObjectSet doomed = inventory.unneeded(needed_, open_);
+  Hollower hollower(parts_, live_nodes_, report_);
+  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
+  std::vector<StoredObject> garbage = co_await inventory.find(doomed, condemned_before);
+
+  if (!settings_.dry_run) {
+    doing_ = "condemning";
+    ObjectSet condemning = doomed;
+    condemning += hollower.chosen();
+    co_await condemned_.add(std::move(condemning));
+    if (!garbage.empty() || hollower.chosen().size() > 0) {
+      // From here on no commit can begin to need any of those. Some may have begun since the first mark.
+      roots = co_await load_roots(kv);
+      co_await mark(roots);
+      std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
+      co_await secure_roots(kv, parts_.bucket, roots);
+      doing_ = "sweeping";
+      std::vector<std::string> keys;
+      for (const StoredObject& object : garbage) keys.push_back(object.key());
+      if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
+      doing_ = "hollowing half-dead packs";
+      co_await hollower.hollow(needed_);
+    }
+    co_await prune_catalogues(kv, parts_.bucket, roots);
+    for (const auto& [pack, damage] : co_await load_damage(kv)) {
+      if (doomed.contains(pack) && !needed_.contains(pack)) co_await clear_damage(kv, pack);
+    }
+  } else {
+    hollower.report_estimates();
+  }
+  report_.stored_bytes = inventory.stored_bytes();
+  report_.live_objects = needed_.packs().size() + needed_.objects().size();
+  report_.deleted_objects = garbage.size();
+  for (const StoredObject& object : garbage) report_.deleted_bytes += object.size;
+  co_return report_;
+}
+
+ObjectSet Collection::needed_packs() const {
+  ObjectSet packs = needed_.packs();
+  packs -= unreadable_;
+  return packs;
+}
+
+Task<> Collection::ask_open_objects() {
+  std::vector<Address> nodes;
+  for (const auto& [name, node] : parts_.directory.nodes().all()) nodes.push_back(node.address);
+  live_nodes_.clear();
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      OpenObjects open = co_await parts_.rpc.call(nodes[index], OpenObjectsRequest{}, 2s);
+      open_.push_back(std::move(open));
+      live_nodes_.push_back(nodes[index]);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): what it has open counts as orphans, safely.
+    }
+  });
+}
+
+// A group that cannot be thinned now only keeps more than it must.
+Task<std::map<GroupId, Timeline>> Collection::thin() {
+  std::vector<GroupInfo> groups;
+  for (const KvEntry& entry : (co_await parts_.kv.list(group_key(""))).entries)
+    groups.push_back(decode<GroupInfo>(entry.value));
+  std::map<GroupId, Timeline> thinned;
+  co_await parallel_for(groups.size(), 4 * kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const GroupInfo& group = groups[index];
+    try {
+      co_await cluster_.locate(group.name, kLeaderPatience);
+      const auto reply =
+          co_await cluster_.call_leader(group.name, ThinRequest{.dry_run = settings_.dry_run}, kThinPatience);
+      if (reply.timeline) thinned[group.id] = *reply.timeline;
+      if (!reply.trouble.empty()) throw Error(ErrorCode::kFailed, "{}", reply.trouble);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kNotFound)
+        report_.problems.push_back(
+            fmt::format("retention was not applied to {}: {}", group.name, error.what()));
+    }
+  });
+  co_return thinned;
+}
+
+Task<EncodedMarks> Collection::mark_elsewhere(MarkRequest request, size_t turn) {
+  if (!live_nodes_.empty()) {
+    const Address node = live_nodes_[turn % live_nodes_.size()];
+    const auto watch = [&]() -> Task<EncodedMarks> {
+      co_await cluster_.watch_alive(node);
+      co_return EncodedMarks{};
+    };
+    try {
+      co_return co_await race(parts_.rpc.call(node, request, 24h, Lane::kBulk), watch());
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+    }
+  }
+  co_return co_await answer_mark(parts_.bucket, std::move(request));
+}
+
+Task<> Collection::mark(const Roots& roots) {
+  std::vector<std::pair<std::string, MarkRequest>> requests;
+  const auto want = [&](const GroupInfo& group, const Timeline& timeline, Position after) {
+    const bool is_new = marked_.emplace(encode(timeline).text()).second;
+    if (is_new) requests.emplace_back(group.name, MarkRequest{timeline, after, seed_});
+  };
+  // Each commit since the last mark was derived from the catalogue that it saw. A pin may be older.
+  for (const Catalogue& catalogue : roots.catalogues) {
+    want(catalogue.group, catalogue.timeline,
+         std::exchange(marked_until_[catalogue.group.id], catalogue.timeline.end.position));
+  }
+  for (const auto& [group, timeline] : roots.pinned) want(group, timeline, {});
+
+  Marks named = needed_.fresh();
+  Semaphore adding{1};
+  co_await parallel_for(
+      requests.size(), std::max<size_t>(kGroupsAtOnce, live_nodes_.size()), [&](size_t index) -> Task<> {
+        EncodedMarks marks;
+        try {
+          marks = co_await mark_elsewhere(requests[index].second, index);
+        } catch (const Error& error) {
+          throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
+                      requests[index].first, error.what());
+        }
+        const auto alone = co_await adding.acquire();
+        co_await offload(Pool::kCompute, [&] { named.add(marks); });
+      });
+
+  const Trace trace = co_await trace_bases(
+      frames_, named, [&](PackId base) { return is_sparse(base, named); },
+      settings_.looks_inside_packs ? kMaxOpenedBytes : 0);
+  co_await accept_unreadable(trace, named);
+  report_.downloaded_bytes += trace.opened_bytes;
+  co_await offload(Pool::kCompute, [&] { needed_.add(trace.needed); });
+}
+
+Task<bool> Collection::is_sparse(PackId pack, const Marks& named) {
+  if (named.cells(pack) == nullptr) co_return false;
+  try {
+    const auto tail = co_await frames_.tail(pack);
+    co_return Hollower::is_sparse(named, pack, tail->directory);
+  } catch (const PackError&) {
+    co_return false;
+  }
+}
+
+// The bases of a pack whose directory cannot be read are unknown. That is fine for one that an earlier
+// collection deleted, or that is known to be lost. Anything else may be a passing fault.
+Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
+  if (trace.unreadable.empty()) co_return;
+  co_await condemned_.refresh();
+  const auto damaged = co_await load_damage(parts_.kv);
+  for (const auto& [pack, why] : trace.unreadable) {
+    unreadable_.add(pack);
+    if (damaged.contains(pack)) continue;
+    const bool was_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack) &&
+                           !co_await parts_.bucket.store.get_tail(pack_key(pack), 1, Urgency::kBackground);
+    if (!was_swept) throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`", why);
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,54 @@
+// One collection: thin, mark, condemn, mark again, publish, sweep. See docs/design/collection.md.
+//
+// It keeps nothing between runs, and may die or pause at any step.
+#pragma once
+
+#include "catalogue/condemned.h"
+#include "collect/collector.h"
+#include "collect/inventory.h"
+#include "collect/roots.h"
+#include "collect/trace.h"
+#include "log/cluster_client.h"
+
+namespace varve {
+
+class Collection {
+ public:
+  struct Settings {
+    bool dry_run = false;
+    bool looks_inside_packs = true;  // Fetches frames to find half-dead packs, and hollows those.
+  };
+
+  // `doing` is kept up to date.
+  Collection(const Collector::Parts& parts, ClusterClient& cluster, Settings settings, std::string& doing);
+
+  Task<CollectReport> run();
+
+  // The packs that retained points need, once run() has returned.
+  ObjectSet needed_packs() const;
+
+ private:
+  Task<> ask_open_objects();
+  Task<std::map<GroupId, Timeline>> thin();
+  Task<> mark(const Roots& roots);
+  Task<EncodedMarks> mark_elsewhere(MarkRequest request, size_t turn);
+  Task<bool> is_sparse(PackId pack, const Marks& named);
+  Task<> accept_unreadable(const Trace& trace, const Marks& named);
+
+  const Collector::Parts& parts_;
+  ClusterClient& cluster_;
+  Settings settings_;
+  std::string& doing_;
+  uint64_t seed_ = runtime().random();
+  Condemned condemned_;
+  FrameSource frames_;
+  std::vector<Address> live_nodes_;
+  std::vector<OpenObjects> open_;
+  std::map<GroupId, Position> marked_until_;
+  std::set<std::string> marked_;  // Encoded timelines.
+  Marks needed_;
+  ObjectSet unreadable_;
+  CollectReport report_;
+};
+
+}  // namespace varve

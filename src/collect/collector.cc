@@ -1,0 +1,193 @@
+#include "collect/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "collect/cluster_check.h"
+#include "collect/collection.h"
+#include "collect/damage.h"
+#include "collect/hollower.h"
+#include "collect/jobs.h"
+#include "collect/mark.h"
+#include "collect/turn.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kStatusKey = "collection/status";
+
+// Collections come several times within the shortest `keep_all`.
+constexpr Duration kLeastPause = 3s;
+constexpr Duration kLongestPause = 1h;
+constexpr int kCollectionsInRetention = 10;
+
+constexpr Duration kScrubCycle = 30 * 24h;
+constexpr size_t kMaxProblemsKept = 20;
+
+class NodeCollector : public Collector {
+ public:
+  explicit NodeCollector(Parts parts)
+      : parts_(std::move(parts)),
+        cluster_(parts_.rpc, {parts_.directory.address_of(parts_.self)}),
+        pins_(parts_.kv) {
+    RpcServer& server = parts_.server;
+    server.handle<CollectRequest>({Role::kAdmin}, [this](const Identity&, CollectRequest request) {
+      return collections_.follow(
+          request.token, [this, request](std::string& doing) { return collect_now(request.dry_run, doing); });
+    });
+    server.handle<CheckRequest>(
+        {Role::kAdmin, Role::kOperator}, [this](const Identity&, const CheckRequest& request) {
+          return checks_.follow(request.token, [this, request](std::string& doing) {
+            return check_and_heal(parts_, cluster_, request.group, request.read_data, {}, doing);
+          });
+        });
+    server.handle<CollectorStatusRequest>(
+        {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
+        [this](const Identity&, CollectorStatusRequest) { return load_collector_status(parts_.kv); });
+    server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<EncodedMarks> {
+      const auto room = co_await marking_.acquire();
+      co_return co_await answer_mark(parts_.bucket, std::move(request));
+    });
+    tasks_.spawn(repeat("dropping stale pins", kPinLifetime / 5, [this] { return pins_.reap(); }));
+    if (parts_.options.automatic)
+      tasks_.spawn(repeat("collecting", 1s, [this] { return collect_when_due(); }));
+  }
+
+ private:
+  Task<Versioned<CollectorStatus>> load_status() {
+    return load<CollectorStatus>(parts_.kv, std::string(kStatusKey));
+  }
+
+  Task<> in_turn(std::function<Task<>()> work) {
+    const auto alone = co_await collecting_.acquire();
+    co_await with_turn(parts_.kv, parts_.self, std::move(work));
+  }
+
+  Task<CollectReport> collect_now(bool dry_run, std::string& doing) {
+    CollectReport report;
+    doing = "waiting for another collection";
+    co_await in_turn([&]() -> Task<> {
+      Collection collection(parts_, cluster_, {.dry_run = dry_run}, doing);
+      if (dry_run) {
+        report = co_await collection.run();
+        co_return;
+      }
+      CollectorStatus status = (co_await load_status()).value;
+      report = co_await run_and_note(collection, true, status);
+      co_await save(std::move(status));
+    });
+    co_return report;
+  }
+
+  Task<CollectReport> run_and_note(Collection& collection, bool looks_inside, CollectorStatus& status) {
+    const Instant began = now();
+    const CollectReport report = co_await collection.run();
+    status.last_collection = runtime().wall_time();
+    status.last_report = report;
+    status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));
+    status.trouble.clear();
+    status.took = now() - began;
+    if (looks_inside) {
+      status.last_look_inside = runtime().wall_time();
+      status.looked_at_bytes = report.downloaded_bytes;
+    }
+    spdlog::info("collected in {}: {} stored, {} deleted, {} freed inside packs for {} of uploads",
+                 format_rough_duration(status.took), format_size(report.stored_bytes),
+                 format_size(report.deleted_bytes), format_size(report.hollowed_bytes),
+                 format_size(report.uploaded_bytes));
+    co_return report;
+  }
+
+  Task<> save(CollectorStatus status) {
+    co_await parts_.kv.commit({.changes = {{std::string(kStatusKey), encode(status)}}});
+  }
+
+  Duration usual_pause() {
+    Duration pause = kLongestPause;
+    for (const auto& [name, group] : parts_.directory.groups().all())
+      pause = std::min(pause, group.policy.keep_all / kCollectionsInRetention);
+    return std::max(pause, kLeastPause);
+  }
+
+  // Each node counts from when it saw the last collection end, so no clocks are compared.
+  Task<> collect_when_due() {
+    if (now() < last_seen_ + usual_pause()) co_return;
+    const auto last = co_await load_status();
+    const bool is_news = std::exchange(last_revision_, last.revision) != last.revision;
+    if (is_news) last_seen_ = now();
+    if (is_news || now() < last_seen_ + last.value.took / 2) co_return;
+    co_await in_turn([&]() -> Task<> {
+      if ((co_await load_status()).revision == last.revision) co_await collect_and_scrub(last.value);
+    });
+    last_revision_ = (co_await load_status()).revision;
+    last_seen_ = now();
+  }
+
+  Task<> collect_and_scrub(CollectorStatus status) {
+    const bool looks_inside = to_seconds(std::chrono::abs(runtime().wall_time() - status.last_look_inside)) >=
+                              static_cast<double>(status.looked_at_bytes) / collection_rate(parts_.options);
+    std::string doing;
+    std::set<PackId> suspects;
+    bool met_damage = false;
+    try {
+      Collection collection(parts_, cluster_, {.looks_inside_packs = looks_inside}, doing);
+      co_await run_and_note(collection, looks_inside, status);
+      suspects = co_await scrub(collection.needed_packs(), status);
+    } catch (const Error& error) {
+      spdlog::warn("collecting: {}", error.what());
+      status.trouble = error.what();
+      met_damage = error.code() == ErrorCode::kDamaged;
+    }
+    co_await save(std::move(status));
+    if (met_damage || !suspects.empty())
+      co_await check_and_heal(parts_, cluster_, {}, false, std::move(suspects), doing);
+  }
+
+  // Verifies the next few packs, so that all get their turn in kScrubCycle. Returns those that are damaged.
+  Task<std::set<PackId>> scrub(const ObjectSet& packs, CollectorStatus& status) {
+    const double share = to_seconds(usual_pause() + status.took) / to_seconds(kScrubCycle);
+    auto left = static_cast<uint64_t>(std::ceil(share * static_cast<double>(packs.size())));
+    const auto known = co_await load_damage(parts_.kv);
+    std::set<PackId> damaged;
+    for (const uint64_t writer : packs.writers()) {
+      if (writer < status.scrubbed_until.writer) continue;
+      for (const PackId pack : packs.of_writer(writer)) {
+        if (pack <= status.scrubbed_until || known.contains(pack)) continue;
+        if (left-- == 0) co_return damaged;
+        try {
+          co_await verify_pack(parts_.bucket, pack, Urgency::kBackground);
+        } catch (const PackError&) {
+          damaged.insert(pack);
+        }
+        status.scrubbed_until = pack;
+      }
+    }
+    status.scrubbed_until = {};
+    co_return damaged;
+  }
+
+  Parts parts_;
+  ClusterClient cluster_;
+  PinReaper pins_;
+  Semaphore collecting_{1};
+  Semaphore marking_{3};
+  Revision last_revision_;
+  Instant last_seen_ = now();
+  Jobs<CollectReport> collections_;
+  Jobs<CheckReport> checks_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Collector> Collector::start(Parts parts) {
+  return std::make_unique<NodeCollector>(std::move(parts));
+}
+
+Task<CollectorStatus> load_collector_status(Kv& kv) {
+  CollectorStatus status = (co_await load<CollectorStatus>(kv, std::string(kStatusKey))).value;
+  for (auto& [pack, damage] : co_await load_damage(kv)) status.damage.push_back(std::move(damage));
+  co_return status;
+}
+
+}  // namespace varve

@@ -1,0 +1,103 @@
+#include "collect/hollow.h"
+
+#include "base/offload.h"
+#include "base/scope.h"
+#include "collect/trace.h"
+
+namespace varve {
+namespace {
+
+constexpr int kCompressionLevel = 9;
+constexpr size_t kFramesAtOnce = 2;
+
+// About what a step takes once it is compressed, counted in literal bytes before they are.
+constexpr double kStepWeight = 8;
+
+Frame keep_only(const FrameEntry& entry, const Frame& frame, const Cells& wanted) {
+  const auto literals = std::make_shared<std::vector<uint8_t>>();
+  Frame kept;
+  const auto zeros_until = [&](uint32_t end) {
+    if (const uint32_t start = kept.length(); start < end)
+      kept.steps.push_back({.start = start, .length = end - start, .source = Step::kZeros});
+  };
+  for (const Cells::Run run : trace_frame(entry, frame, wanted).runs_in(entry.content)) {
+    zeros_until(run.offset);
+    frame.for_each_step(run.offset, run.length, [&](Step step) {
+      if (step.source == Step::kLiteral) {
+        const ByteView bytes = frame.literals.subspan(step.from, step.length);
+        step.from = static_cast<uint32_t>(literals->size());
+        literals->insert(literals->end(), bytes.begin(), bytes.end());
+      }
+      kept.steps.push_back(step);
+      return true;
+    });
+  }
+  zeros_until(frame.length());
+  kept.literals = *literals;
+  kept.literals_owner = literals;
+  return kept;
+}
+
+double weight(const Frame& frame) {
+  return static_cast<double>(frame.literals.size()) + kStepWeight * static_cast<double>(frame.steps.size());
+}
+
+// This replaces the only copy, so it is opened again and compared with the old one first.
+void require_same(const FrameEntry& entry, const Frame& old, const Frame& made, const Cells& wanted) {
+  for (const Cells::Run run : wanted.runs_in(entry.content)) {
+    old.for_each_step(run.offset, run.length, [&](const Step& before) {
+      return made.for_each_step(before.start, before.length, [&](const Step& after) {
+        const uint32_t from = before.from + (after.start - before.start);
+        const bool is_same = after.source == before.source &&
+                             (after.source == Step::kLiteral
+                                  ? std::ranges::equal(made.literals.subspan(after.from, after.length),
+                                                       old.literals.subspan(from, after.length))
+                                  : !after.is_copy() || after.from == from);
+        if (!is_same) throw Error(ErrorCode::kFailed, "hollowing {} would change it", entry.content.pack);
+        return true;
+      });
+    });
+  }
+}
+
+}  // namespace
+
+Task<HollowPack> HollowPack::fetch(Bucket bucket, PackId pack) {
+  PackTail tail = co_await fetch_tail(bucket, pack, Urgency::kBackground);
+  const ByteRange whole{0, tail.directory.stored_size};
+  std::optional<Bytes> stored = tail.find(whole);
+  if (!stored) stored = co_await fetch_range(bucket, pack, whole, Urgency::kBackground);
+  co_return HollowPack(bucket.key, pack, std::move(tail.directory), *std::move(stored));
+}
+
+Task<uint64_t> HollowPack::estimate(const Marks& needed) const {
+  const Cells wanted = cells_of(needed, pack_, directory_);
+  uint64_t total = size() - directory_.hooks.end();
+  co_await parallel_for(directory_.frames.size(), kFramesAtOnce, [&](size_t index) -> Task<> {
+    const FrameEntry& entry = directory_.frames[index];
+    const double share = co_await offload(Pool::kCompute, [&] {
+      const Frame frame = open_frame(key_, entry, stored_frame(entry));
+      return weight(keep_only(entry, frame, wanted)) / weight(frame);
+    });
+    total += static_cast<uint64_t>(std::min(share, 1.0) * static_cast<double>(entry.stored.length));
+  });
+  co_return total;
+}
+
+Task<Chain> HollowPack::hollow(const Marks& needed) const {
+  const Cells wanted = cells_of(needed, pack_, directory_);
+  std::vector<SealedFrame> frames(directory_.frames.size());
+  co_await parallel_for(frames.size(), kFramesAtOnce, [&](size_t index) {
+    return offload(Pool::kCompute, [&, index] {
+      const FrameEntry& entry = directory_.frames[index];
+      const Frame old = open_frame(key_, entry, stored_frame(entry));
+      const Bytes stored = seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel);
+      require_same(entry, old, open_frame(key_, entry, stored), trace_frame(entry, old, wanted));
+      frames[index] = {entry.content, entry.bases,
+                       stored.size() < entry.stored.length ? stored : stored_frame(entry)};
+    });
+  });
+  co_return assemble_pack(key_, frames);
+}
+
+}  // namespace varve

@@ -1,0 +1,39 @@
+// Frees the dead part of a pack without moving the rest.
+//
+// A piece names its place in a pack's content, not in its stored bytes. So a pack can be stored again with
+// zeros for what nothing needs, and no timeline or delta has to change. The pack is condemned first, so
+// what is needed of it only shrinks: whichever version lands last, however late, has all of that.
+#pragma once
+
+#include "collect/marks.h"
+#include "pack/pack_file.h"
+
+namespace varve {
+
+class HollowPack {
+ public:
+  // Fetches the pack. Throws PackError if it is missing or damaged.
+  static Task<HollowPack> fetch(Bucket bucket, PackId pack);
+
+  uint64_t size() const { return stored_.size(); }
+
+  // About what hollow() would take, without the work of compressing it.
+  Task<uint64_t> estimate(const Marks& needed) const;
+
+  Task<Chain> hollow(const Marks& needed) const;
+
+ private:
+  HollowPack(const Key& key, PackId pack, PackDirectory directory, Bytes stored)
+      : key_(key), pack_(pack), directory_(std::move(directory)), stored_(std::move(stored)) {}
+
+  Bytes stored_frame(const FrameEntry& entry) const {
+    return stored_.slice(entry.stored.offset, entry.stored.length);
+  }
+
+  Key key_;
+  PackId pack_;
+  PackDirectory directory_;
+  Bytes stored_;
+};
+
+}  // namespace varve

@@ -1,0 +1,48 @@
+// Picks the half-dead packs that are worth storing again, and does that behind all new writes.
+#pragma once
+
+#include "collect/collector.h"
+#include "pack/frame_source.h"
+#include "ship/messages.h"
+
+namespace varve {
+
+// What collection may upload, and what it may download by itself.
+double collection_rate(const CollectOptions& options);
+
+class Hollower {
+ public:
+  Hollower(const Collector::Parts& parts, const std::vector<Address>& nodes, CollectReport& report)
+      : parts_(parts), nodes_(nodes), report_(report) {}
+
+  // Whether so little of the pack's content is in `marks` that it may pay to look inside.
+  static bool is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory);
+
+  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
+  ObjectSet chosen() const;
+
+  // The chosen packs must be condemned, and `needed` marked since then.
+  Task<> hollow(const Marks& needed);
+
+  // For a dry run, in place of hollow().
+  void report_estimates();
+
+ private:
+  struct Choice {
+    PackId pack;
+    uint64_t size = 0;
+    uint64_t estimate = 0;
+  };
+
+  Task<bool> uplink_is_full() const;
+  Task<> hollow_one(const Choice& choice, const Marks& needed);
+
+  const Collector::Parts& parts_;
+  const std::vector<Address>& nodes_;
+  CollectReport& report_;
+  std::vector<Choice> chosen_;
+  Semaphore memory_{96 * kMiB};
+  Instant next_upload_;
+};
+
+}  // namespace varve

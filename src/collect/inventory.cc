@@ -1,0 +1,111 @@
+#include "collect/inventory.h"
+
+#include "catalogue/writer_id.h"
+#include "collect/mark.h"
+#include "pack/pack_file.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kPacksFolder = "packs/";
+constexpr std::string_view kTimelinesFolder = "timelines/";
+
+constexpr uint64_t kObjectsInListing = 200'000;
+
+// What is past these is left for the next collection.
+constexpr size_t kMaxGarbage = 1'000'000;
+constexpr size_t kMaxProbes = 5'000;
+
+}  // namespace
+
+Task<> Inventory::list(const Marks& needed) {
+  int digits = 0;
+  for (uint64_t size = needed.packs().size() + needed.objects().size();
+       size > kObjectsInListing && digits < 2; size /= 16)
+    ++digits;
+  const size_t parts = size_t{1} << 4 * digits;
+  co_await parallel_for(2 * parts, 2, [&](size_t part) {
+    const std::string_view folder = part < parts ? kPacksFolder : kTimelinesFolder;
+    return list_prefix(
+        digits == 0 ? std::string(folder) : fmt::format("{}{:0{}x}", folder, part % parts, digits), needed);
+  });
+}
+
+Task<> Inventory::list_prefix(std::string prefix, const Marks& needed) {
+  const bool is_pack = prefix.starts_with(kPacksFolder);
+  size_t count = 0;
+  for (const ListedObject& object : co_await bucket_.store.list(prefix)) {
+    if (++count % 256 == 0) co_await yield();
+    const auto id = parse_pack_key(
+        is_pack ? object.key : fmt::format("{}{}", kPacksFolder, object.key.substr(kTimelinesFolder.size())));
+    if (!id) continue;
+    if (!is_ours_.contains(id->writer)) is_ours_[id->writer] = is_our_writer(bucket_.key, id->writer);
+    if (!is_ours_[id->writer]) continue;
+    stored_bytes_ += object.size;
+    if (!needed.contains(*id) && unmarked_.size() < kMaxGarbage) unmarked_[*id] = {*id, is_pack, object.size};
+  }
+}
+
+ObjectSet Inventory::unneeded(const Marks& needed, const std::vector<OpenObjects>& open) const {
+  ObjectSet known = needed.packs();
+  known += needed.objects();
+  ObjectSet all = known;
+  for (const auto& [id, listed] : unmarked_) all.add(id);
+
+  // A writer that did not answer has ended, or will have to store its open objects again.
+  std::map<uint64_t, uint32_t> ends;
+  for (const OpenObjects& node : open) {
+    uint32_t& end = ends.try_emplace(node.first.writer, node.first.serial).first->second;
+    end = std::min(end, node.first.serial);
+    for (const ObjectId id : node.others) known.add(id);
+  }
+  for (const uint64_t writer : all.writers()) ends.try_emplace(writer, all.last_serial(writer) + 1);
+
+  ObjectSet drawn;
+  for (const auto& [writer, end] : ends) drawn.add_before({writer, end});
+  drawn -= known;
+  return drawn;
+}
+
+Task<std::optional<StoredObject>> Inventory::probe(PackId id) const {
+  if (const auto listed = unmarked_.find(id); listed != unmarked_.end()) {
+    const bool exists =
+        (co_await bucket_.store.get_tail(listed->second.key(), 1, Urgency::kBackground)).has_value();
+    co_return exists ? std::optional(listed->second) : std::nullopt;
+  }
+  try {
+    co_return StoredObject{id, true,
+                           (co_await fetch_tail(bucket_, id, Urgency::kBackground)).directory.stored_size};
+  } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): no pack has this id.
+  }
+  const auto object = co_await bucket_.store.get(timeline_key(id), Urgency::kBackground);
+  co_return object ? std::optional(StoredObject{id, false, object->size()}) : std::nullopt;
+}
+
+Task<std::vector<StoredObject>> Inventory::find(const ObjectSet& ids, const ObjectSet& swept_before) const {
+  std::vector<StoredObject> found;
+  ObjectSet unlisted = ids;
+  unlisted -= swept_before;
+  ObjectSet listed;
+  ObjectSet doubtful;
+  size_t doubts = 0;
+  for (const auto& [id, object] : unmarked_) {
+    listed.add(id);
+    if (!ids.contains(id)) continue;
+    if (swept_before.contains(id) && ++doubts <= kMaxProbes) {
+      doubtful.add(id);
+    } else {
+      found.push_back(object);
+    }
+  }
+  unlisted -= listed;
+  if (unlisted.size() <= kMaxProbes) doubtful += unlisted;
+  co_await for_each_object(doubtful, 64, [&](PackId id) -> Task<> {
+    if (const auto object = co_await probe(id)) found.push_back(*object);
+  });
+  co_return found;
+}
+
+std::string StoredObject::key() const { return is_pack ? pack_key(id) : timeline_key(id); }
+
+}  // namespace varve

@@ -1,0 +1,18 @@
+// The first half of marking: what a timeline names. trace.h follows that into the bases of deltas.
+#pragma once
+
+#include "collect/messages.h"
+#include "format/bucket.h"
+#include "timeline/timeline.h"
+
+namespace varve {
+
+// As walk_timeline(). Throws kDamaged if it cannot see all of it.
+Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks);
+
+Task<EncodedMarks> answer_mark(Bucket bucket, MarkRequest request);
+
+// Calls `visit` with every id, `limit` at a time.
+Task<> for_each_object(const ObjectSet& ids, size_t limit, std::function<Task<>(PackId)> visit);
+
+}  // namespace varve

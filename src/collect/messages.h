@@ -1,0 +1,96 @@
+// Collections and checks. Any node runs them.
+#pragma once
+
+#include "collect/marks.h"
+#include "net/rpc.h"
+#include "timeline/timeline.h"
+
+namespace varve {
+
+// In a dry run, what would be done.
+struct CollectReport {
+  uint64_t live_objects = 0;
+  uint64_t stored_bytes = 0;  // Of packs and timelines, as listed before the sweep.
+  uint64_t deleted_objects = 0;
+  uint64_t deleted_bytes = 0;
+  uint64_t hollowed_packs = 0;
+  uint64_t hollowed_bytes = 0;    // Freed inside them.
+  uint64_t uploaded_bytes = 0;    // To do that.
+  uint64_t downloaded_bytes = 0;  // To find their dead parts.
+  uint64_t pins = 0;
+  std::vector<std::string> deleted_groups;
+  std::vector<std::string> problems;  // What was left as it is, and why.
+};
+
+struct SpoiledPoints {
+  std::string group;
+  Timestamp from;                    // No earlier point needs the damaged part.
+  std::vector<std::string> volumes;  // Those whose newest point needs it too.
+  std::string healing;               // What was done about those.
+};
+
+struct Damage {
+  std::string key;  // In the bucket.
+  std::string what;
+  std::vector<SpoiledPoints> spoils;
+};
+
+struct CheckReport {
+  std::vector<std::string> groups;
+  uint64_t packs = 0;
+  uint64_t timeline_objects = 0;
+  uint64_t read_bytes = 0;  // Host bytes that were read back, and matched their checksums.
+  std::vector<Damage> damage;
+};
+
+// A long job is asked for again and again with the same random `token`, until its report comes. It throws
+// what the job throws. See await_job().
+template <class Report>
+struct JobState {
+  std::string doing;
+  std::optional<Report> report;
+  std::string unreachable;  // Set if it has failed for want of etcd or the store.
+};
+
+struct CollectRequest {
+  static constexpr std::string_view kMethod = "collect.run";
+  using Reply = JobState<CollectReport>;
+  uint64_t token = 0;
+  bool dry_run = false;
+};
+
+struct CheckRequest {
+  static constexpr std::string_view kMethod = "collect.check";
+  using Reply = JobState<CheckReport>;
+  uint64_t token = 0;
+  std::string group;  // All, if empty.
+  bool read_data = false;
+};
+
+// What the last collection did, and the damage that checks and scrubs have found and that is still needed.
+struct CollectorStatus {
+  std::optional<Timestamp> last_collection;
+  CollectReport last_report;
+  std::string trouble;  // Why the last attempt failed, if it did.
+  Duration took{};
+  Timestamp last_look_inside;    // For half-dead packs,
+  uint64_t looked_at_bytes = 0;  // and what that downloaded.
+  PackId scrubbed_until;
+  std::vector<Damage> damage;
+};
+
+struct CollectorStatusRequest {
+  static constexpr std::string_view kMethod = "collect.status";
+  using Reply = CollectorStatus;
+};
+
+// Between nodes, to share the work: mark_timeline().
+struct MarkRequest {
+  static constexpr std::string_view kMethod = "collect.mark";
+  using Reply = EncodedMarks;
+  Timeline timeline;
+  Position after;
+  uint64_t seed = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,101 @@
+#include "collect/roots.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kGroupsAtOnce = 8;
+
+Task<std::vector<Catalogue>> load_catalogues(Kv& kv) {
+  std::vector<Catalogue> catalogues;
+  for (const KvEntry& entry : (co_await kv.list(catalogue_key(""))).entries)
+    catalogues.push_back(decode<CatalogueRecord>(entry.value).catalogue);
+  co_return catalogues;
+}
+
+// Returns whether the group was gone, and still had history.
+Task<bool> bury(Kv& kv, Bucket bucket, uint32_t era, GroupInfo group, bool dry_run) {
+  while (true) {
+    auto [record, revision] = co_await load_checked_record(kv, bucket, group.name);
+    const auto listed = co_await load<GroupInfo>(kv, group_key(group.name));
+    if (record.catalogue.deleted || record.catalogue.group.id != group.id || listed.value.id == group.id)
+      co_return false;
+    if (dry_run) co_return true;
+    co_await publish(bucket, record.catalogue);
+    record.catalogue = {
+        .sequence = next_sequence(record.catalogue.sequence, era), .group = group, .deleted = true};
+    if (co_await kv.commit(
+            {.expect = {{catalogue_key(group.name), revision}, {group_key(group.name), listed.revision}},
+             .changes = {{catalogue_key(group.name), encode(record)},
+                         {bookmarks_key(group.id), std::nullopt}}})) {
+      co_await publish(bucket, record.catalogue);
+      co_return true;
+    }
+  }
+}
+
+}  // namespace
+
+Task<Roots> load_roots(Kv& kv) {
+  Roots roots{co_await load_catalogues(kv)};
+  for (const KvEntry& entry : (co_await kv.list(std::string(kPinsPrefix))).entries) {
+    for (auto& held : decode<Pin>(entry.value).timelines) roots.pinned.push_back(std::move(held));
+  }
+  co_return roots;
+}
+
+Task<std::vector<std::string>> bury_deleted_groups(Kv& kv, Bucket bucket, uint32_t era, bool dry_run) {
+  const std::vector<Catalogue> catalogues = co_await load_catalogues(kv);
+  std::set<GroupId> listed;
+  for (const KvEntry& entry : (co_await kv.list(group_key(""))).entries)
+    listed.insert(decode<GroupInfo>(entry.value).id);
+  std::vector<std::string> buried;
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = catalogues[index];
+    if (catalogue.deleted || listed.contains(catalogue.group.id)) co_return;
+    if (co_await bury(kv, bucket, era, catalogue.group, dry_run)) buried.push_back(catalogue.group.name);
+  });
+  std::ranges::sort(buried);
+  co_return buried;
+}
+
+Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots) {
+  const uint32_t era = co_await confirm_ownership(kv, bucket);
+  co_await enrol(kv, bucket, era, {});
+  co_await parallel_for(roots.catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = roots.catalogues[index];
+    uint64_t published = 0;
+    co_await load_checked_record(kv, bucket, catalogue.group.name, &published);
+    if (published < catalogue.sequence) co_await publish(bucket, catalogue);
+  });
+  // A cluster that adopts the bucket after this finds these catalogues, or later ones.
+  co_await confirm_ownership(kv, bucket);
+}
+
+Task<> prune_catalogues(Kv& kv, Bucket bucket, const Roots& roots) {
+  std::map<std::string, uint64_t, std::less<>> newest;
+  for (const Catalogue& catalogue : roots.catalogues)
+    newest[catalogue_series(bucket, catalogue.group.name).folder()] = catalogue.sequence;
+  newest[roster_series(bucket).folder()] =
+      (co_await load<Roster>(kv, std::string(kRosterKey))).value.sequence;
+  std::vector<std::string> superseded;
+  for (ListedObject& object : co_await bucket.store.list(std::string(kCataloguesFolder))) {
+    const auto series = newest.find(std::string_view(object.key).substr(0, object.key.rfind('/') + 1));
+    if (series != newest.end() && Series(bucket, series->first).is_superseded(object.key, series->second))
+      superseded.push_back(std::move(object.key));
+  }
+  if (!superseded.empty()) co_await bucket.store.remove(std::move(superseded));
+}
+
+Task<> PinReaper::reap() {
+  decltype(first_seen_) seen;
+  for (const KvEntry& entry : (co_await kv_.list(std::string(kPinsPrefix))).entries) {
+    const std::pair pin(entry.key, entry.revision);
+    const auto known = first_seen_.find(pin);
+    const Instant since = seen[pin] = known == first_seen_.end() ? now() : known->second;
+    if (now() - since >= kPinLifetime)
+      co_await kv_.commit({.expect = {pin}, .changes = {{entry.key, std::nullopt}}});
+  }
+  first_seen_ = std::move(seen);
+}
+
+}  // namespace varve
