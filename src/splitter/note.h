@@ -11,7 +11,7 @@ namespace varve::splitter {
 constexpr Duration kNoteLasts = 30s;
 
 // A place in the log, and the volume's last record there.
-struct Mark {
+struct Watermark {
   Position position;
   WriteId write;
 };
@@ -21,7 +21,7 @@ struct Note {
   uint64_t size = 0;
   std::vector<Session> sessions;  // The last few, each saved before it was first used.
   WriteId acknowledged;           // The log has had this one.
-  Mark synced;                    // The primary durably holds every change up to here,
+  Watermark synced;               // The primary durably holds every change up to here,
   Stamp stamp;                    // and had this stamp then.
   Timestamp saved_at;
   DirtyMap::Stored dirty;

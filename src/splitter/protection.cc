@@ -234,6 +234,7 @@ Task<> Protection::watch_for_stalls() {
 Task<> Protection::begin_serving() {
   if (serving_) co_return;
   note_.stopped = false;
+  if (replica_.is_reconciled()) note_.resizing_to.reset();
   co_await replica_.ledger.save();
   serving_ = true;
   chores_.spawn(watch_for_stalls());

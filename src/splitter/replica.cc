@@ -73,7 +73,6 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
   if (changed == 0 && written_since_checkpoint_ && !note.resizing_to)
     distrust("its primary was changed while no splitter ran");
   if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
-  ledger.note().resizing_to.reset();
   reconciled_ = true;
 }
 
@@ -95,12 +94,14 @@ Task<> Replica::roll_forward(const VolumeRuns& changes) {
 Task<> Replica::checkpoint() {
   const auto turn = co_await checkpointing_.acquire();
   if (reconciled_) {
-    const Mark applied = path.applied();
+    const Watermark applied = path.applied();
     const std::optional<uint64_t> spell = path.spell_in_log();
-    const Stamp stamp = co_await primary.stamp();
-    co_await path.sync(true);
+    const uint64_t size = primary.size();
+ const Stamp stamp = co_await primary.stamp();
+ co_await path.sync(true);
     Note& note = ledger.note();
-    note.stamp = stamp;
+    note.size = size;
+ note.stamp = stamp;
     if (applied.position != Position{}) note.synced = applied;
     if (spell && spell == path.spell_in_log()) note.ahead = false;
   }

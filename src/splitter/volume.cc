@@ -108,7 +108,6 @@ Task<> Volume::change_size(uint64_t size) {
   if (!replica_.path.spell_in_log()) throw Error(ErrorCode::kFailed, "it cannot be resized inside a gap");
   co_await replica_.path.submit({make_resize(size)});
   co_await replica_.checkpoint();
-  note.size = size;
   note.resizing_to.reset();
   co_await replica_.ledger.save();
 }

@@ -47,7 +47,7 @@ class WritePath {
   std::optional<uint64_t> spell_in_log() const;
 
   // The primary holds every change up to here, apart from what is dirty.
-  Mark applied() const { return applied_; }
+  Watermark applied() const { return applied_; }
 
   // Where the log holds every change that has ended. Throws kUnavailable without a log.
   Position saved_position() const;
@@ -89,7 +89,7 @@ class WritePath {
   };
 
   struct Aim {
-    Mark mark;
+    Watermark mark;
     uint64_t after = 0;  // It is reached once that many changes have ended.
   };
 
@@ -112,7 +112,7 @@ class WritePath {
   uint64_t ended_ = 0;
   uint64_t spell_ = 0;
   uint64_t spell_begins_after_ = 0;  // That many changes did not go to the current log.
-  Mark applied_;
+  Watermark applied_;
   std::optional<Aim> aim_;
   std::vector<Watch*> watches_;
   Signal ready_;

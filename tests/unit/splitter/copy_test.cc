@@ -1,0 +1,144 @@
+#include "estate.h"
+
+namespace varve::splitter {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(FirstCopy, NeverLandsBehindANewerWrite) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(300 * kKiB, estate.noise(kMiB)));
+    host.primary->slowest = 5ms;
+    host.options.copy_rate = 2'000'000;
+    const Timestamp too_early = co_await Estate::moment();
+    co_await host.start();
+    co_await host.scribble(300);
+    co_await host.expect_mirrored();
+    EXPECT_EQ(co_await failure_of(estate.restore(too_early)), ErrorCode::kNotRetained);
+  });
+}
+
+TEST(FirstCopy, IsThrottledAndDoesNotHoldLiveWritesUp) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 8 * kMiB);
+    host.primary->tamper(make_write(0, estate.noise(8 * kMiB)));
+    host.options.copy_rate = kMiB;
+    co_await host.start();
+    for (int i = 0; i < 50; ++i) {
+      const Instant sent = now();
+      co_await host.make(host.random_change());
+      EXPECT_LT(now() - sent, 20ms);
+      co_await sleep_for(100ms);
+    }
+    const uint64_t left = (co_await estate.order({})).bytes;
+    EXPECT_GT(left, 2 * kMiB);
+    EXPECT_LT(left, 4 * kMiB);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 8 * kMiB);
+    host.primary->tamper(make_write(0, estate.noise(8 * kMiB)));
+    host.options.copy_rate = 512 * kKiB;
+    co_await host.start();
+    co_await sleep_for(11s);
+    co_await host.scribble(50);
+    const Bytes before = host.primary->content();
+    host.power_cut();
+    host.primary->bytes_read = 0;
+    co_await host.protect();
+    EXPECT_LT(host.primary->bytes_read, 4 * kMiB);
+    EXPECT_TRUE(host.primary->content() == before);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(FirstCopy, OfAHugeEmptyVolumeIsQuickAndAHugeTrimIsOneRecord) {
+  simulate([](Estate& estate) -> Task<> {
+    constexpr uint64_t kTiB = 1024 * kGiB;
+    TestHost host(estate, 64 * kTiB);
+    const Instant began = now();
+    co_await host.protect();
+    EXPECT_LT(now() - began, 1s);
+    EXPECT_EQ(host.primary->bytes_read, 0);
+    const Bytes data = estate.noise(2000);
+    co_await host.volume().write(17 * kTiB - 1000, data);
+    const WriteId before = (co_await estate.state()).volumes.begin()->second.last_write;
+    co_await host.volume().zero(kTiB, 16 * kTiB, false);
+    EXPECT_EQ((co_await estate.state()).volumes.begin()->second.last_write, before + 1);
+    const Bytes around = co_await estate.restore(co_await Estate::moment(), Range{17 * kTiB - 1000, 2000});
+    EXPECT_TRUE(is_all_zero(around.slice(0, 1000)) && around.slice(1000) == data.slice(1000));
+  });
+}
+
+TEST(FirstCopy, WaitsOutAnUnreadablePrimary) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, estate.noise(kMiB)));
+    host.primary->failing_reads = true;
+    co_await host.start();
+    co_await sleep_for(5s);
+    EXPECT_FALSE((co_await estate.state()).is_protected());
+    host.primary->failing_reads = false;
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Primary, AFailedWriteIsAGapAndHistoryFollowsThePrimary) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.primary->failing_edits = true;
+    EXPECT_EQ(co_await failure_of(host.volume().write(5000, estate.noise(9000))), ErrorCode::kNoSpace);
+    EXPECT_EQ(co_await failure_of(estate.order({.kind = OrderKind::kResize, .size = kMiB})),
+              ErrorCode::kNoSpace);
+    EXPECT_EQ(co_await failure_of(estate.order({.kind = OrderKind::kResize, .size = kGiB})),
+              ErrorCode::kNoSpace);
+    host.primary->failing_edits = false;
+    co_await host.scribble(20);
+    co_await host.expect_mirrored();
+    EXPECT_FALSE((co_await estate.state()).gaps.empty());
+  });
+}
+
+TEST(Primary, AFailedSyncEndsServiceAndTheNextStartRollsForward) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(20);
+    const Bytes saved = host.primary->content();
+    host.primary->failing_syncs = true;
+    EXPECT_EQ(co_await failure_of(host.volume().flush()), ErrorCode::kFailed);
+    host.primary->failing_syncs = false;
+    EXPECT_EQ(co_await failure_of(host.volume().flush()), ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(host.wait_for_failure()), ErrorCode::kFailed);
+    co_await host.stop();
+    host.primary->power_cut();
+    co_await host.protect();
+    EXPECT_TRUE(host.primary->content() == saved);
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(DirtyMap, RoundsOutwardToMarkAndInwardToClear) {
+  DirtyMap map(1000, 16, 16);
+  EXPECT_TRUE(map.mark(Range{130, 70}));
+  EXPECT_FALSE(map.mark(Range{128, 1}));
+  EXPECT_TRUE(map.mark(Range{990, 500}));
+  map.clear({129, 200});
+  EXPECT_EQ(map.next(0), Range(128, 64));
+  EXPECT_EQ(map.next(192), Range(960, 40));
+
+  DirtyMap finer(970, 8, 1000);
+  finer.mark(map.store());
+  EXPECT_EQ(finer.next(130), Range(130, 62));
+  EXPECT_EQ(finer.next(192), Range(960, 10));
+  finer.clear({0, 970});
+  EXPECT_FALSE(finer.any());
+}
+
+}  // namespace
+}  // namespace varve::splitter

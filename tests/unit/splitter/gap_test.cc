@@ -1,0 +1,159 @@
+#include "estate.h"
+
+namespace varve::splitter {
+namespace {
+
+using testing::IsEmpty;
+
+void simulate_gap_group(const std::function<Task<>(Estate&)>& body) { simulate(body, kGapPolicy); }
+
+TEST(Gap, OpensAfterMaxStallAndClosesByResendingOnlyWhatIsDirty) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, estate.noise(kSize)));
+    co_await host.protect();
+    const Bytes before = host.primary->content();
+    const Timestamp early = co_await Estate::moment();
+    co_await sleep_for(2s);
+    host.cut_off();
+    const Instant sent = now();
+    co_await host.volume().write(kMiB, estate.noise(8 * kKiB));
+    EXPECT_GE(now() - sent, 2s);
+    EXPECT_LT(now() - sent, 2200ms);
+    co_await host.volume().zero(0, 4 * kKiB, false);
+    const Timestamp inside = co_await Estate::moment();
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+
+    host.primary->bytes_read = 0;
+    estate.network.heal();
+    co_await host.expect_mirrored();
+    EXPECT_EQ(host.primary->bytes_read, 12 * kKiB);
+    EXPECT_EQ(co_await failure_of(estate.restore(inside)), ErrorCode::kInGap);
+    EXPECT_TRUE(co_await estate.restore(early) == before);
+  });
+}
+
+TEST(Gap, DoesNotOpenForAShortStallOrAnIdleCut) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.cut_off();
+    co_await sleep_for(10s);
+    estate.network.heal();
+    co_await sleep_for(2s);
+    host.cut_off();
+    const auto heal = runtime().at(now() + 1s, [&] { estate.network.heal(); });
+    co_await host.scribble(20);
+    co_await host.expect_mirrored();
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate, 64 * kMiB);
+    host.primary->tamper(make_write(40 * kMiB, estate.noise(4 * kMiB)));
+    co_await host.protect();
+    const Bytes saved = estate.noise(100 * kKiB);
+    co_await host.volume().write(20 * kMiB, saved);
+    host.cut_off();
+    co_await host.volume().write(0, estate.noise(100 * kKiB));
+    host.power_cut();
+    co_await host.start();
+    EXPECT_TRUE(host.primary->peek({20 * kMiB, saved.size()}) == saved);
+    co_await host.volume().write(kMiB, estate.noise(100 * kKiB));
+    co_await host.stop();
+    estate.network.heal();
+    host.primary->bytes_read = 0;
+    co_await host.start();
+    co_await host.expect_mirrored();
+    EXPECT_LT(host.primary->bytes_read, kMiB);
+  });
+}
+
+TEST(Gap, IsNotAllowedOnceTheLogHasBeenToldOtherwise) {
+  for (const bool detached : {false, true}) {
+    simulate_gap_group([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      if (detached) {
+        co_await host.stop();
+      } else {
+        co_await estate.set_policy({});
+        co_await sleep_for(3s);
+        host.power_cut();
+      }
+      host.cut_off();
+      EXPECT_EQ(co_await failure_of(with_timeout(1min, "", host.start())), ErrorCode::kUnavailable);
+      host.kill();
+      co_await host.expect_mirrored();
+    });
+  }
+}
+
+TEST(Gap, CoversFullJournalsAndEndsWhenTheyDrain) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        co_await host.protect();
+        estate.store.faults().down = true;
+        Duration longest{};
+        const Bytes data = estate.noise(256 * kKiB);
+        for (int i = 0; i < 400; ++i) {
+          const Instant sent = now();
+          co_await host.volume().write(estate.world.below(kMiB), data);
+          longest = std::max(longest, now() - sent);
+          co_await sleep_for(20ms);
+        }
+        EXPECT_LT(longest, 3s);
+        estate.store.faults().down = false;
+        co_await host.expect_mirrored();
+        EXPECT_EQ((co_await estate.state()).gaps.size(), 1);
+      },
+      kGapPolicy, 1);
+}
+
+TEST(Gap, UnderRandomFaultsEveryMomentIsExactOrRefused) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    sim::World& world = estate.world;
+    TestHost host(estate);
+    host.options.copy_rate = kMiB;
+    co_await host.protect();
+    std::map<Timestamp, uint64_t> moments;
+    for (int step = 0; step < 40; ++step) {
+      const uint64_t fault = world.below(12);
+      if (fault < 2) host.cut_off();
+      if (fault > 7) estate.network.heal();
+      if (fault == 2 || fault == 3) {
+        co_await race(host.scribble(100), sleep_for(world.between(0s, fault == 2 ? 20ms : 3s)));
+        world.chance(0.5) ? host.kill() : host.power_cut();
+      }
+      if (fault == 4) co_await host.stop();
+      if (fault >= 2 && fault <= 4) {
+        const auto heal = runtime().at(now() + 20s, [&] { estate.network.heal(); });
+        co_await host.start();
+      }
+      host.primary->failing_edits = fault == 5;
+      const Instant sent = now();
+      co_await failure_of(host.scribble(1 + world.below(8)));
+      EXPECT_LT(now() - sent, 3s);
+      co_await failure_of(host.make(host.random_change()));  // Behind all that a failure has left in flight.
+      host.primary->failing_edits = false;
+      const Timestamp time = co_await Estate::moment();
+      moments[time] = checksum(host.primary->content());
+      co_await sleep_for(world.between(0s, 2s));
+    }
+    estate.network.heal();
+    co_await host.expect_mirrored();
+    for (const auto& [time, expected] : moments) {
+      try {
+        EXPECT_EQ(checksum(co_await estate.restore(time)), expected);
+      } catch (const Error& error) {
+        EXPECT_EQ(error.code(), ErrorCode::kInGap);
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace varve::splitter

@@ -1,0 +1,171 @@
+#include "estate.h"
+#include "hosts/frozen_bookmark.h"
+
+namespace varve::splitter {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Order resize_to(uint64_t size) { return {.kind = OrderKind::kResize, .size = size}; }
+
+TEST(Resize, KeepsEarlierPointsInTheirOldShape) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    std::map<Timestamp, Bytes> points;
+    for (const uint64_t size : {kMiB + 1, 3 * kMiB, kMiB / 2}) {
+      co_await host.scribble(30);
+      const Timestamp time = co_await Estate::moment();
+      points[time] = host.primary->content();
+      co_await estate.order(resize_to(size));
+      EXPECT_EQ(host.volume().size(), size);
+    }
+    host.volume().on_connect();
+    EXPECT_EQ(co_await failure_of(estate.order(resize_to(1))), ErrorCode::kFailed);
+    co_await host.expect_mirrored();
+    for (const auto& [time, content] : points) EXPECT_TRUE(co_await estate.restore(time) == content);
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(Resize, IsWholeOrUndoneAfterAPowerCutAtAnyStep) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    for (Duration life = 0ms; life < 10ms; life += 400us) {
+      co_await host.scribble(5);
+      OrderStatus status;
+      const Order order = resize_to(kMiB + estate.world.below(kMiB));
+      co_await race(dynamic_cast<Volume&>(host.volume()).carry_out(order, status), sleep_for(life));
+      host.power_cut();
+      co_await host.start();
+      co_await host.expect_mirrored();
+    }
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(Verify, FindsOnlyRealDifferencesWhileTheHostWritesAndRepairsThem) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(50);
+    Scope writing;
+    writing.spawn(host.scribble(200));
+    EXPECT_EQ((co_await estate.order({.kind = OrderKind::kVerify})).bytes, 0);
+    co_await writing.join();
+
+    co_await host.volume().zero(kMiB, 64 * kKiB, false);
+    co_await host.volume().write(0, estate.noise(8 * kKiB));
+    host.primary->tamper(make_write(kMiB + 5, estate.noise(4000)));
+    host.primary->tamper(make_zero(4 * kKiB, 4 * kKiB));
+    for (const OrderKind kind : {OrderKind::kVerify, OrderKind::kRepair}) {
+      EXPECT_THAT((co_await estate.order({.kind = kind})).ranges,
+                  ElementsAre(Range{4 * kKiB, 4 * kKiB}, Range{kMiB, 4 * kKiB}));
+    }
+    EXPECT_EQ((co_await estate.order({.kind = OrderKind::kVerify})).bytes, 0);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(Rollback, GoesBackAcrossAResizeAndCanBeUndone) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    std::vector<std::pair<Position, Bytes>> points;
+    for (const uint64_t size : {kSize, kMiB, 3 * kMiB}) {
+      co_await estate.order(resize_to(size));
+      co_await host.scribble(40);
+      points.emplace_back((co_await estate.state()).position, host.primary->content());
+    }
+    host.volume().on_connect();
+    EXPECT_EQ(co_await failure_of(roll_volumes_back(estate.admin, "g", {"v"}, points[0].first)),
+              ErrorCode::kFailed);
+    host.volume().on_disconnect();
+    for (const size_t index : {0, 2, 1}) {
+      co_await roll_volumes_back(estate.admin, "g", {"v"}, points[index].first);
+      EXPECT_TRUE(host.primary->content() == points[index].second) << index;
+      co_await host.expect_mirrored();
+      co_await estate.ship();
+    }
+    host.volume().on_connect();
+  });
+}
+
+TEST(Rollback, IsWholeOrNotBegunAfterAPowerCutAtAnyStep) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(40);
+    const Order order{.kind = OrderKind::kRollBack, .position = (co_await estate.state()).position};
+    const Bytes target = host.primary->content();
+    for (Duration life = 0ms; life < 100ms; life += life / 3 + 1ms) {
+      co_await host.scribble(20);
+      const Bytes before = host.primary->content();
+      OrderStatus status;
+      co_await race(dynamic_cast<Volume&>(host.volume()).carry_out(order, status), sleep_for(life));
+      host.power_cut();
+      co_await host.start();
+      EXPECT_TRUE(host.primary->content() == target || (life < 5ms && host.primary->content() == before));
+    }
+    co_await host.expect_mirrored();
+  });
+}
+
+class Freeze : public testing::Test {
+ protected:
+  Task<> protect(TestHost& host) {
+    ran_.clear();
+    host.options.hooks["g"] = {"freeze", "thaw", 5s};
+    host.options.shell = [this](std::string command) -> Task<> {
+      ran_.push_back(command);
+      if (command == "freeze" && on_freeze_) co_await on_freeze_();
+    };
+    return host.protect();
+  }
+
+  std::vector<std::string> ran_;
+  std::function<Task<>()> on_freeze_;
+};
+
+TEST_F(Freeze, TheBookmarkHoldsWhatTheFreezeWrote) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    on_freeze_ = [&] { return host.scribble(20); };
+    co_await protect(host);
+    const Bookmark made = co_await create_frozen_bookmark(estate.admin, "g", "b", true);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+    EXPECT_TRUE(made.pinned);
+    EXPECT_TRUE(co_await estate.restore(made.time) == host.primary->content());
+  });
+}
+
+TEST_F(Freeze, AFreezeThatHangsIsThawedAndLeavesNoBookmark) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    on_freeze_ = [] { return sleep_for(1h); };
+    co_await protect(host);
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", "b", false)), ErrorCode::kFailed);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+    EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s), IsEmpty());
+  });
+}
+
+TEST_F(Freeze, ThawRunsWhenTheCallerVanishesAndAfterACrash) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await protect(host);
+    co_await estate.order({.kind = OrderKind::kFreeze, .token = 1});
+    co_await sleep_for(6s);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+    EXPECT_EQ(co_await failure_of(estate.order({.kind = OrderKind::kThaw, .token = 1})), ErrorCode::kFailed);
+    co_await estate.order({.kind = OrderKind::kFreeze, .token = 2});
+    host.kill();
+    co_await host.start();
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "freeze", "thaw"));
+  });
+}
+
+}  // namespace
+}  // namespace varve::splitter
