@@ -24,6 +24,7 @@ class Moment {
   Source& source() const { return source_; }
   const Mark& mark() const { return mark_; }
   const Shapes& volumes() const { return volumes_; }
+  Position position() const { return opened_->view.position; }  // Of its last change.
 
   // As View::scan(), but all that it leaves out is zeros, and nothing that it gives.
   Task<Scan> scan(SpotRange range);

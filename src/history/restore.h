@@ -18,7 +18,7 @@ class RestoreTarget {
 
   virtual Task<> write(std::vector<Filled> parts) = 0;
 
-  // Ranges that no write will cover, in order.
+  // Ranges of one volume that no write will cover, in order.
   virtual Task<> zero(Extents holes) = 0;
 
   // Every piece up to `done` has been written. Once that is durable, a later restore may go on after it.

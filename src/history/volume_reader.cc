@@ -94,25 +94,19 @@ Task<Extents> VolumeReader::next_ranges(const ReadVolumeRequest& request, uint64
 
 // The extents under the first of `ranges`. Lowers `reply.next` to where they end.
 Task<Extents> VolumeReader::next_data(const Extents& ranges, VolumeRuns& reply) {
-  const Spot from = ranges.front().first();
-  if (from < scanned_range_.from || from >= scanned_range_.to) {
-    Scan scan = co_await moment_->scan({from, ranges.back().limit()});
-    scanned_range_ = {from, scan.end};
-    scanned_ = std::move(scan.extents);
-  }
-  if (scanned_range_.to < ranges.back().limit()) reply.next = scanned_range_.to.offset;
+  if (!cursor_) cursor_.emplace(*moment_);
   Extents data;
   uint64_t bytes = 0;
   for (const Extent& range : ranges) {
-    for (auto next = std::ranges::upper_bound(scanned_, range.first(), {}, &Extent::limit);
-         next != scanned_.end() && next->first() < range.limit(); ++next) {
-      const Extent part = next->cut_to(range.range());
+    for (SpotRange rest = range.range(); !rest.empty();) {
       if (bytes >= kBytesInReply) {
-        reply.next = part.offset;
+        reply.next = rest.from.offset;
         co_return data;
       }
+      const Extent part = (co_await cursor_->at(rest.from, ranges.back().limit())).cut_to(rest);
+      rest.from = part.limit();
       bytes += part.piece.length + sizeof(VolumeRun);
-      data.push_back(part);
+      if (!part.is_zeros()) data.push_back(part);
     }
   }
   co_return data;

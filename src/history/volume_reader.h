@@ -1,8 +1,8 @@
 // Answers the ReadVolumeRequests of one pass over a volume.
 #pragma once
 
+#include "history/cursor.h"
 #include "history/messages.h"
-#include "history/moment.h"
 #include "timeline/touched.h"
 
 namespace varve {
@@ -24,8 +24,7 @@ class VolumeReader {
   Semaphore opening_{1};
   std::unique_ptr<Moment> moment_;
   std::optional<Touched> touched_;
-  SpotRange scanned_range_{.to = {}};
-  Extents scanned_;
+  std::optional<Cursor> cursor_;
 };
 
 }  // namespace varve

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "catalogue/catalogue_service.h"
+#include "history/drills.h"
 #include "history/service.h"
 #include "hosts/order_desk.h"
 #include "index/cluster_index.h"
@@ -27,6 +28,7 @@ class WiredNode : public Node {
                parts.index_memory),
         catalogues_(kv_, *directory_, parts.bucket, server_),
         history_(parts.bucket, cluster_, server_),
+        drills_(kv_, *directory_, server_),
         shipper_(Shipper::start(
             {name_, kv_, *directory_, *logs_, parts.bucket, &index_, rpc_, server_, parts.ship})),
         uplink_(
@@ -56,6 +58,7 @@ class WiredNode : public Node {
   ClusterIndex index_;
   CatalogueService catalogues_;
   HistoryService history_;
+  DrillService drills_;
   std::unique_ptr<Shipper> shipper_;
   UplinkShare uplink_;
   OrderDesk orders_;

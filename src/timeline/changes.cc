@@ -74,10 +74,11 @@ bool looks_random(const Record& write) {
 }
 
 void count_activity(const Change& change, Activity& activity) {
-  if (change.kind != Change::Kind::kWrite || change.is_copy) return;
-  ++activity.writes;
-  activity.bytes += change.length;
-  if (change.looks_random) activity.random_bytes += change.length;
+  if (change.kind != Change::Kind::kWrite) return;
+  if (!change.is_copy) ++activity.writes;
+  (change.is_copy ? activity.copied_bytes : activity.bytes) += change.length;
+  if (change.looks_random)
+    (change.is_copy ? activity.copied_random_bytes : activity.random_bytes) += change.length;
 }
 
 void Replay::apply(const Changes& changes, const Mark& until, const Mark& after) {
@@ -100,6 +101,7 @@ void Replay::apply(const Changes& changes, const Mark& until, const Mark& after)
 }
 
 void Replay::apply(const Change& change, std::span<const Piece> recipe) {
+  position_ = change.mark.position;
   if (change.kind == Change::Kind::kResize) volumes_[change.volume].size = change.offset;
   if (change.kind == Change::Kind::kRetire) volumes_.erase(change.volume);
   Extent extent{.volume = change.volume, .offset = change.offset, .length = change.length};

@@ -48,12 +48,13 @@ void count_activity(const Change& change, Activity& activity);
 // The effect of successive changes on a group.
 class Replay {
  public:
-  explicit Replay(Shapes volumes) : volumes_(std::move(volumes)) {}
+  explicit Replay(const Checkpoint& base) : volumes_(base.volumes), position_(base.mark.position) {}
 
   // Takes those that `until` includes and `after` does not.
   void apply(const Changes& changes, const Mark& until, const Mark& after = kLogStart);
 
   const Shapes& volumes() const { return volumes_; }
+  Position position() const { return position_; }  // Of the last change.
 
   // Sorted and disjoint, with the zeros that hide earlier content.
   Extents take_extents() const { return flatten_extents(extents_); }
@@ -62,6 +63,7 @@ class Replay {
   void apply(const Change& change, std::span<const Piece> recipe);
 
   Shapes volumes_;
+  Position position_;
   Extents extents_;
   size_t flat_size_ = 0;
 };

@@ -130,7 +130,7 @@ Task<> Checkpointer::run(Job& job, Task<> work) {
 Task<> Checkpointer::close(Closing& job) {
   Span& span = job.span;
   const auto permit = co_await chores_.checkpoints.acquire(sum_of(span.segments, &SegmentRef::weight));
-  OpenView replayed{.replay = Replay(span.base.volumes)};
+  OpenView replayed{.replay = Replay(span.base)};
   co_await for_each_segment(bucket_, span.segments, [&](const Changes& changes) {
     replayed.replay.apply(changes, span.end);
     for (const Change& change : changes.list) count_activity(change, span.activity[change.volume]);

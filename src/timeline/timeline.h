@@ -26,6 +26,7 @@ struct Mark {
 };
 
 constexpr Mark kLogStart{Timestamp{}, Position{}};
+constexpr Mark kBeforeLog{Timestamp::min(), Position{}};
 
 // Drawn from the same counter as the shipper's packs, so none is used twice.
 using ObjectId = PackId;
@@ -77,6 +78,8 @@ struct Activity {
   uint64_t writes = 0;
   uint64_t bytes = 0;
   uint64_t random_bytes = 0;  // In writes that look encrypted or compressed.
+  uint64_t copied_bytes = 0;  // The same two for first copies and resyncs, which the others leave out.
+  uint64_t copied_random_bytes = 0;
 };
 
 struct Span {

@@ -84,7 +84,7 @@ Task<> View::scan_all(BlockCache& cache, SpotRange range, std::function<Task<>(E
 }
 
 Task<View> OpenView::finish() const {
-  co_return View{replay.volumes(), layers,
+  co_return View{replay.position(), replay.volumes(), layers,
                  co_await offload(Pool::kCompute, [&] { return replay.take_extents(); })};
 }
 
@@ -100,7 +100,7 @@ Task<OpenView> open_view(BlockCache& cache, const Timeline& timeline, Mark mark)
   if (!span || !(span->is_open() || reaches(span->last())))
     throw Error(ErrorCode::kNotRetained, "that moment has been thinned away");
 
-  OpenView view{span->base.layers, Replay(span->base.volumes)};
+  OpenView view{span->base.layers, Replay(span->base)};
   // The roots are fetched beside the segments, since the first read will need them.
   co_await parallel_for(view.layers.size() + 1, view.layers.size() + 1, [&](size_t i) -> Task<> {
     if (i < view.layers.size()) {

@@ -14,6 +14,7 @@ struct Scan {
 };
 
 struct View {
+  Position position;  // Of the last change.
   Shapes volumes;
   std::vector<LayerRef> layers;  // Oldest first.
   Extents recent;

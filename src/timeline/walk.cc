@@ -59,19 +59,15 @@ class Walk {
   }
 
   Task<> visit_moment(const Span& span, const std::vector<Changes>& segments, Timestamp time) {
-    OpenView opened{span.base.layers, Replay({})};
+    OpenView opened{span.base.layers, Replay(span.base)};
     std::erase_if(opened.layers, [&](const LayerRef& layer) { return layer.last <= seen_; });
-    Position reached = std::max(seen_, span.base.mark.position);
     co_await offload(Pool::kCompute, [&] {
       for (const Changes& changes : segments) {
-        const auto later =
-            std::ranges::upper_bound(changes.list, time, {}, [](auto& c) { return c.mark.time; });
-        if (later == changes.list.begin() || std::prev(later)->mark.position <= seen_) continue;
-        opened.replay.apply(changes, {time}, seen());
-        reached = std::prev(later)->mark.position;
+        if (changes.list.back().mark.position > seen_) opened.replay.apply(changes, {time}, seen());
       }
     });
-    if (reached == std::exchange(seen_, reached)) co_return;
+    if (opened.replay.position() <= seen_) co_return;
+    seen_ = opened.replay.position();
     const View view = co_await opened.finish();
     co_await view.scan_all(cache_, {}, [&](Extents extents) -> Task<> {
       std::vector<Piece> pieces(extents.size());
@@ -102,7 +98,7 @@ Task<> walk_timeline(Bucket bucket, Timeline timeline, TimelineVisitor visitor, 
   if (timeline.points) visitor.object(*timeline.points);
   for (const PageRef& page : timeline.pages) visitor.object(page.id);
   Walk walk(bucket, std::move(visitor), co_await load_retention(bucket, timeline), after);
-  co_await for_each_span(bucket, timeline, {Timestamp::min(), {}}, {},
+  co_await for_each_span(bucket, timeline, kBeforeLog, {},
                          [&](const Span& span) { return walk.visit(span); });
 }
 

@@ -1,0 +1,34 @@
+// How much each volume was written over time, and when one began to fill with what looks encrypted.
+#pragma once
+
+#include "history/source.h"
+
+namespace varve {
+
+struct Suspicion {
+  Timestamp last_before;  // The moment just before the first such write.
+  uint64_t bytes = 0;     // By which they then outnumbered the others.
+};
+
+struct VolumeActivity {
+  std::string name;
+  std::vector<Activity> steps;
+  std::vector<Suspicion> suspicions;
+};
+
+struct GroupActivity {
+  Timestamp from;  // Where the first step begins.
+  Timestamp to;    // The end of what has been shipped.
+  Duration step{};
+  std::map<VolumeId, VolumeActivity> volumes;
+};
+
+constexpr size_t kMostActivitySteps = 10'000;
+
+// Covers what is shipped and not thinned, from `since` on. Without a `step` it chooses a round one.
+//
+// A volume is suspected when most of what it had been given was plain, and then data that does not compress
+// outruns the rest by a twentieth of its size (at least 1 MiB, at most 256 MiB).
+Task<GroupActivity> read_activity(Source& source, Timestamp since, std::optional<Duration> step);
+
+}  // namespace varve

@@ -1,0 +1,150 @@
+#include "history/overlay.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+#include "base/offload.h"
+
+namespace varve {
+namespace {
+
+// An entry of the log: an offset, a length, and the checksum of the two, which a torn one fails.
+constexpr size_t kEntrySize = 24;
+
+auto interval_of(uint64_t offset, uint64_t length) {
+  return boost::icl::interval<uint64_t>::right_open(offset, offset + length);
+}
+
+Bytes make_entry(uint64_t offset, uint64_t length) {
+  Buffer entry(kEntrySize);
+  boost::endian::store_little_u64(entry.data(), offset);
+  boost::endian::store_little_u64(entry.data() + 8, length);
+  boost::endian::store_little_u64(entry.data() + 16, checksum(entry.span().first(16)));
+  return entry.share();
+}
+
+}  // namespace
+
+Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
+                 const std::optional<std::filesystem::path>& log)
+    : image_(image, size), size_(size) {
+  if (!log) return;
+  log_.emplace(*log, O_RDWR | O_CREAT);
+  for (Bytes entries; (entries = log_->read(log_size_, kEntrySize * 4096)).size() >= kEntrySize;) {
+    for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize), log_size_ += kEntrySize) {
+      const uint64_t offset = boost::endian::load_little_u64(entries.data());
+      const uint64_t length = boost::endian::load_little_u64(entries.data() + 8);
+      if (entries.slice(0, kEntrySize) == make_entry(offset, length)) changed_ += interval_of(offset, length);
+    }
+  }
+}
+
+std::vector<ByteRange> Overlay::held(uint64_t offset, uint64_t length) const {
+  const std::lock_guard lock(ranges_);
+  std::vector<ByteRange> parts;
+  for (auto [next, end] = changed_.equal_range(interval_of(offset, length)); next != end; ++next) {
+    const uint64_t from = std::max(offset, next->lower());
+    parts.push_back({from, std::min(offset + length, next->upper()) - from});
+  }
+  return parts;
+}
+
+Task<Bytes> Overlay::read(ByteRange range) {
+  return offload(Pool::kBlocking, [this, range] { return image_.file().read(range.offset, range.length); });
+}
+
+Task<> Overlay::write(uint64_t offset, Bytes content) {
+  return offload(Pool::kBlocking, [this, offset, content = std::move(content)] {
+    const std::lock_guard lock(writing_);
+    image_.file().write(offset, {content});
+    claim({offset, content.size()});
+  });
+}
+
+Task<> Overlay::zero(uint64_t offset, uint64_t length) {
+  return offload(Pool::kBlocking, [this, offset, length] {
+    const std::lock_guard lock(writing_);
+    image_.zero(offset, length);
+    claim({offset, length});
+  });
+}
+
+// The data first, so that the log never names a range that lacks it.
+Task<> Overlay::flush() {
+  if (!log_) co_return;
+  const auto turn = co_await flushing_.acquire();
+  co_await offload(Pool::kBlocking, [this, &log = *log_] {
+    Ranges logging;
+    {
+      const std::lock_guard lock(ranges_);
+      logging = unlogged_;
+    }
+    image_.file().sync();
+    if (logging.empty()) return;
+    Chain entries;
+    for (const auto& range : logging)
+      entries.push_back(make_entry(range.lower(), range.upper() - range.lower()));
+    log.write(log_size_, entries);
+    log.sync();
+    log_size_ += size_of(entries);
+    const std::lock_guard lock(ranges_);
+    unlogged_ -= logging;
+  });
+}
+
+Task<> Overlay::fill(std::vector<Filled> parts) {
+  co_await offload(Pool::kBlocking, [&] {
+    std::ranges::sort(parts, {}, &Filled::spot);
+    for (const auto& [spot, content] : parts) {
+      const std::lock_guard lock(writing_);
+      for (const ByteRange& range : unchanged(spot.offset, content.size()))
+        image_.file().write(range.offset, {content.slice(range.offset - spot.offset, range.length)});
+    }
+  });
+}
+
+// In steps, since a device may have to write its zeros, and changes wait meanwhile.
+Task<> Overlay::fill_zeros(Extents holes) {
+  const uint64_t step = image_.is_device() ? 16 * kMiB : 64 * kGiB;
+  for (const Extent& hole : holes) {
+    for (uint64_t at = hole.offset; at < hole.end(); at += step) {
+      co_await offload(Pool::kBlocking, [&] {
+        const std::lock_guard lock(writing_);
+        for (const ByteRange& range : unchanged(at, std::min(step, hole.end() - at)))
+          image_.zero(range.offset, range.length);
+      });
+    }
+  }
+}
+
+Task<> Overlay::finish_filling() {
+  claim({0, size_});
+  co_await flush();
+}
+
+void Overlay::claim(ByteRange range) {
+  const std::lock_guard lock(ranges_);
+  const auto interval = interval_of(range.offset, range.length);
+  if (boost::icl::contains(changed_, interval)) return;
+  changed_ += interval;
+  if (log_) unlogged_ += interval;
+}
+
+std::vector<ByteRange> Overlay::unchanged(uint64_t offset, uint64_t length) const {
+  return gaps_between(held(offset, length), {offset, length});
+}
+
+std::vector<ByteRange> gaps_between(const std::vector<ByteRange>& parts, ByteRange whole) {
+  std::vector<ByteRange> gaps;
+  uint64_t at = whole.offset;
+  for (const ByteRange& part : parts) {
+    if (at < part.offset) gaps.push_back({at, part.offset - at});
+    at = part.end();
+  }
+  if (at < whole.end()) gaps.push_back({at, whole.end() - at});
+  return gaps;
+}
+
+}  // namespace varve
