@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/units.h"
 #include "history/relayed_store.h"
 
@@ -60,6 +62,44 @@ Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::s
     background.spawn(repeat("following the shipper", 1s, [&] { return moment->follow_shipping(); }));
     co_await use(*moment);
   });
+}
+
+VolumePaths parse_volume_paths(const std::vector<std::string>& arguments, std::string_view option) {
+  namespace fs = std::filesystem;
+  VolumePaths paths;
+  std::set<fs::path> taken;
+  for (const std::string& argument : arguments) {
+    const size_t equals = argument.find('=');
+    if (equals == std::string::npos || equals + 1 == argument.size())
+      throw Error(ErrorCode::kUsage, "{} takes VOLUME=PATH, not {}", option, argument);
+    const fs::path path = argument.substr(equals + 1);
+    if (fs::exists(path) && !fs::is_block_file(path) && !fs::is_regular_file(path))
+      throw Error(ErrorCode::kUsage, "{} is not a block device or a file", path.string());
+    if (!taken.insert(fs::weakly_canonical(fs::absolute(path))).second ||
+        !paths.emplace(argument.substr(0, equals), path).second)
+      throw Error(ErrorCode::kUsage, "{} {} repeats a volume or a path", option, argument);
+  }
+  return paths;
+}
+
+std::vector<std::string> names_in(const VolumePaths& paths) {
+  std::vector<std::string> names;
+  for (const auto& [name, path] : paths) names.push_back(name);
+  return names;
+}
+
+void confirm_overwriting(const VolumePaths& paths, bool yes) {
+  std::vector<std::string> lost;
+  for (const auto& [name, path] : paths) {
+    if (std::filesystem::exists(path)) lost.push_back(path);
+  }
+  if (!lost.empty()) confirm(fmt::format("This overwrites {}.", fmt::join(lost, ", ")), yes);
+}
+
+CLI::Option* add_volume_option(CLI::App& command, std::vector<std::string>& names) {
+  return command.add_option("--volume", names, "Only this volume; may be repeated")
+      ->type_name("VOLUME")
+      ->allow_extra_args(false);
 }
 
 Shapes choose_volumes(const Moment& moment, const std::vector<std::string>& names) {

@@ -25,6 +25,15 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
 Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,
                    std::function<Task<>(Moment&)> use);
 
+using VolumePaths = std::map<std::string, std::filesystem::path>;
+
+// From the VOLUME=PATH arguments of `option`.
+VolumePaths parse_volume_paths(const std::vector<std::string>& arguments, std::string_view option);
+std::vector<std::string> names_in(const VolumePaths& paths);
+void confirm_overwriting(const VolumePaths& paths, bool yes);
+
+CLI::Option* add_volume_option(CLI::App& command, std::vector<std::string>& names);
+
 // Those that are named, or all if none is. Throws kNotFound.
 Shapes choose_volumes(const Moment& moment, const std::vector<std::string>& names);
 

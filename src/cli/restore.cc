@@ -17,26 +17,6 @@ struct Options {
   ReadingOptions reading{.cache = 2 * kGiB};
 };
 
-using Paths = std::map<std::string, fs::path>;
-
-Paths parse_onto(const std::vector<std::string>& arguments) {
-  Paths paths;
-  for (const std::string& argument : arguments) {
-    const size_t equals = argument.find('=');
-    if (equals == std::string::npos)
-      throw Error(ErrorCode::kUsage, "--onto takes VOLUME=PATH, not {}", argument);
-    const fs::path path = argument.substr(equals + 1);
-    if (!fs::is_block_file(path) && !fs::is_regular_file(path))
-      throw Error(ErrorCode::kUsage, "{} is not a block device or a file: for a new image use --to",
-                  path.string());
-    const bool is_taken = std::ranges::any_of(
-        paths, [&](const auto& other) { return fs::canonical(other.second) == fs::canonical(path); });
-    if (is_taken || !paths.emplace(argument.substr(0, equals), path).second)
-      throw Error(ErrorCode::kUsage, "--onto {} repeats a volume or a path", argument);
-  }
-  return paths;
-}
-
 Task<uint64_t> copy(Moment& moment, const Shapes& volumes, RestoreTarget& target, Disk& scratch,
                     const Options& options, std::optional<Piece> resume_after = {}) {
   Progress progress("Restoring " + moment.source().group());
@@ -49,7 +29,7 @@ Task<uint64_t> copy(Moment& moment, const Shapes& volumes, RestoreTarget& target
 }
 
 Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Options& options,
-                                 Paths& paths) {
+                                 VolumePaths& paths) {
   FolderTarget target(options.folder, (co_await moment.source().catalogue())->group.id, moment.mark().time,
                       volumes);
   try {
@@ -65,7 +45,7 @@ Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Op
 }
 
 Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options& options,
-                            const Paths& paths) {
+                            const VolumePaths& paths) {
   const ScratchFolder folder;
   LocalDisk scratch(folder.path());
   ImageTarget target;
@@ -78,18 +58,16 @@ Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options
 Task<> run(Invocation& invocation, const Options& options) {
   if (options.folder.empty() == options.onto.empty())
     throw Error(ErrorCode::kUsage, "say where the volumes go, with either --to DIR or --onto VOLUME=PATH");
-  Paths paths = parse_onto(options.onto);
-  std::vector<std::string> names = options.volumes;
-  std::string lost;
+  VolumePaths paths = parse_volume_paths(options.onto, "--onto");
   for (const auto& [name, path] : paths) {
-    names.push_back(name);
-    lost += (lost.empty() ? "" : ", ") + path.string();
+    if (!fs::exists(path))
+      throw Error(ErrorCode::kUsage, "{} does not exist: for a new image use --to", path.string());
   }
-  if (!lost.empty()) confirm(fmt::format("This overwrites {}.", lost), options.yes);
+  confirm_overwriting(paths, options.yes);
 
   const Instant began = now();
   co_await with_moment(invocation, options.reading, options.point, [&](Moment& moment) -> Task<> {
-    const Shapes volumes = choose_volumes(moment, names);
+    const Shapes volumes = choose_volumes(moment, paths.empty() ? options.volumes : names_in(paths));
     const uint64_t bytes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
                                                           : restore_onto(moment, volumes, options, paths));
     const std::string time = format_time(moment.mark().time);
@@ -116,8 +94,7 @@ const Registration kRestore([](CLI::App& varve) {
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
   command.add_option("--to", options.folder, "Write a sparse DIR/VOLUME.img for each volume: all, or none")
       ->type_name("DIR");
-  auto* volume = command.add_option("--volume", options.volumes, "Only this volume; may be repeated");
-  volume->type_name("VOLUME")->allow_extra_args(false);
+  auto* volume = add_volume_option(command, options.volumes);
   command.add_option("--onto", options.onto, "Overwrite a block device or a file instead; may be repeated")
       ->type_name("VOLUME=PATH")
       ->allow_extra_args(false)

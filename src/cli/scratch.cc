@@ -6,6 +6,12 @@
 
 namespace varve::cli {
 
+void add_scratch_option(CLI::App& command, std::string& parent) {
+  command.add_option("--scratch", parent, "Where changes to the copies go, if not in $TMPDIR or /var/tmp")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory);
+}
+
 ScratchFolder::ScratchFolder(std::filesystem::path parent) {
   if (parent.empty()) parent = secure_getenv("TMPDIR") != nullptr ? secure_getenv("TMPDIR") : "/var/tmp";
   std::string name = std::filesystem::absolute(parent) / "varve-XXXXXX";

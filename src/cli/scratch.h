@@ -1,8 +1,11 @@
 #pragma once
 
+#include <CLI/CLI.hpp>
 #include <filesystem>
 
 namespace varve::cli {
+
+void add_scratch_option(CLI::App& command, std::string& parent);
 
 // A new, private folder that is removed with all that it holds.
 class ScratchFolder {

@@ -61,11 +61,11 @@ Bytes encode_leaf(std::span<const Extent> extents) {
   return encode(Leaf{extents.size(), out.finish()});
 }
 
-Bytes encode_branch(const std::vector<Child>& children) { return encode(children); }
+Bytes encode_branch(const std::vector<ChildBlock>& children) { return encode(children); }
 
-Block decode_block(const Bytes& encoded, uint8_t height) {
+LayerBlock decode_block(const Bytes& encoded, uint8_t height) {
   if (height == 0) return {.extents = decode_leaf(decode<Leaf>(encoded))};
-  return {.children = decode<std::vector<Child>>(encoded)};
+  return {.children = decode<std::vector<ChildBlock>>(encoded)};
 }
 
 }  // namespace varve

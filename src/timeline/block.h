@@ -6,25 +6,25 @@
 
 namespace varve {
 
-struct Child {
+struct ChildBlock {
   SpotRange range;  // From its first extent to the end of its last.
   BlockRef block;
 };
 
 // One of the two is empty. Both are sorted and disjoint.
-struct Block {
+struct LayerBlock {
   Extents extents;
-  std::vector<Child> children;
+  std::vector<ChildBlock> children;
 
   size_t memory() const {
-    return (extents.size() * sizeof(Extent)) + (children.size() * sizeof(Child)) + 256;
+    return (extents.size() * sizeof(Extent)) + (children.size() * sizeof(ChildBlock)) + 256;
   }
 };
 
 Bytes encode_leaf(std::span<const Extent> extents);
-Bytes encode_branch(const std::vector<Child>& children);
+Bytes encode_branch(const std::vector<ChildBlock>& children);
 
 // Throws kDamaged.
-Block decode_block(const Bytes& encoded, uint8_t height);
+LayerBlock decode_block(const Bytes& encoded, uint8_t height);
 
 }  // namespace varve

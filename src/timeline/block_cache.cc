@@ -58,21 +58,21 @@ Task<BlockCache::Blocks> BlockCache::fetch(std::span<const BlockRef> adjacent, u
     Blocks blocks;
     for (const BlockRef& ref : adjacent) {
       const Bytes sealed = content.slice(ref.offset - start, ref.length);
-      blocks.push_back(std::make_shared<Block>(
+      blocks.push_back(std::make_shared<LayerBlock>(
           decode_block(open_block(bucket_.key, ref.object, ref.offset, sealed), height)));
     }
     return blocks;
   });
 }
 
-std::shared_ptr<const Block> BlockCache::find(const BlockRef& ref) {
+std::shared_ptr<const LayerBlock> BlockCache::find(const BlockRef& ref) {
   const auto found = by_ref_.find(ref);
   if (found == by_ref_.end()) return nullptr;
   by_use_.splice(by_use_.begin(), by_use_, found->second);
   return found->second->second;
 }
 
-void BlockCache::keep(const BlockRef& ref, std::shared_ptr<const Block> block) {
+void BlockCache::keep(const BlockRef& ref, std::shared_ptr<const LayerBlock> block) {
   memory_ += block->memory();
   by_ref_[ref] = by_use_.emplace(by_use_.begin(), ref, std::move(block));
   for (; memory_ > capacity_ && by_use_.size() > 1; by_use_.pop_back()) {

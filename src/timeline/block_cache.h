@@ -13,7 +13,7 @@ namespace varve {
 
 class BlockCache {
  public:
-  using Blocks = std::vector<std::shared_ptr<const Block>>;
+  using Blocks = std::vector<std::shared_ptr<const LayerBlock>>;
 
   explicit BlockCache(Bucket bucket, size_t memory = 32 * kMiB) : bucket_(bucket), capacity_(memory) {}
 
@@ -23,11 +23,11 @@ class BlockCache {
   Task<Blocks> get(std::vector<BlockRef> refs, uint8_t height);
 
  private:
-  using Entry = std::pair<BlockRef, std::shared_ptr<const Block>>;
+  using Entry = std::pair<BlockRef, std::shared_ptr<const LayerBlock>>;
 
   Task<Blocks> fetch(std::span<const BlockRef> adjacent, uint8_t height);
-  std::shared_ptr<const Block> find(const BlockRef& ref);
-  void keep(const BlockRef& ref, std::shared_ptr<const Block> block);
+  std::shared_ptr<const LayerBlock> find(const BlockRef& ref);
+  void keep(const BlockRef& ref, std::shared_ptr<const LayerBlock> block);
 
   Bucket bucket_;
   size_t capacity_;

@@ -53,9 +53,9 @@ Task<> LayerWriter::write_leaves(bool all) {
 }
 
 Task<> LayerWriter::write_branch(size_t height) {
-  std::vector<Child>& below = orphans_[height - 1];
+  std::vector<ChildBlock>& below = orphans_[height - 1];
   const auto end = below.begin() + static_cast<ptrdiff_t>(std::min(below.size(), 2 * block_entries_));
-  const std::vector<Child> children(below.begin(), end);
+  const std::vector<ChildBlock> children(below.begin(), end);
   below.erase(below.begin(), end);
   std::vector<SpotRange> range{{children.front().range.from, children.back().range.to}};
   co_await write_blocks(height, std::move(range), [&](size_t) { return encode_branch(children); });

@@ -32,7 +32,7 @@ class LayerWriter {
   bool is_bottom_;
   uint64_t extents_ = 0;
   Extents unwritten_;
-  std::vector<std::vector<Child>> orphans_;  // By height: blocks that no branch names yet.
+  std::vector<std::vector<ChildBlock>> orphans_;  // By height: blocks that no branch names yet.
   ObjectId object_;
   Chain content_;
   uint32_t content_size_ = 0;

@@ -31,8 +31,8 @@ bool thin_spans(std::vector<Span>& spans, const Retention& keep) {
 
 }  // namespace
 
-std::optional<Run> find_run_to_merge(std::span<const uint64_t> sizes, uint64_t limit) {
-  std::optional<Run> best;
+std::optional<Neighbours> find_run_to_merge(std::span<const uint64_t> sizes, uint64_t limit) {
+  std::optional<Neighbours> best;
   for (size_t first = 0; first < sizes.size(); ++first) {
     uint64_t total = 0;
     uint64_t largest = 0;

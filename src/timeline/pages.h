@@ -8,14 +8,14 @@
 
 namespace varve {
 
-struct Run {
+struct Neighbours {
   size_t first = 0;
   size_t count = 0;
 };
 
 // The longest run of at least eight neighbours, of at most `limit` in all, in which none is more than a
 // quarter. Merging only such runs keeps their number, and how often anything is rewritten, logarithmic.
-std::optional<Run> find_run_to_merge(std::span<const uint64_t> sizes, uint64_t limit = UINT64_MAX);
+std::optional<Neighbours> find_run_to_merge(std::span<const uint64_t> sizes, uint64_t limit = UINT64_MAX);
 
 Task<PageRef> put_page(Bucket bucket, ObjectId id, const std::vector<Span>& spans);
 

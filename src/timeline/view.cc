@@ -14,8 +14,8 @@ constexpr size_t kLeavesInScan = 128;
 constexpr size_t kFewExtents = 1024;
 
 // The leaves of a layer that overlap `range`, as far as one branch names them. Lowers `range.to` to there.
-Task<std::vector<Child>> find_leaves(BlockCache& cache, const LayerRef& layer, SpotRange& range) {
-  std::vector<Child> level{{.range = {}, .block = layer.root}};
+Task<std::vector<ChildBlock>> find_leaves(BlockCache& cache, const LayerRef& layer, SpotRange& range) {
+  std::vector<ChildBlock> level{{.range = {}, .block = layer.root}};
   for (uint8_t height = layer.height; height > 0 && !level.empty(); --height) {
     if (level.size() > 1) range.to = std::min(range.to, level[1].range.from);
     std::vector<BlockRef> first{level.front().block};
@@ -30,11 +30,11 @@ Task<std::vector<Child>> find_leaves(BlockCache& cache, const LayerRef& layer, S
   co_return level;
 }
 
-void limit_leaves(const std::vector<std::vector<Child>>& leaves, SpotRange& range) {
+void limit_leaves(const std::vector<std::vector<ChildBlock>>& leaves, SpotRange& range) {
   std::vector<Spot> starts;
   for (const auto& layer : leaves) {
     if (layer.size() > kLeavesInScan) range.to = std::min(range.to, layer.back().range.from);
-    for (const Child& leaf : layer) {
+    for (const ChildBlock& leaf : layer) {
       if (leaf.range.from > range.from) starts.push_back(leaf.range.from);
     }
   }
@@ -51,14 +51,14 @@ Task<Scan> View::scan(BlockCache& cache, SpotRange range) const {
   if (top != recent.end() && top->first() <= range.from && top->limit() >= range.to)
     co_return Scan{{top->cut_to(range)}, range.to};
 
-  std::vector<std::vector<Child>> leaves(layers.size());
+  std::vector<std::vector<ChildBlock>> leaves(layers.size());
   co_await parallel_for(layers.size(), layers.size(), [&](size_t i) -> Task<> {
     leaves[i] = co_await find_leaves(cache, layers[i], range);
   });
   limit_leaves(leaves, range);
   std::vector<BlockRef> refs;
   for (const auto& layer : leaves) {
-    for (const Child& leaf : layer) {
+    for (const ChildBlock& leaf : layer) {
       if (leaf.range.overlaps(range)) refs.push_back(leaf.block);
     }
   }

@@ -20,19 +20,27 @@ class Walk {
     for (const SegmentRef& segment : span.segments) visitor_.object(segment.id);
     for (const LayerRef& layer : span.base.layers) {
       if (std::ranges::find(last_layers_, layer) == last_layers_.end())
-        co_await visit_tree(layer.root, layer.height);
+        co_await visit_blocks(std::span(&layer.root, 1), layer.height);
     }
     last_layers_ = span.base.layers;
+    if (visitor_.reads_all) co_await for_each_segment(cache_.bucket(), span.segments, [](const Changes&) {});
     if (visitor_.pieces) co_await visit_pieces(span);
   }
 
  private:
-  Task<> visit_tree(BlockRef ref, uint8_t height) {
-    if (std::exchange(last_object_, ref.object) != ref.object) visitor_.object(ref.object);
-    if (height == 0) co_return;
-    std::vector<BlockRef> refs{ref};
-    const auto branch = (co_await cache_.get(std::move(refs), height)).front();
-    for (const Child& child : branch->children) co_await visit_tree(child.block, height - 1);
+  Task<> visit_blocks(std::span<const BlockRef> refs, uint8_t height) {
+    for (const BlockRef& ref : refs) {
+      if (std::exchange(last_object_, ref.object) != ref.object) visitor_.object(ref.object);
+    }
+    while (!refs.empty() && (height > 0 || visitor_.reads_all)) {
+      const auto some = refs.first(std::min<size_t>(refs.size(), 64));
+      refs = refs.subspan(some.size());
+      for (const auto& block : co_await cache_.get(std::vector(some.begin(), some.end()), height)) {
+        std::vector<BlockRef> below(block->children.size());
+        std::ranges::transform(block->children, below.begin(), &ChildBlock::block);
+        if (height > 0) co_await visit_blocks(below, height - 1);
+      }
+    }
   }
 
   Task<> visit_pieces(const Span& span) {

@@ -14,6 +14,7 @@ struct TimelineVisitor {
   // A batch of pieces, none of them zeros. `from` is the first retained moment that may need them. If this
   // is not set, no segment or leaf is read.
   std::function<Task<>(std::vector<Piece> pieces, Timestamp from)> pieces;
+  bool reads_all = false;  // Also read every segment and leaf that no piece calls for, to find damage.
 };
 
 // Names, at least once, each object and each piece that some retained moment shows, and no other piece.

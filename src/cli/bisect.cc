@@ -1,0 +1,87 @@
+#include "history/bisect.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/reading.h"
+#include "cli/scratch_copy.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr int kCannotTell = 125;
+
+struct Options {
+  std::string group;
+  std::string good;
+  std::string bad;
+  TrialOptions trial;
+  ReadingOptions reading;
+};
+
+Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {
+  const auto moment = co_await Moment::open(source, {time});
+  const int code = co_await run_trial(*moment, options.trial, options.reading.cache / 4);
+  if (code > kCannotTell)
+    throw Error(ErrorCode::kFailed, "the command exited with {} at {}, which ends the search", code,
+                format_time(time));
+  spdlog::info("{} {}", format_time(time),
+               code == 0             ? "passes"
+               : code == kCannotTell ? "is skipped"
+                                     : "fails");
+  co_return code == 0 ? Verdict::kGood : code == kCannotTell ? Verdict::kSkip : Verdict::kBad;
+}
+
+Task<> search(Invocation& invocation, const Options& options, Source& source, Timestamp good, Timestamp bad) {
+  if (good >= bad) throw Error(ErrorCode::kUsage, "--good must be earlier than --bad");
+  if (co_await judge(source, good, options) == Verdict::kBad)
+    throw Error(ErrorCode::kFailed, "the command fails at --good as well: choose an earlier point");
+  if (co_await judge(source, bad, options) == Verdict::kGood)
+    throw Error(ErrorCode::kFailed, "the command passes at --bad as well: choose a later point");
+  size_t runs = 2;
+  const Bisection found = co_await bisect(source, good, bad, [&](Timestamp time, size_t left) {
+    ++runs;
+    spdlog::info("at least {} moments are left, or about {} runs", left, std::bit_width(left));
+    return judge(source, time, options);
+  });
+  std::string text = fmt::format("The last moment that passes is {0}@{1}\nThe first that fails is {0}@{2}",
+                                 options.group, format_time(found.good), format_time(found.bad));
+  if (found.skipped > 0) text += fmt::format("\n{} moments between them were skipped.", found.skipped);
+  invocation.print({{"group", options.group},
+                    {"last_good", format_time(found.good)},
+                    {"first_bad", format_time(found.bad)},
+                    {"skipped", found.skipped},
+                    {"runs", runs}},
+                   text);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  const Point good = parse_point(options.good);
+  const Point bad = parse_point(options.bad);
+  co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
+    const Timestamp from = co_await resolve_point(source, good);
+    co_await search(invocation, options, source, from, co_await resolve_point(source, bad));
+  });
+}
+
+const Registration kBisect([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "bisect", "Find the last moment at which a command passes", run);
+  command.add_option("GROUP", options.group, "The group")->required();
+  command.add_option("--good", options.good, "A point at which the command exits with 0")
+      ->required()
+      ->type_name("POINT");
+  command.add_option("--bad", options.bad, "A later one at which it exits with 1 to 124; 125 skips a moment")
+      ->required()
+      ->type_name("POINT");
+  add_trial_options(command, options.trial);
+  add_reading_options(command, options.reading);
+  add_examples(command, {"varve bisect shop --good -2h --bad latest --files -- ./has-orders-table.sh"});
+});
+
+}  // namespace
+}  // namespace varve::cli

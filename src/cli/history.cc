@@ -1,0 +1,87 @@
+#include "base/names.h"
+#include "base/units.h"
+#include "cli/reading.h"
+#include "history/activity.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr size_t kBarWidth = 30;
+
+struct Options {
+  std::string group;
+  Duration last = 24h;
+  Duration step{};
+  ReadingOptions reading;
+};
+
+Json to_json(const GroupActivity& activity, const VolumeActivity& volume) {
+  Json steps = Json::array();
+  for (const Activity& step : volume.steps) {
+    steps.push_back({{"from", format_time(activity.from + (activity.step * steps.size()))},
+                     {"writes", step.writes},
+                     {"bytes", step.bytes},
+                     {"incompressible_bytes", step.random_bytes}});
+  }
+  Json suspicions = Json::array();
+  for (const Suspicion& suspicion : volume.suspicions)
+    suspicions.push_back({{"last_before", format_time(suspicion.last_before)}, {"bytes", suspicion.bytes}});
+  return {{"name", volume.name}, {"steps", steps}, {"suspicious", suspicions}};
+}
+
+std::string to_text(const std::string& group, const GroupActivity& activity, const VolumeActivity& volume) {
+  const uint64_t most = std::max<uint64_t>(std::ranges::max(volume.steps, {}, &Activity::bytes).bytes, 1);
+  Table table{{group + "/" + volume.name, "WRITES", "RATE", "INCOMPRESSIBLE", ""}};
+  Timestamp from = activity.from;
+  for (const Activity& step : volume.steps) {
+    std::string bar((step.bytes * kBarWidth + most - 1) / most, '=');
+    std::fill_n(bar.begin(), step.random_bytes * kBarWidth / most, '#');
+    table.push_back({format_time(from), std::to_string(step.writes),
+                     format_rate(static_cast<double>(step.bytes) / to_seconds(activity.step)),
+                     step.bytes == 0 ? "-" : fmt::format("{}%", 100 * step.random_bytes / step.bytes), bar});
+    from += activity.step;
+  }
+  std::string text = format_table(table) + "\n";
+  for (const Suspicion& suspicion : volume.suspicions) {
+    text += fmt::format("Suspicious: {} began to fill with data that looks encrypted ({}) just after {}@{}\n",
+                        volume.name, format_size(suspicion.bytes), group, format_time(suspicion.last_before));
+  }
+  return text;
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
+    const Timestamp end = (co_await source.catalogue())->state.time;
+    if (end == Timestamp())
+      throw Error(ErrorCode::kNotRetained, "group {} has shipped nothing yet", options.group);
+    const GroupActivity activity = co_await read_activity(
+        source, end - options.last, options.step == 0s ? std::nullopt : std::optional(options.step));
+    Json volumes = Json::array();
+    std::string text;
+    for (const auto& [id, volume] : activity.volumes) {
+      volumes.push_back(to_json(activity, volume));
+      text += to_text(options.group, activity, volume) + "\n";
+    }
+    invocation.print(
+        {{"group", options.group},
+         {"from", format_time(activity.from)},
+         {"to", format_time(activity.to)},
+         {"step_seconds", to_seconds(activity.step)},
+         {"volumes", volumes}},
+        fmt::format("{}This covers what has been shipped, up to {}.", text, format_time(activity.to)));
+  });
+}
+
+const Registration kHistory([](CLI::App& varve) {
+  auto [command, options] = add_command(
+      varve, "history", "Show write rates over time, and when a volume began to look encrypted", run);
+  command.add_option("GROUP", options.group, "The group")->required();
+  add_duration(command, "--last", options.last, "How far back to look");
+  add_duration(command, "--step", options.step, "The time in each row");
+  add_reading_options(command, options.reading);
+  add_examples(command, {"varve history files --last 2h --step 5m"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,49 @@
+// Writable, throwaway copies of a moment's volumes, for other programs to use at once.
+#pragma once
+
+#include "base/child.h"
+#include "cli/command.h"
+#include "cli/scratch.h"
+#include "cli/served.h"
+
+namespace varve::cli {
+
+// Returns what the program printed. Throws, with that, unless it exits with 0.
+Task<std::string> run_tool(std::vector<std::string> words, const std::filesystem::path& scratch);
+
+class ScratchCopy {
+ public:
+  ScratchCopy(Moment& moment, Shapes volumes, size_t memory, const std::string& scratch);
+  ~ScratchCopy();
+
+  const std::filesystem::path& folder() const { return folder_.path(); }
+  std::filesystem::path socket() const { return sockets_.path() / "nbd"; }
+  std::filesystem::path images() const { return folder() / "images"; }
+
+  const std::optional<Error>& read_failure() const { return served_.read_failure(); }
+
+  // Shows each volume as images()/VOLUME.img, through nbdfuse.
+  Task<> show_as_files();
+
+ private:
+  std::string group_;
+  Shapes volumes_;
+  ScratchFolder folder_;
+  ScratchFolder sockets_{"/tmp"};  // A socket's path must be short.
+  Served served_;
+  nbd::Server server_;
+  std::map<std::filesystem::path, Child> files_;
+};
+
+struct TrialOptions {
+  std::vector<std::string> command;
+  bool files = false;
+  std::string scratch;
+};
+
+void add_trial_options(CLI::App& command, TrialOptions& options);
+
+// Runs the user's command on a new ScratchCopy, and returns its exit code.
+Task<int> run_trial(Moment& moment, const TrialOptions& options, size_t memory);
+
+}  // namespace varve::cli

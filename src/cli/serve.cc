@@ -1,0 +1,103 @@
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "cli/filling.h"
+#include "cli/scratch.h"
+#include "cli/served.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string point;
+  nbd::ServerOptions server;
+  bool writable = false;
+  std::string scratch;
+  std::vector<std::string> fill;
+  std::string state;
+  bool yes = false;
+  ReadingOptions reading;
+};
+
+// Clients may go on after a fill has failed: all that they read and write still works.
+Task<> fill_in_background(Filling& filling, std::optional<Error>& unfinished) {
+  try {
+    co_await filling.run();
+    unfinished.reset();
+    spdlog::info("filled: to hand over, stop the clients, stop this server, and protect the filled volumes");
+  } catch (const Error& error) {
+    spdlog::error("the fill has failed: {}", error.what());
+    unfinished = error;
+  }
+}
+
+Task<> serve(Invocation& invocation, const Options& options, Moment& moment, const VolumePaths& paths) {
+  std::optional<Filling> filling;
+  std::optional<Error> unfinished;
+  if (!paths.empty()) {
+    choose_volumes(moment, names_in(paths));
+    co_await filling.emplace(moment, options.state, paths).open(options.yes);
+    unfinished =
+        Error(ErrorCode::kFailed, "the fill has not ended: serve {}@{} with the same options to go on",
+              moment.source().group(), format_time(moment.mark().time));
+  }
+  std::optional<ScratchFolder> scratch;
+  if (options.writable) scratch.emplace(options.scratch);
+  const Served served(moment, moment.volumes(), options.reading.cache / 4, [&](const VolumeShape& volume) {
+    auto overlay = filling ? filling->make_overlay(volume) : nullptr;
+    return overlay || !scratch ? std::move(overlay) : scratch_overlays(scratch->path())(volume);
+  });
+  nbd::Server server(options.server, served.exports());
+  std::vector<std::string> names;
+  for (const auto& [name, volume] : served.exports()) names.push_back(name);
+  const std::string time = format_time(moment.mark().time);
+  invocation.print({{"group", moment.source().group()},
+                    {"time", time},
+                    {"listen", options.server.listen},
+                    {"exports", names}},
+                   "");
+  spdlog::info("serving {} as of {} on {}", fmt::join(names, ", "), time, options.server.listen);
+
+  Scope background;
+  if (filling) background.spawn(fill_in_background(*filling, unfinished));
+  co_await invocation.wait_for_stop();
+  background.cancel();
+  co_await server.drain();
+  if (filling) co_await filling->flush();
+  if (unfinished) throw Error(*unfinished);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  nbd::Server::check(options.server);
+  const VolumePaths paths = parse_volume_paths(options.fill, "--fill");
+  co_await with_moment(invocation, options.reading, options.point,
+                       [&](Moment& moment) { return serve(invocation, options, moment, paths); });
+}
+
+const Registration kServe([](CLI::App& varve) {
+  auto [command, options] = add_command(varve, "serve", "Export a moment of a group over NBD, at once", run);
+  command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
+  command.add_option("--listen", options.server.listen, "unix:PATH or HOST:PORT")->required();
+  command
+      .add_option("--tls-certificates", options.server.tls_certificates,
+                  "Require TLS, with ca-cert.pem, server-cert.pem and server-key.pem from here")
+      ->type_name("DIR");
+  command.add_flag("--writable", options.writable,
+                   "Take writes into a scratch layer, which is dropped at the end");
+  add_scratch_option(command, options.scratch);
+  auto* fill = command.add_option(
+      "--fill", options.fill,
+      "Copy a volume to this file or device meanwhile, and keep its writes there; may be repeated");
+  auto* state = command.add_option("--state", options.state, "A folder that lets a fill go on after a crash");
+  fill->type_name("VOLUME=PATH")->allow_extra_args(false)->needs(state);
+  state->type_name("DIR")->needs(fill);
+  command.add_flag("--yes", options.yes, "Do not ask before a fill overwrites what exists");
+  add_reading_options(command, options.reading);
+  add_examples(command, {"varve serve shop@-15m --listen unix:/run/past.sock --writable",
+                         "varve serve shop@latest --listen unix:/run/shop.sock --fill data=/dev/vg0/data "
+                         "--state /var/lib/fill"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,99 @@
+#include "cli/served.h"
+
+namespace varve::cli {
+
+class Served::Volume : public nbd::Export {
+ public:
+  Volume(Served& served, VolumeId id, uint64_t size, std::unique_ptr<Overlay> overlay)
+      : served_(served), id_(id), size_(size), overlay_(std::move(overlay)) {}
+
+  uint64_t size() const override { return size_; }
+  bool writable() const override { return overlay_ != nullptr; }
+
+  Task<Bytes> read(uint64_t offset, size_t length) override {
+    const auto changed = overlay_ ? overlay_->held(offset, length) : std::vector<ByteRange>();
+    const auto original = gaps_between(changed, {offset, length});
+    std::map<uint64_t, Bytes> parts;
+    // One read of the moment covers all that it shows through the changes.
+    if (!original.empty()) {
+      const uint64_t first = original.front().offset;
+      const Bytes below =
+          co_await noting_failure(served_.reader_.read(id_, first, original.back().end() - first));
+      for (const ByteRange& range : original)
+        parts[range.offset] = below.slice(range.offset - first, range.length);
+    }
+    if (!changed.empty()) {
+      const uint64_t first = changed.front().offset;
+      const Bytes above = co_await overlay_->read({first, changed.back().end() - first});
+      for (const ByteRange& range : changed)
+        parts[range.offset] = above.slice(range.offset - first, range.length);
+    }
+    Chain ordered;
+    for (auto& [start, part] : parts) ordered.push_back(std::move(part));
+    co_return flatten(ordered);
+  }
+
+  Task<> write(uint64_t offset, Bytes content) override {
+    return overlay_->write(offset, std::move(content));
+  }
+  Task<> zero(uint64_t offset, uint64_t length, bool /*keep_allocated*/) override {
+    return overlay_->zero(offset, length);
+  }
+  Task<> flush() override {
+    if (overlay_) co_await overlay_->flush();
+  }
+
+  Task<std::vector<nbd::Extent>> extents(uint64_t offset, uint64_t length) override {
+    const Scan scan =
+        co_await noting_failure(served_.reader_.moment().scan(range_of(id_, offset, offset + length)));
+    const ByteRange known{offset, scan.end.offset - offset};
+    std::vector<ByteRange> data;
+    for (const Extent& extent : scan.extents) data.push_back({extent.offset, extent.length});
+    std::vector<nbd::Extent> extents;
+    uint64_t at = offset;
+    for (const ByteRange& empty : gaps_between(data, known)) {
+      const auto changed = overlay_ ? overlay_->held(empty.offset, empty.length) : std::vector<ByteRange>();
+      for (const ByteRange& hole : gaps_between(changed, empty)) {
+        if (at < hole.offset) extents.push_back({hole.offset - at, false});
+        extents.push_back({hole.length, true});
+        at = hole.end();
+      }
+    }
+    if (at < known.end()) extents.push_back({known.end() - at, false});
+    co_return extents;
+  }
+
+ private:
+  template <class T>
+  Task<T> noting_failure(Task<T> task) {
+    try {
+      co_return co_await task;
+    } catch (const Error& error) {
+      if (!served_.read_failure_) served_.read_failure_ = error;
+      throw;
+    }
+  }
+
+  Served& served_;
+  VolumeId id_;
+  uint64_t size_;
+  std::unique_ptr<Overlay> overlay_;
+};
+
+Served::Served(Moment& moment, const Shapes& volumes, size_t memory, const MakeOverlay& make_overlay)
+    : reader_(moment, memory) {
+  for (const auto& [id, shape] : volumes) {
+    volumes_.push_back(std::make_unique<Volume>(*this, id, shape.size, make_overlay(shape)));
+    exports_[fmt::format("{}/{}", moment.source().group(), shape.name)] = volumes_.back().get();
+  }
+}
+
+Served::~Served() = default;
+
+Served::MakeOverlay scratch_overlays(std::filesystem::path folder) {
+  return [folder = std::move(folder)](const VolumeShape& volume) {
+    return std::make_unique<Overlay>(folder / (volume.name + ".changes"), volume.size, std::nullopt);
+  };
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,35 @@
+// A moment's volumes as NBD exports named GROUP/VOLUME.
+#pragma once
+
+#include "history/overlay.h"
+#include "history/read_ahead.h"
+#include "nbd/server.h"
+
+namespace varve::cli {
+
+class Served {
+ public:
+  // Gives a volume the overlay that makes it writable, or nothing.
+  using MakeOverlay = std::function<std::unique_ptr<Overlay>(const VolumeShape&)>;
+
+  Served(Moment& moment, const Shapes& volumes, size_t memory, const MakeOverlay& make_overlay);
+  ~Served();
+
+  const nbd::Exports& exports() const { return exports_; }
+
+  // The first error that a client's read has met.
+  const std::optional<Error>& read_failure() const { return read_failure_; }
+
+ private:
+  class Volume;
+
+  ReadAhead reader_;
+  std::optional<Error> read_failure_;
+  std::vector<std::unique_ptr<Volume>> volumes_;
+  nbd::Exports exports_;
+};
+
+// Overlays whose changes go to files in `folder`, and are not meant to last.
+Served::MakeOverlay scratch_overlays(std::filesystem::path folder);
+
+}  // namespace varve::cli
