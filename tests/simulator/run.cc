@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "collect/jobs.h"
 #include "node/messages.h"
 #include "simulator/auditor.h"
 #include "simulator/nemesis.h"
@@ -52,6 +53,7 @@ class Run {
     co_await calm_down();
     judge();
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
+    if (estate_.plan.short_memory || world_.chance(0.2)) co_await collect_and_check();
     for (Machine& host : hosts_) host.kill();
     for (Machine& node : estate_.nodes) node.power_cut();
     co_await audit_store();
@@ -60,7 +62,9 @@ class Run {
 
  private:
   Task<> begin() {
- for (HostMachine& host : hosts_) { for (Application& application : host.applications) co_await application.install(); }
+    for (HostMachine& host : hosts_) {
+      for (Application& application : host.applications) co_await application.install();
+    }
     for (Machine& node : estate_.nodes) node.start();
     for (const GroupInfo& group : estate_.plan.groups) {
       while (!co_await estate_.attempt(estate_.admin.call_any(CreateGroupRequest{group}, 5s)))
@@ -82,7 +86,7 @@ class Run {
     prober.spawn([&]() -> Task<> {
       while (true) {
         co_await sleep_for(world_.between({}, 1s));
-        if (probes.size() < 4) probes.spawn(pick(world_, auditors_).probe());
+        if (probes.size() < 4) probes.spawn(world_.chance(0.1) ? collect() : pick(world_, auditors_).probe());
       }
     });
     co_await Nemesis(estate_, hosts_).run();
@@ -90,6 +94,20 @@ class Run {
     co_await latecomers_.join();
     co_await readmit_nodes();
     co_await probes.join();
+  }
+
+  Task<> collect() {
+    spdlog::info("a collection is asked for");
+    if (co_await estate_.attempt(await_job(estate_.admin, CollectRequest{}, 5s))) ++estate_.tally.collections;
+  }
+
+  Task<> collect_and_check() {
+    co_await with_timeout(kLongestWait, "with no fault left, a collection",
+                          await_job(estate_.admin, CollectRequest{}, 15s));
+    ++estate_.tally.collections;
+    const CheckReport report = co_await await_job(estate_.admin, CheckRequest{.read_data = true}, 15s);
+    for (const Damage& damage : report.damage)
+      require(false, "a check finds damage in {}: {}", damage.key, damage.what);
   }
 
   // A drain or a removal that seemed to fail may have landed after it was undone.
@@ -128,13 +146,13 @@ class Run {
   Scope latecomers_;
 };
 
-// Packs and timelines are immutable, so a late put or remove can never hit a key that is in use again.
+// No key of a timeline is used twice, so a late put or remove can never hit one that is in use again.
 void forbid_reused_keys(SimStore& store) {
   store.observe([seen = std::map<std::string, uint64_t>()](const std::string& key,
                                                            const std::optional<Bytes>& content) mutable {
     if (content) spdlog::debug("the store gets {}", key);
     if (!content) spdlog::debug("the store drops {}", key);
-    if (!content || (!key.starts_with("packs/") && !key.starts_with("timelines/"))) return;
+    if (!content || !key.starts_with("timelines/")) return;
     const uint64_t digest = checksum(*content);
     require(seen.try_emplace(key, digest).first->second == digest, "{} was written twice, differently", key);
   });
