@@ -27,6 +27,10 @@ add_test(NAME clients COMMAND clients_test)
 file(GLOB simulator CONFIGURE_DEPENDS simulator/*.cc)
 add_executable(simulator ${simulator})
 target_link_libraries(simulator PRIVATE varve_world CLI11::CLI11)
+add_test(NAME simulator COMMAND simulator --count 40 --jobs 2)
+# Two programs, so that their addresses differ.
+add_test(NAME simulator_replays COMMAND sh -c "a=$($0 -vv --count 3 2>&1) && b=$($0 -vv --count 3 2>&1) && [ \"$a\" = \"$b\" ]"
+                                        $<TARGET_FILE:simulator>)
 
 # The parsers are compiled once more, for libFuzzer to see their branches. The linker prefers these copies.
 if(VARVE_SANITIZE MATCHES address)

@@ -1,0 +1,79 @@
+"""Plants each bug of bugs.toml in a copy of the source, and shows that the simulator catches it."""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+COPY = ROOT / "build/planted"
+SIMULATOR = COPY / "build/simulate/bin/simulator"
+JOBS = os.environ.get("JOBS", str(os.cpu_count()))
+
+
+def planted(name, bug):
+    pattern = r"\s+".join(map(re.escape, bug["find"].split()))
+    text, count = re.subn(pattern, lambda _: bug["put"], (ROOT / bug["file"]).read_text())
+    if count != 1:
+        sys.exit(f"{name}: its text occurs {count} times in {bug['file']}; update tests/planted/bugs.toml")
+    return text
+
+
+def build(changes):
+    """Writes only the files that differ, so that only those are compiled again."""
+    listing = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
+    names = set(subprocess.check_output(listing, cwd=ROOT, text=True).split("\0")[:-1])
+    for source in COPY.glob("src/**/*.cc"):
+        if str(source.relative_to(COPY)) not in names:
+            source.unlink()
+    for name in names:
+        content = changes[name].encode() if name in changes else (ROOT / name).read_bytes()
+        target = COPY / name
+        if not target.exists() or target.read_bytes() != content:
+            target.parent.mkdir(parents=True, exist_ok=True)
+            target.write_bytes(content)
+    for step in (["--preset", "simulate"], ["--build", "--preset", "simulate", "-j", JOBS]):
+        done = subprocess.run(["cmake", *step], cwd=COPY, capture_output=True, text=True)
+        if done.returncode != 0:
+            sys.exit(done.stdout[-4000:] + done.stderr)
+
+
+def first_failure(*options):
+    """The lowest seed that failed, and how."""
+    command = [SIMULATOR, "-j", JOBS, "--most-failures", "1", *map(str, options)]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    failures = [(int(seed), why) for seed, why in re.findall(r"^seed (\d+) FAILED: (.*)", output, re.M)]
+    return min(failures, default=None)
+
+
+def main():
+    bugs = tomllib.loads((ROOT / "tests/planted/bugs.toml").read_text())
+    parser = argparse.ArgumentParser(prog="scripts/planted", description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="BUG", help=f"all, or some of: {', '.join(bugs)}")
+    parser.add_argument("--seeds", type=int, default=5000, help="the most seeds to try on each")
+    parser.add_argument("--check", action="store_true", help="only check that each can still be planted")
+    options = parser.parse_args()
+    if unknown := set(options.names) - set(bugs):
+        parser.error(f"there is no bug {unknown.pop()}")
+    changes = {name: {bugs[name]["file"]: planted(name, bugs[name])} for name in options.names or bugs}
+    if options.check:
+        return 0
+
+    caught = {}
+    for name, change in changes.items():
+        build(change)
+        if failure := first_failure("--count", options.seeds):
+            caught[name] = failure[0]
+        print(f"{name}: " + ("caught by seed {}: {:.150}".format(*failure) if failure else "MISSED"), flush=True)
+    build({})
+    unfair = [name for name, seed in caught.items() if first_failure("--seed", seed)]
+    for name in unfair:
+        print(f"{name}: seed {caught[name]} FAILS WITHOUT THE BUG too")
+    return int(bool(unfair) or len(caught) < len(changes))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
