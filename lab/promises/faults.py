@@ -128,6 +128,8 @@ class Victims:
     def node_while(self, first: Iterator[str]) -> Iterator[str]:
         node = self.node()
         with contextmanager(lambda: first)() as others:
+            while node == others:
+                node = self.rng.choice(self.nodes)
             time.sleep(self.rng.uniform(0, 1))
             self.kill(node)
             yield f"{others}, then {node}"

@@ -146,7 +146,7 @@ def test_points_that_do_not_exist(lab, folder, from_store):
 def test_a_name_is_taken_only_once(lab):
     mark = lab.bookmark("g", "once")
     refused(lab.varve("bookmark", "create", "g", "once", expect=None), 1, mentions="once")
-    refused(lab.varve("group", "create", "g", expect=None), 1, mentions="exists")
+    refused(lab.varve("group", "create", "g", expect=None), 1, mentions="already")
     lab.assert_exact(mark)
 
 

@@ -114,6 +114,7 @@ def test_lag_grows_through_an_outage_and_journals_are_freed_after_it(make_lab):
     lab = make_lab(journal_size="128MiB")
     lab.create_group("g")
     host = lab.protect("g/v")
+    lab.wait("g", "shipped")
     lab.set_store(errors=1)
     lab.load(host, bytes="1MB").wait()
     saved = time.time_ns()

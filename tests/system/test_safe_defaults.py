@@ -89,9 +89,9 @@ def test_a_client_without_a_certificate_is_not_served(lab, role, tls):
 def test_another_clusters_administrator_is_a_stranger(lab, make_lab):
     other = make_lab()
     nodes = ",".join(process["address"] for process in lab.processes("node"))
-    other.env["VARVE_NODES"] = nodes
+    other.env["VARVE_CLUSTER_NODES"] = nodes
     assert other.varve("group", "create", "intruder", expect=None).returncode in (1, 3)
-    del other.env["VARVE_NODES"]
+    del other.env["VARVE_CLUSTER_NODES"]
     lab.varve("group", "show", "intruder", expect=1)
     other.varve("group", "show", "intruder", expect=1)
 
