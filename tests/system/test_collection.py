@@ -1,0 +1,140 @@
+"""Retention, collection and checks, on a running cluster."""
+
+import time
+
+from lab.harness.points import Point
+from lab.harness.programs import MiB, wait_until
+
+FAST_STORE = {"store_latency": "2ms-10ms"}
+
+
+def objects(lab, folder):
+    store = lab.data_dir(lab.names("store")[0])
+    return sorted((store / "objects" / "varve" / folder).glob("*"), key=lambda path: -path.stat().st_size)
+
+
+def pack_bytes(lab):
+    return sum(path.stat().st_size for path in objects(lab, "packs"))
+
+
+def overwrite(lab, host, group, size, **options):
+    lab.load(host, bytes=size, data="random", **options).wait()
+    lab.wait(group, "shipped")
+
+
+def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
+    lab = make_lab(**FAST_STORE)
+    lab.create_group("g", keep_all="2s", keep="none")
+    host = lab.protect("g/v", size=4 * MiB)
+    overwrite(lab, host, "g", "16MiB")
+    pinned = lab.bookmark("g", "pinned", "--pin")
+    overwrite(lab, host, "g", "16MiB")
+    loose = lab.bookmark("g", "loose")
+    overwrite(lab, host, "g", "32MiB")
+    time.sleep(2.5)
+    lab.varve("gc")
+
+    assert pack_bytes(lab) <= 1.4 * 8 * MiB
+    refusal = lab.try_restore(loose, lab.fresh_path("to"), expect=5)
+    assert "Z" in refusal.stderr, "it names the nearest points"
+    lab.varve("bookmark", "pin", "g", "loose", expect=5)
+    latest = lab.bookmark("g", "now")
+    lab.wait("g", "shipped")
+    for from_store in (False, True):
+        lab.assert_exact(pinned, from_store)
+        lab.assert_exact(latest, from_store)
+    assert lab.json("check", "--read-data")["read_bytes"] >= 7 * MiB
+    assert lab.json("check", "--read-data", "--from-store", lab.kit)["ok"]
+
+    lab.varve("bookmark", "unpin", "g", "pinned")
+    lab.varve("gc")
+    assert pack_bytes(lab) <= 1.4 * 4 * MiB
+    lab.assert_exact(latest, from_store=True)
+
+
+def test_a_deleted_group_is_collected_and_nothing_else_is(make_lab, bucket_of):
+    lab = make_lab(**FAST_STORE)
+    strangers = ["notes.txt", "packs/readme", "packs/0123456789abcdef-00000001"]
+    for key in strangers:
+        bucket_of(lab).put_object(Key=key, Body=b"not ours")
+    for group in ("gone", "kept"):
+        lab.create_group(group)
+    gone, kept = lab.protect("gone/v"), lab.protect("kept/v")
+    loads = [lab.load(gone, bytes="24MiB", data="random"), lab.load(kept, bytes="2MiB", data="random")]
+    for load in loads:
+        load.wait()
+    point = lab.bookmark("kept", "b")
+    for group in ("gone", "kept"):
+        lab.wait(group, "shipped")
+    assert lab.json("gc")["deleted_bytes"] < MiB
+    gone.kill()
+    lab.varve("group", "delete", "gone", "--yes")
+
+    before = pack_bytes(lab)
+    plan = lab.json("gc", "--dry-run")
+    assert plan["deleted_groups"] == ["gone"] and plan["deleted_bytes"] + plan["hollowed_bytes"] > 20 * MiB
+    assert pack_bytes(lab) == before
+    lab.varve("gc")
+    assert pack_bytes(lab) < 3 * MiB
+    assert lab.json("gc")["deleted_bytes"] == 0
+    assert "deleted" in lab.try_restore("gone@latest", lab.fresh_path("to"), True, expect=1).stderr
+    lab.assert_exact(point, from_store=True)
+    for key in strangers:
+        assert bucket_of(lab).Object(key).get()["Body"].read() == b"not ours"
+
+
+def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
+    lab = make_lab(**FAST_STORE)
+    lab.create_group("g")
+    host = lab.protect("g/v", size=4 * MiB)
+    overwrite(lab, host, "g", "8MiB", seed=7)
+    spoiled = lab.bookmark("g", "spoiled")
+    pack = objects(lab, "packs")[0]
+    content = bytearray(pack.read_bytes())
+    content[len(content) // 2] ^= 1
+    pack.write_bytes(content)
+
+    (damage,) = lab.json("check", "g", "--read-data", expect=6)["damage"]
+    assert damage["key"].removeprefix("packs/") in pack.name
+    assert [(each["group"], each["volumes"]) for each in damage["spoils"]] == [("g", ["v"])]
+    lab.try_restore(spoiled, lab.fresh_path("to"), True, expect=6)
+
+    overwrite(lab, host, "g", "2MiB", seed=7)  # dedup would choose the damaged pack again
+    healed = lab.bookmark("g", "healed")
+    lab.wait("g", "shipped")
+    lab.assert_exact(healed, from_store=True)
+
+
+def test_a_missing_object_fails_the_check_and_stops_the_collection(make_lab):
+    lab = make_lab(**FAST_STORE)
+    lab.create_group("g")
+    host = lab.protect("g/v")
+    overwrite(lab, host, "g", "4MiB")
+    point = lab.bookmark("g", "b")
+    for folder in ("timelines", "packs"):
+        victim = objects(lab, folder)[0]
+        content = victim.read_bytes()
+        victim.unlink()
+        before = pack_bytes(lab)
+        assert "nothing was collected" in lab.varve("gc", expect=6).stderr
+        assert pack_bytes(lab) == before
+        assert "missing" in lab.varve("check", expect=6).stdout
+        assert "missing" in lab.varve("check", "--from-store", lab.kit, expect=6).stdout
+        victim.write_bytes(content)
+        lab.varve("check")
+    lab.varve("gc")
+    lab.wait("g", "shipped")
+    lab.assert_exact(point, from_store=True)
+    lab.varve("check", "nobody", expect=1)
+
+
+def test_collection_runs_by_itself_and_an_idle_group_moves_on_in_the_store(make_lab):
+    lab = make_lab(**FAST_STORE)
+    lab.create_group("g", keep_all="1s", keep="none")
+    lab.create_group("idle")
+    host = lab.protect("g/v", "idle/v", size=2 * MiB)
+    overwrite(lab, host, "g", "20MiB", volumes="g/")
+    moment = Point.at("idle", time.time_ns())
+    wait_until(lambda: pack_bytes(lab) < 3 * MiB, "a collection", 60)
+    wait_until(lambda: lab.try_restore(moment, lab.fresh_path("to"), True).returncode == 0, "a commit", 60)
+    assert lab.group("idle")["lag_seconds"] == 0
