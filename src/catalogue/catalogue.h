@@ -32,6 +32,7 @@ struct Catalogue {
   std::optional<Timestamp> first_change;
   std::optional<Timestamp> last_change;  // Of the records that change a volume's content.
   RetentionClock clock;
+  bool may_lack_bookmarks = false;  // A node read it from the store, for want of etcd.
 
   const Bookmark* find_bookmark(std::string_view name) const;
 };

@@ -41,12 +41,16 @@ CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, 
 
 Task<Catalogue> CatalogueService::get(std::string group, PinId pin, std::optional<Timestamp> point) {
   const GroupInfo info = co_await directory_.find_group(std::move(group));
-  try {
-    co_return co_await with_timeout(kEtcdPatience, "asking etcd", get_committed(info, pin, point));
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) throw;
+  for (const Instant deadline = now() + kEtcdPatience; now() < deadline; co_await sleep_for(100ms)) {
+    try {
+      co_return co_await with_timeout(deadline - now(), "asking etcd", get_committed(info, pin, point));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+    }
   }
-  co_return co_await get_published(info);
+  Catalogue catalogue = co_await get_published(info);
+  catalogue.may_lack_bookmarks = true;
+  co_return catalogue;
 }
 
 Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point) {
@@ -79,6 +83,8 @@ Task<Catalogue> CatalogueService::get_published(GroupInfo group) {
     Catalogue catalogue = co_await find_catalogue(bucket_, group.name);
     if (catalogue.group.id == group.id) co_return catalogue;
   } catch (const Error& error) {
+    if (error.code() == ErrorCode::kFailed)
+      throw Error(ErrorCode::kUnavailable, "etcd does not answer, and {}", error.what());
     if (error.code() != ErrorCode::kNotFound) throw;
   }
   co_return Catalogue{.group = group};

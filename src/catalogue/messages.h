@@ -16,7 +16,7 @@ constexpr Duration kPinLifetime = 5min;
 //
 // With `pin`, nothing that the catalogue names is collected while the pin lives. One pin may be asked for
 // again, and then holds the earlier catalogues as well. While etcd is down the answer comes from the store,
-// unpinned; nothing is condemned then either.
+// unpinned, and a reader that misses an object asks again.
 struct CatalogueRequest {
   static constexpr std::string_view kMethod = "catalogue.get";
   using Reply = Catalogue;

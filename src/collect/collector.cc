@@ -91,7 +91,7 @@ class NodeCollector : public Collector {
       status.last_look_inside = runtime().wall_time();
       status.looked_at_bytes = report.downloaded_bytes;
     }
-    spdlog::info("collected in {}: {} stored, {} deleted, {} freed inside packs for {} of uploads",
+    spdlog::info("collected in {}: {} listed, {} deleted, {} freed inside packs for {} of uploads",
                  format_rough_duration(status.took), format_size(report.stored_bytes),
                  format_size(report.deleted_bytes), format_size(report.hollowed_bytes),
                  format_size(report.uploaded_bytes));

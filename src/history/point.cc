@@ -77,6 +77,8 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
   const auto* name = std::get_if<std::string>(&point);
   if (name == nullptr) return std::nullopt;
   if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
+  if (catalogue.may_lack_bookmarks)
+    throw Error(ErrorCode::kUnavailable, "etcd does not answer, and the store has no bookmark {} yet", *name);
   throw Error(
       ErrorCode::kNotFound,
       "group {0} has no bookmark {1}. A point is a bookmark (see `varve bookmark list {0}`), latest, a "

@@ -18,7 +18,7 @@ def pack_bytes(lab):
 
 
 def overwrite(lab, host, group, size, **options):
-    lab.load(host, bytes=size, data="random", **options).wait()
+    lab.load(host, bytes=size, data="random", sizes="4KiB", **options).wait()
     lab.wait(group, "shipped")
 
 
@@ -26,11 +26,11 @@ def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
     lab = make_lab(**FAST_STORE)
     lab.create_group("g", keep_all="2s", keep="none")
     host = lab.protect("g/v", size=4 * MiB)
-    overwrite(lab, host, "g", "16MiB")
+    overwrite(lab, host, "g", "12MiB")
     pinned = lab.bookmark("g", "pinned", "--pin")
-    overwrite(lab, host, "g", "16MiB")
+    overwrite(lab, host, "g", "8MiB")
     loose = lab.bookmark("g", "loose")
-    overwrite(lab, host, "g", "32MiB")
+    overwrite(lab, host, "g", "20MiB")
     time.sleep(2.5)
     lab.varve("gc")
 
