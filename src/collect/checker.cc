@@ -26,6 +26,7 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
     const Catalogue& catalogue = catalogues[index];
     Marks marks(kMarkMemory / kGroupsAtOnce, 0);
     try {
+      co_await walk_timeline(archive_.bucket, catalogue.timeline, {.reads_all = true});
       co_await mark_timeline(archive_.bucket, catalogue.timeline, {}, marks);
       walked.push_back(&catalogue);
     } catch (const Error& error) {

@@ -47,13 +47,13 @@ Task<CollectReport> Collection::run() {
   co_await mark(roots);
 
   doing_ = "looking for garbage";
-  Inventory inventory(parts_.bucket);
-  co_await inventory.list(needed_);
+  Stocktake stock(parts_.bucket);
+  co_await stock.list(needed_);
   co_await ask_open_objects();  // A node may have started since.
-  ObjectSet doomed = inventory.unneeded(needed_, open_);
+  ObjectSet doomed = stock.unneeded(needed_, open_);
   Hollower hollower(parts_, live_nodes_, report_);
   if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
-  std::vector<StoredObject> garbage = co_await inventory.find(doomed, condemned_before);
+  std::vector<StoredObject> garbage = co_await stock.find(doomed, condemned_before);
 
   if (!settings_.dry_run) {
     doing_ = "condemning";
@@ -80,7 +80,7 @@ Task<CollectReport> Collection::run() {
   } else {
     hollower.report_estimates();
   }
-  report_.stored_bytes = inventory.stored_bytes();
+  report_.stored_bytes = stock.stored_bytes();
   report_.live_objects = needed_.packs().size() + needed_.objects().size();
   report_.deleted_objects = garbage.size();
   for (const StoredObject& object : garbage) report_.deleted_bytes += object.size;

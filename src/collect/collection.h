@@ -5,8 +5,8 @@
 
 #include "catalogue/condemned.h"
 #include "collect/collector.h"
-#include "collect/inventory.h"
 #include "collect/roots.h"
+#include "collect/stocktake.h"
 #include "collect/trace.h"
 #include "log/cluster_client.h"
 

@@ -38,7 +38,7 @@ def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
     refusal = lab.try_restore(loose, lab.fresh_path("to"), expect=5)
     assert "Z" in refusal.stderr, "it names the nearest points"
     lab.varve("bookmark", "pin", "g", "loose", expect=5)
-    latest = lab.bookmark("g", "now")
+    latest = lab.bookmark("g", "now", "--pin")
     lab.wait("g", "shipped")
     for from_store in (False, True):
         lab.assert_exact(pinned, from_store)

@@ -16,9 +16,9 @@ struct StoredObject {
   std::string key() const;
 };
 
-class Inventory {
+class Stocktake {
  public:
-  explicit Inventory(Bucket bucket) : bucket_(bucket) {}
+  explicit Stocktake(Bucket bucket) : bucket_(bucket) {}
 
   // Lists the bucket, in parts if it is large. Keys that are not ours are left out.
   Task<> list(const Marks& needed);

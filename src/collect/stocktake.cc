@@ -1,4 +1,4 @@
-#include "collect/inventory.h"
+#include "collect/stocktake.h"
 
 #include "catalogue/writer_id.h"
 #include "collect/mark.h"
@@ -18,7 +18,7 @@ constexpr size_t kMaxProbes = 5'000;
 
 }  // namespace
 
-Task<> Inventory::list(const Marks& needed) {
+Task<> Stocktake::list(const Marks& needed) {
   int digits = 0;
   for (uint64_t size = needed.packs().size() + needed.objects().size();
        size > kObjectsInListing && digits < 2; size /= 16)
@@ -31,7 +31,7 @@ Task<> Inventory::list(const Marks& needed) {
   });
 }
 
-Task<> Inventory::list_prefix(std::string prefix, const Marks& needed) {
+Task<> Stocktake::list_prefix(std::string prefix, const Marks& needed) {
   const bool is_pack = prefix.starts_with(kPacksFolder);
   size_t count = 0;
   for (const ListedObject& object : co_await bucket_.store.list(prefix)) {
@@ -46,7 +46,7 @@ Task<> Inventory::list_prefix(std::string prefix, const Marks& needed) {
   }
 }
 
-ObjectSet Inventory::unneeded(const Marks& needed, const std::vector<OpenObjects>& open) const {
+ObjectSet Stocktake::unneeded(const Marks& needed, const std::vector<OpenObjects>& open) const {
   ObjectSet known = needed.packs();
   known += needed.objects();
   ObjectSet all = known;
@@ -67,7 +67,7 @@ ObjectSet Inventory::unneeded(const Marks& needed, const std::vector<OpenObjects
   return drawn;
 }
 
-Task<std::optional<StoredObject>> Inventory::probe(PackId id) const {
+Task<std::optional<StoredObject>> Stocktake::probe(PackId id) const {
   if (const auto listed = unmarked_.find(id); listed != unmarked_.end()) {
     const bool exists =
         (co_await bucket_.store.get_tail(listed->second.key(), 1, Urgency::kBackground)).has_value();
@@ -82,7 +82,7 @@ Task<std::optional<StoredObject>> Inventory::probe(PackId id) const {
   co_return object ? std::optional(StoredObject{id, false, object->size()}) : std::nullopt;
 }
 
-Task<std::vector<StoredObject>> Inventory::find(const ObjectSet& ids, const ObjectSet& swept_before) const {
+Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const ObjectSet& swept_before) const {
   std::vector<StoredObject> found;
   ObjectSet unlisted = ids;
   unlisted -= swept_before;
