@@ -51,6 +51,8 @@ def main() -> int:
         hosts = [
             lab.protect(*volumes[i :: args.hosts], size=args.volume_size * MiB) for i in range(args.hosts)
         ]
+        for group in groups:
+            lab.wait(group, "shipped")
         pids = {role: [p["pid"] for p in lab.processes(role)] for role in ("node", "etcd")}
         pids["splitter"] = [host.pid for host in hosts]
 
