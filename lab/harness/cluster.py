@@ -33,7 +33,7 @@ class Cluster:
         return run(VARVE, *arguments, env=self.env_with(config or self.admin_config), **options)
 
     def json(self, *arguments: object, **options: Any) -> Any:
-        return json.loads(self.varve(*arguments, "--json", **options).stdout)
+        return json.loads(self.varve("--json", *arguments, **options).stdout)
 
     def env_with(self, config: Path) -> dict[str, str]:
         return self.env | {"VARVE_CONFIG": str(config)}

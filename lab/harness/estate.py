@@ -91,6 +91,11 @@ class Lab(Cluster):
     def serve(self, point: Point | str, *arguments: object) -> NbdServer:
         return self._export(self.fresh_path("serve"), ("serve", point, *arguments), (), self.admin_config, 0)
 
+    def start_varve(self, *arguments: object) -> Background:
+        log = self.fresh_path(str(arguments[0])).with_suffix(".log")
+        self._children.append(Background(VARVE, *arguments, log=log, env=self.env_with(self.admin_config)))
+        return self._children[-1]
+
     def _export(
         self, name: Path, command: Iterable[object], volumes: Iterable[str], config: Path, port: int
     ) -> NbdServer:

@@ -5,6 +5,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
+import nbd
+
 from lab.harness.programs import Background, wait_until
 
 
@@ -42,6 +44,11 @@ class NbdServer(Background):
         if isinstance(self.address, int):
             return f"nbd://127.0.0.1:{self.address}/{quote(volume)}"
         return f"nbd+unix:///{quote(volume)}?socket={self.address}"
+
+    def client(self, volume: str) -> nbd.NBD:
+        client = nbd.NBD()
+        client.connect_uri(self.uri(volume))
+        return client
 
     def uris(self) -> list[str]:
         return [self.uri(volume) for volume in self.volumes]

@@ -1,7 +1,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/reading.h"
-#include "history/activity.h"
+#include "history/activity_json.h"
 
 namespace varve::cli {
 namespace {
@@ -14,20 +14,6 @@ struct Options {
   Duration step{};
   ReadingOptions reading;
 };
-
-Json to_json(const GroupActivity& activity, const VolumeActivity& volume) {
-  Json steps = Json::array();
-  for (const Activity& step : volume.steps) {
-    steps.push_back({{"from", format_time(activity.from + (activity.step * steps.size()))},
-                     {"writes", step.writes},
-                     {"bytes", step.bytes},
-                     {"incompressible_bytes", step.random_bytes}});
-  }
-  Json suspicions = Json::array();
-  for (const Suspicion& suspicion : volume.suspicions)
-    suspicions.push_back({{"last_before", format_time(suspicion.last_before)}, {"bytes", suspicion.bytes}});
-  return {{"name", volume.name}, {"steps", steps}, {"suspicious", suspicions}};
-}
 
 std::string to_text(const std::string& group, const GroupActivity& activity, const VolumeActivity& volume) {
   const uint64_t most = std::max<uint64_t>(std::ranges::max(volume.steps, {}, &Activity::bytes).bytes, 1);
@@ -57,19 +43,12 @@ Task<> run(Invocation& invocation, const Options& options) {
       throw Error(ErrorCode::kNotRetained, "group {} has shipped nothing yet", options.group);
     const GroupActivity activity = co_await read_activity(
         source, end - options.last, options.step == 0s ? std::nullopt : std::optional(options.step));
-    Json volumes = Json::array();
     std::string text;
-    for (const auto& [id, volume] : activity.volumes) {
-      volumes.push_back(to_json(activity, volume));
-      text += to_text(options.group, activity, volume) + "\n";
-    }
-    invocation.print(
-        {{"group", options.group},
-         {"from", format_time(activity.from)},
-         {"to", format_time(activity.to)},
-         {"step_seconds", to_seconds(activity.step)},
-         {"volumes", volumes}},
-        fmt::format("{}This covers what has been shipped, up to {}.", text, format_time(activity.to)));
+    for (const auto& [id, volume] : activity.volumes) text += to_text(options.group, activity, volume) + "\n";
+    Json result = describe(activity);
+    result["group"] = options.group;
+    invocation.print(result, fmt::format("{}This covers what has been shipped, up to {}.", text,
+                                         format_time(activity.to)));
   });
 }
 

@@ -110,15 +110,6 @@ Task<Bytes> Moment::read(VolumeId volume, uint64_t offset, size_t length) {
   co_return Bytes(std::move(content));
 }
 
-Task<> Moment::follow_shipping() {
-  while (std::ranges::any_of(opened_->view.recent, is_unshipped)) {
-    while ((co_await source_.status(true)).released <= opened_->catalogue->state.position)
-      co_await sleep_for(250ms);
-    co_await open_on(co_await source_.reload());
-    co_await sleep_for(250ms);
-  }
-}
-
 Task<> Moment::retry(Attempt attempt) {
   auto first = opened_ ? opened_->catalogue : co_await source_.catalogue();
   co_await with_fresh_catalogue(source_, first, [&](std::shared_ptr<const Catalogue> catalogue) -> Task<> {

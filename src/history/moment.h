@@ -36,10 +36,6 @@ class Moment {
   // A range inside a volume.
   Task<Bytes> read(VolumeId volume, uint64_t offset, size_t length);
 
-  // Returns once no byte is read from the journals any more. Run it beside a long use of a pinned source:
-  // a pin holds only what is shipped.
-  Task<> follow_shipping();
-
  private:
   struct Opened {
     View view;

@@ -36,6 +36,11 @@ Task<> Source::unpin() {
   }
 }
 
+Task<> Source::hold(Timestamp moment) {
+  held_ = moment;
+  if (pin_ != PinId{}) co_await reload();
+}
+
 Task<std::shared_ptr<const Catalogue>> Source::catalogue() {
   co_return catalogue_ ? catalogue_ : co_await reload();
 }
@@ -45,7 +50,7 @@ Task<std::shared_ptr<const Catalogue>> Source::reload() {
   if (cluster_ == nullptr) {
     loaded = co_await find_catalogue(archive_.bucket, group_);
   } else {
-    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_}, kPatience);
+    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, held_}, kPatience);
   }
   check_same_group(loaded.group.id);
   if (!catalogue_ || loaded.sequence >= catalogue_->sequence)

@@ -21,6 +21,9 @@ class Source {
   void pin();
   Task<> unpin();
 
+  // While the pin lives, retention keeps this moment too, even if it is not shipped yet. Once for a source.
+  Task<> hold(Timestamp moment);
+
   // The one that was loaded last, or the newest if there is none yet.
   Task<std::shared_ptr<const Catalogue>> catalogue();
 
@@ -41,6 +44,7 @@ class Source {
   GroupId id_;
   std::shared_ptr<const Catalogue> catalogue_;
   PinId pin_;
+  std::optional<Timestamp> held_;
   Scope tasks_;
 };
 
