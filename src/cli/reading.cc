@@ -109,6 +109,7 @@ Shapes choose_volumes(const Moment& moment, const std::vector<std::string>& name
     all.push_back(volume.name);
     if (names.empty() || std::ranges::find(names, volume.name) != names.end()) chosen[id] = volume;
   }
+  std::ranges::sort(all);
   for (const std::string& name : names) {
     if (std::ranges::find(all, name) != all.end()) continue;
     throw Error(ErrorCode::kNotFound, "group {} had no volume {} at {}. It had: {}", moment.source().group(),

@@ -1,18 +1,17 @@
 """Real clients write through the splitter, and their data restores byte for byte, on each store."""
 
 import filecmp
-import os
 import random
 import time
-from contextlib import contextmanager
 
 import nbd
 import pytest
 
+from lab.harness import mounts
 from lab.harness.exports import free_port
 from lab.harness.load import AWKWARD
 from lab.harness.points import Point
-from lab.harness.programs import Background, KiB, MiB, run, wait_until
+from lab.harness.programs import KiB, MiB, run
 
 
 @pytest.fixture
@@ -81,33 +80,12 @@ def test_qemu_img_and_then_nbdcopy(lab, folder):
     assert_restores_as(lab, between, first)
 
 
-@contextmanager
-def mounted_ext4(uri, folder):
-    """The kernel's ext4 on a loop device on nbdfuse."""
-    fuse, files, ready = folder / "fuse", folder / "files", folder / "nbdfuse.pid"
-    fuse.mkdir()
-    files.mkdir()
-    with Background("nbdfuse", "--pidfile", ready, fuse / "disk", uri, log=folder / "nbdfuse.log"):
-        wait_until(ready.exists, "nbdfuse")
-        try:
-            run("mkfs.ext4", "-q", fuse / "disk")
-            run("mount", "-o", "loop,discard", fuse / "disk", files)
-            try:
-                yield files
-            finally:
-                run("umount", files)
-        finally:
-            run("umount", "--lazy", fuse)
-
-
-@pytest.mark.skipif(
-    os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="mounting needs root and FUSE"
-)
+@pytest.mark.skipif(not mounts.CAN_MOUNT, reason="mounting needs root and FUSE")
 def test_ext4_through_nbdfuse(lab, folder):
     host = protect(lab, "ext4", size=64 * MiB)
     rng = random.Random(1)
     contents = {f"file{index}": rng.randbytes(rng.randrange(300 * KiB)) for index in range(60)}
-    with mounted_ext4(host.uri("ext4/v"), folder) as files:
+    with mounts.mounted(host.uri("ext4/v"), folder, "ext4", "discard") as files:
         for name, data in contents.items():
             (files / name).write_bytes(data)
         run("sync", "--file-system", files)
