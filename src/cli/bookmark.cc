@@ -31,8 +31,8 @@ void print_bookmark(Invocation& invocation, const Options& options, const Bookma
 Task<> create(Invocation& invocation, const Options& options) {
   if (options.freeze) {
     check_name("group", options.group);
-    const Bookmark made =
-        co_await create_frozen_bookmark(invocation.cluster(), options.group, options.name, options.pin);
+    const Bookmark made = co_await create_frozen_bookmark(invocation.cluster(), options.group,
+                                                          {.name = options.name, .pinned = options.pin});
     co_return print_bookmark(invocation, options, made);
   }
   const CreateBookmarkRequest request{.pinned = options.pin, .token = runtime().random()};

@@ -41,11 +41,17 @@ PolicyChange add_policy_options(CLI::App& command) {
       ->default_str("slow");
   add_duration(command, "--max-stall", typed->policy.max_stall, "With gap: how long a write may wait");
   command.add_option("--copies", typed->policy.copies, "Nodes that sync each write")->capture_default_str();
+  add_duration(command, "--bookmark-every", typed->policy.bookmark_every,
+               "Make a bookmark this often; 0 for never");
+  command.add_flag("--bookmark-freeze,!--no-bookmark-freeze", typed->policy.bookmark_freezes,
+                   "Run the hosts' freeze and thaw commands around each of those");
   return [typed, &command](GroupPolicy& policy) {
     if (command.count("--keep-all") > 0) policy.keep_all = typed->policy.keep_all;
     if (command.count("--keep") > 0) policy.keep = parse_tiers(typed->keep);
     if (command.count("--max-stall") > 0) policy.max_stall = typed->policy.max_stall;
     if (command.count("--copies") > 0) policy.copies = typed->policy.copies;
+    if (command.count("--bookmark-every") > 0) policy.bookmark_every = typed->policy.bookmark_every;
+    if (command.count("--bookmark-freeze") > 0) policy.bookmark_freezes = typed->policy.bookmark_freezes;
     if (command.count("--on-overload") > 0) {
       policy.on_overload = typed->on_overload == "gap" ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
     }

@@ -42,6 +42,10 @@ std::string format_policy(const GroupPolicy& policy) {
   for (const RetentionTier& tier : policy.keep) {
     text += fmt::format(", a point each {} for {}", format_duration(tier.every), format_duration(tier.span));
   }
+  if (policy.bookmark_every > 0s) {
+    text += fmt::format("; a {}bookmark each {}", policy.bookmark_freezes ? "frozen " : "",
+                        format_duration(policy.bookmark_every));
+  }
   return fmt::format("{}; {} copies; on overload, {}", text, policy.copies,
                      policy.on_overload == OverloadPolicy::kGap
                          ? "a gap after " + format_duration(policy.max_stall)

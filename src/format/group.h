@@ -24,6 +24,8 @@ struct GroupPolicy {
   OverloadPolicy on_overload = OverloadPolicy::kSlow;
   Duration max_stall = 5s;
   uint32_t copies = 2;
+  Duration bookmark_every{};  // Zero for no scheduled bookmarks.
+  bool bookmark_freezes = false;
   bool operator==(const GroupPolicy&) const = default;
 };
 

@@ -5,11 +5,12 @@
 
 namespace varve {
 
-Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group, std::string name,
-                                      bool pinned) {
+Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
+                                      CreateBookmarkRequest request) {
+  const std::string& name = request.name;
   check_name("bookmark", name);
-  const auto ask = [&](auto request) {
-    return cluster.call_leader(group, std::move(request), kOrderPatience);
+  const auto ask = [&](auto question) {
+    return cluster.call_leader(group, std::move(question), kOrderPatience);
   };
   const LogStatus log = co_await ask(LogStatusRequest{});
   std::vector<std::string> volumes;
@@ -17,7 +18,8 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
     if (volume.attached) volumes.push_back(volume.name);
   }
 
-  const uint64_t token = runtime().random();
+  const uint64_t token = request.token = runtime().random();
+  const bool pinned = std::exchange(request.pinned, false);  // A pinned one could not be taken back.
   Round frozen = co_await order_all(cluster, group, volumes, {.kind = OrderKind::kFreeze, .token = token});
   std::optional<Bookmark> made;
   try {
@@ -26,7 +28,7 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
       throw Error(ErrorCode::kFailed, "no running host of {0} has a [hooks.{0}] section in its config",
                   group);
     }
-    made = co_await ask(CreateBookmarkRequest{.name = name, .token = token});
+    made = co_await ask(request);
   } catch (const Error&) {
     frozen.failure = std::current_exception();
   }

@@ -8,7 +8,7 @@ namespace varve {
 // Makes a bookmark while all of the group's hosts that have freeze commands are frozen, and thaws them
 // whatever happens. If none has such commands, or one could not be frozen or thawed too soon, it throws and
 // leaves no bookmark.
-Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group, std::string name,
-                                      bool pinned);
+Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
+                                      CreateBookmarkRequest request);
 
 }  // namespace varve

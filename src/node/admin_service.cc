@@ -36,6 +36,8 @@ void check_policy(const GroupPolicy& policy) {
   require(policy.on_overload <= OverloadPolicy::kGap, "--on-overload must be slow or gap");
   require(policy.keep_all >= 0s && policy.keep_all <= kLongest, "--keep-all must be at most 100 years");
   require(policy.max_stall > 0s && policy.max_stall <= 24h, "--max-stall must be above 0, and at most 24h");
+  require(policy.bookmark_every == 0s || (policy.bookmark_every >= 1s && policy.bookmark_every <= kLongest),
+          "--bookmark-every must be 0, or from 1s to 100 years");
   require(policy.keep.size() <= kMostTiers, "--keep may be given at most 8 times");
   for (const RetentionTier& tier : policy.keep) {
     const std::string flag =

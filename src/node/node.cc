@@ -3,6 +3,7 @@
 #include "catalogue/catalogue_service.h"
 #include "history/drills.h"
 #include "history/service.h"
+#include "hosts/bookmark_schedule.h"
 #include "hosts/order_desk.h"
 #include "index/cluster_index.h"
 #include "log/cluster_client.h"
@@ -35,6 +36,7 @@ class WiredNode : public Node {
             name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
             server_),
         orders_(*logs_, server_),
+        schedule_(*logs_, cluster_),
         collector_(Collector::start({name_, kv_, *directory_, parts.bucket, rpc_, server_, parts.collect})),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
@@ -62,6 +64,7 @@ class WiredNode : public Node {
   std::unique_ptr<Shipper> shipper_;
   UplinkShare uplink_;
   OrderDesk orders_;
+  BookmarkSchedule schedule_;
   std::unique_ptr<Collector> collector_;
   AdminService admin_;
 };

@@ -56,7 +56,9 @@ json describe(const GroupPolicy& policy) {
           {"keep", keep},
           {"on_overload", policy.on_overload == OverloadPolicy::kGap ? "gap" : "slow"},
           {"max_stall_seconds", to_seconds(policy.max_stall)},
-          {"copies", policy.copies}};
+          {"copies", policy.copies},
+          {"bookmark_every_seconds", to_seconds(policy.bookmark_every)},
+          {"bookmark_freeze", policy.bookmark_freezes}};
 }
 
 json describe(const Bookmark& bookmark) {

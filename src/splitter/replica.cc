@@ -97,11 +97,11 @@ Task<> Replica::checkpoint() {
     const Watermark applied = path.applied();
     const std::optional<uint64_t> spell = path.spell_in_log();
     const uint64_t size = primary.size();
- const Stamp stamp = co_await primary.stamp();
- co_await path.sync(true);
+    const Stamp stamp = co_await primary.stamp();
+    co_await path.sync(true);
     Note& note = ledger.note();
     note.size = size;
- note.stamp = stamp;
+    note.stamp = stamp;
     if (applied.position != Position{}) note.synced = applied;
     if (spell && spell == path.spell_in_log()) note.ahead = false;
   }

@@ -5,6 +5,7 @@ namespace varve::splitter {
 namespace {
 
 using testing::ElementsAre;
+using testing::Field;
 using testing::IsEmpty;
 
 Order resize_to(uint64_t size) { return {.kind = OrderKind::kResize, .size = size}; }
@@ -134,10 +135,27 @@ TEST_F(Freeze, TheBookmarkHoldsWhatTheFreezeWrote) {
     TestHost host(estate);
     on_freeze_ = [&] { return host.scribble(20); };
     co_await protect(host);
-    const Bookmark made = co_await create_frozen_bookmark(estate.admin, "g", "b", true);
+    const Bookmark made = co_await create_frozen_bookmark(estate.admin, "g", {.name = "b", .pinned = true});
     EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
     EXPECT_TRUE(made.pinned);
     EXPECT_TRUE(co_await estate.restore(made.time) == host.primary->content());
+  });
+}
+
+TEST_F(Freeze, AScheduleMakesOneBookmarkInEachPeriodThroughAFailover) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await protect(host);
+    co_await estate.set_policy({.bookmark_every = 1min, .bookmark_freezes = true});
+    co_await sleep_for(90s);
+    const LogStatus log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s);
+    estate.machines.at(log.leader).node.reset();
+    co_await sleep_for(60s);
+    EXPECT_THAT(
+        co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s),
+        ElementsAre(Field(&Bookmark::name, "auto-20300101T010000Z"), Field(&Bookmark::scheduled, true),
+                    Field(&Bookmark::name, "auto-20300101T010200Z")));
+    EXPECT_EQ(ran_.size(), 6);
   });
 }
 
@@ -146,7 +164,8 @@ TEST_F(Freeze, AFreezeThatHangsIsThawedAndLeavesNoBookmark) {
     TestHost host(estate);
     on_freeze_ = [] { return sleep_for(1h); };
     co_await protect(host);
-    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", "b", false)), ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
+              ErrorCode::kFailed);
     EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
     EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s), IsEmpty());
   });

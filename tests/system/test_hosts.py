@@ -1,0 +1,253 @@
+"""Hosts that stop, crash and lose touch, and the life of their volumes."""
+
+import filecmp
+import os
+import random
+import shutil
+import time
+
+import nbd
+import pytest
+
+from lab.harness.load import AWKWARD
+from lab.harness.points import Point
+from lab.harness.programs import MiB, run, wait_until
+
+TiB = 1 << 40
+
+
+def connect(host, volume):
+    client = nbd.NBD()
+    client.connect_uri(host.uri(volume))
+    return client
+
+
+def write(host, volume, data, offset=0):
+    client = connect(host, volume)
+    client.pwrite(data, offset)
+    client.shutdown()
+
+
+def protect(lab, group, **options):
+    lab.create_group(group)
+    return lab.protect(f"{group}/v", **options)
+
+
+def assert_mirrored(lab, group):
+    lab.wait(group, "protected")
+    assert filecmp.cmp(lab.restore(f"{group}@latest") / "v.img", lab.primary(f"{group}/v"), shallow=False)
+
+
+def overwrite_unnoticed(path, data, offset=0):
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def test_kills_and_stops_under_load_lose_nothing_and_open_no_gap(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "kills")
+    load = lab.load(host, rate="5MB/s", **AWKWARD)
+    points = []
+    for index in range(6):
+        time.sleep(0.3)
+        points.append(lab.bookmark("kills", f"b{index}"))
+        if index % 3 == 2:
+            assert host.stop() == 0
+            assert not host.address.exists()
+        else:
+            host.kill()
+        host.start()
+    load.finish()
+    for point in points:
+        lab.assert_exact(point)
+    assert_mirrored(lab, "kills")
+    assert lab.group("kills")["gaps"] == []
+
+
+def test_writes_that_a_power_cut_took_from_the_primary_are_rolled_forward(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "power")
+    state = host.log.with_suffix("")
+    host.stop()
+    host.start()
+    host.pause()
+    noted = (state / "power@v.note").read_bytes()
+    host.resume()
+    data = random.randbytes(3 * MiB)
+    write(host, "power/v", data, 777)
+    host.kill()
+    (state / "power@v.note").write_bytes(noted)
+    overwrite_unnoticed(lab.primary("power/v"), bytes(4 * MiB))
+    host.start()
+    assert connect(host, "power/v").pread(len(data), 777) == data
+    assert lab.group("power")["gaps"] == []
+
+
+@pytest.mark.parametrize("how", ["written", "replaced"])
+def test_a_primary_that_changed_behind_our_back_is_kept_and_copied(shared_lab, how):
+    lab, host = shared_lab, protect(shared_lab, how)
+    write(host, f"{how}/v", b"old" * MiB)
+    before = lab.bookmark(how, "before")
+    primary, data = lab.primary(f"{how}/v"), random.randbytes(MiB)
+    if how == "written":
+        host.stop()
+    else:
+        host.kill()
+        primary.unlink()
+    primary.write_bytes(data)
+    host.start()
+    assert_mirrored(lab, how)
+    assert primary.read_bytes() == data
+    assert (lab.restore(before) / "v.img").read_bytes()[: 3 * MiB] == b"old" * MiB
+
+
+def test_a_second_splitter_is_refused_the_same_files_and_fences_the_first_otherwise(shared_lab, folder):
+    lab, first = shared_lab, protect(shared_lab, "twice")
+    other = shutil.copy(lab.primary("twice/v"), folder / "other.img")
+    for state, primary in ((folder / "state", lab.primary("twice/v")), (first.log.with_suffix(""), other)):
+        command = ("protect", "--state", state, "--listen", f"unix:{folder}/s", f"twice/v={primary}")
+        assert "in use" in lab.varve(*command, config=lab.host_config, expect=1).stderr
+    assert run("qemu-io", "-f", "raw", "-c", "write 0 1", lab.primary("twice/v"), expect=1)
+    os.replace(other, lab.primary("twice/v"))
+    second = lab.protect("twice/v")
+    assert first.process.wait(30) == 1
+    assert "another splitter" in first.log.read_text()
+    write(second, "twice/v", b"second")
+    assert_mirrored(lab, "twice")
+
+
+def test_a_gap_outlasts_a_crash_and_closes_by_itself(lab):
+    lab.create_group("g", on_overload="gap", max_stall="1s")
+    host = lab.protect("g/v")
+    write(host, "g/v", b"before")
+    before = lab.bookmark("g", "before")
+    lab.restore(before)
+    lab.pause(*lab.names("node"))
+    write(host, "g/v", b"inside", MiB)
+    host.kill()
+    host.start()
+    write(host, "g/v", b"inside too", 2 * MiB)
+    inside = Point.at("g", time.time_ns())
+    lab.resume(*lab.names("node"))
+    wait_until(lambda: any(gap["to"] for gap in lab.group("g")["gaps"]), "the gap to close")
+    assert_mirrored(lab, "g")
+    lab.wait("g", "shipped")
+    for from_store in (False, True):
+        lab.try_restore(inside, lab.fresh_path("inside"), from_store, expect=4)
+        assert (lab.restore(before, from_store) / "v.img").read_bytes().rstrip(b"\0") == b"before"
+
+
+def test_verify_finds_and_repairs(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "verify")
+    load = lab.load(host, rate="5MB/s", **AWKWARD)
+    time.sleep(0.5)
+    lab.varve("verify", "verify")
+    load.finish()
+    overwrite_unnoticed(lab.primary("verify/v"), random.randbytes(8192), MiB)
+    found = lab.json("verify", "verify/v", config=lab.host_config, expect=6)["volumes"][0]
+    assert found["first_ranges"] == [{"offset": MiB, "length": 8192}]
+    lab.varve("verify", "verify", "--repair")
+    lab.varve("verify", "verify")
+    assert_mirrored(lab, "verify")
+
+
+def test_resizing_adding_moving_and_retiring_keep_history(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "life", size=2 * MiB)
+    shapes = []
+
+    def note(**sizes):
+        shapes.append((lab.bookmark("life", f"b{len(shapes)}"), sizes))
+
+    write(host, "life/v", b"x" * 2 * MiB)
+    note(v=2 * MiB)
+    lab.varve("volume", "resize", "life/v", "1MiB", expect=2)
+    lab.varve("volume", "resize", "life/v", "1MiB", "--yes")
+    note(v=MiB)
+    lab.varve("volume", "resize", "life/v", "3MiB")
+    assert connect(host, "life/v").pread(3 * MiB, 0) == b"x" * MiB + bytes(2 * MiB)
+    lab.protect("life/w", size=MiB)
+    note(v=3 * MiB, w=MiB)
+    lab.varve("volume", "retire", "life/w", expect=2)
+    lab.varve("volume", "retire", "life/w", "--yes")
+    host.stop()
+    lab.lab("credentials", "second", "--role", "host")
+    lab.varve("volume", "move", "life/v", "second")
+    lab.protect("life/v", config=lab.root / "second.toml")
+    note(v=3 * MiB)
+    [listed] = lab.json("volume", "list", "life")
+    assert (listed["host"], listed["state"], listed["splitter"]) == ("second", "protected", "running")
+    for point, sizes in shapes:
+        images = lab.restore(point)
+        assert {image.stem: image.stat().st_size for image in images.glob("*.img")} == sizes
+        assert (images / "v.img").read_bytes()[:MiB] == b"x" * MiB
+
+
+def test_a_huge_volume_and_huge_trims(shared_lab):
+    """ext4 allows no larger file; the simulator's test has 64 TiB."""
+    lab, host = shared_lab, protect(shared_lab, "huge", size=15 * TiB)
+    client = connect(host, "huge/v")
+    client.pwrite(b"gone|kept", 14 * TiB - 5)
+    for gibibytes in range(0, 14 * 1024, 2):
+        client.trim(2 << 30, gibibytes << 30)
+    lab.varve("verify", "huge")
+    with (lab.restore("huge@latest") / "v.img").open("rb") as image:
+        image.seek(14 * TiB - 5)
+        assert image.read(9) == bytes(5) + b"kept"
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")
+def test_a_block_device(shared_lab, folder):
+    lab, backing = shared_lab, folder / "backing"
+    backing.write_bytes(random.randbytes(4 * MiB))
+    device = run("losetup", "--find", "--show", backing).stdout.strip()
+    try:
+        lab.primary("device/v").symlink_to(device)
+        host = protect(lab, "device")
+        client = connect(host, "device/v")
+        client.pwrite(b"odd", 511)
+        client.trim(MiB, 1001)
+        client.zero(77, 2 * MiB + 5, nbd.CMD_FLAG_NO_HOLE)
+        assert client.pread(MiB, 1001) == bytes(MiB)
+        client.shutdown()
+        with backing.open("ab") as file:
+            file.write(b"leftover" * (MiB // 8))
+        lab.varve("volume", "resize", "device/v", "5MiB", expect=2)
+        run("losetup", "--set-capacity", device)
+        lab.varve("volume", "resize", "device/v", "5MiB")
+        host.stop()
+        host.start()
+        assert lab.group("device")["gaps"] == []
+        host.stop()
+        run("mkfs.ext4", "-qF", device)
+        host.start()
+        lab.wait("device", "protected")
+        host.stop()
+        assert (lab.restore("device@latest") / "v.img").read_bytes() == lab.primary("device/v").read_bytes()
+    finally:
+        run("losetup", "--detach", device)
+
+
+def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, folder):
+    lab, trace = shared_lab, folder / "trace"
+    lab.create_group("app")
+    lab.protect("app/plain")
+    lab.varve("bookmark", "create", "app", "none", "--freeze", expect=1)
+    for name in ("a", "b"):
+        config = lab.root / f"hooks-{name}.toml"
+        config.write_text(
+            f"{lab.host_config.read_text()}\n[hooks.app]\n"
+            f'freeze = "echo freeze >> {trace}; test ! -e {folder}/fail-{name}"\nthaw = "echo thaw >> {trace}"\n'
+        )
+        lab.protect(f"app/{name}1", f"app/{name}2", config=config)
+    lab.bookmark("app", "good", "--freeze")
+    assert trace.read_text().split() == ["freeze", "freeze", "thaw", "thaw"]
+    (folder / "fail-b").touch()
+    assert "exited with 1" in lab.varve("bookmark", "create", "app", "bad", "--freeze", expect=1).stderr
+    assert sorted(trace.read_text().split()) == 4 * ["freeze"] + 4 * ["thaw"]
+    assert [bookmark["name"] for bookmark in lab.json("bookmark", "list", "app")] == ["good"]
+    (folder / "fail-b").unlink()
+    lab.varve("group", "set", "app", "--bookmark-every", "1h", "--bookmark-freeze")
+    wait_until(lambda: trace.read_text().count("thaw") >= 6, "a scheduled bookmark")
+    assert any(bookmark["scheduled"] for bookmark in lab.json("bookmark", "list", "app"))
+    lab.varve("group", "set", "app", "--bookmark-every", "0")

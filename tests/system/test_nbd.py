@@ -1,0 +1,206 @@
+"""The NBD server, against the protocol's own rules and real clients."""
+
+import os
+import random
+import stat
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from lab.harness.exports import NbdServer, free_port
+from lab.harness.programs import VARVE, KiB, MiB, run
+
+SIZE = 64 * MiB
+OPTION_MAGIC = 0x49484156454F5054
+ACK, UNSUPPORTED, POLICY, INVALID, UNKNOWN, TOO_BIG = 1, *(2**31 + n for n in (1, 2, 3, 6, 9))
+
+
+@pytest.fixture(scope="module")
+def host(shared_lab):
+    shared_lab.create_group("g")
+    return shared_lab.protect("g/a", "g/b", size=SIZE)
+
+
+def connect(uri, **settings):
+    client = nbd.NBD()
+    for name, value in settings.items():
+        getattr(client, name)(value)
+    client.connect_uri(uri)
+    return client
+
+
+def test_what_it_offers(host):
+    client = nbd.NBD()
+    client.set_opt_mode(True)
+    client.connect_uri(host.uri(""))
+    names, contexts = [], []
+    client.opt_list(lambda name, _: names.append(name))
+    client.set_export_name("g/b")
+    client.opt_list_meta_context(contexts.append)
+    client.opt_info()
+    assert (names, contexts, client.get_size()) == (["g/a", "g/b"], ["base:allocation"], SIZE)
+    assert [client.get_block_size(which) for which in range(3)] == [1, 4 * KiB, 32 * MiB]
+    assert all(getattr(client, f"can_{what}")() for what in ("flush", "fua", "trim", "zero", "multi_conn", "df"))
+    client.opt_abort()
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{"set_handshake_flags": 0}, {"set_handshake_flags": 2}, {"set_request_structured_replies": False}],
+    ids=["oldest", "no-zeroes", "simple-replies"],
+)
+def test_older_clients(host, settings):
+    client = connect(host.uri("g/a"), **settings)
+    data = random.randbytes(70_001)
+    client.pwrite(data, 3)
+    assert client.pread(len(data), 3) == data
+
+
+def test_bad_options_are_refused_and_the_handshake_goes_on(host):
+    def name(text):
+        return struct.pack(">I", len(text)) + text
+
+    with host.connect() as connection, connection.makefile("rb") as replies:
+        replies.read(18)
+        connection.sendall(struct.pack(">I", 3))
+        for option, body, expected in [
+            (99, b"abc", UNSUPPORTED),
+            (3, b"x", INVALID),
+            (5, b"", POLICY),
+            (7, name(b"g/nothing") + b"\0\0", UNKNOWN),
+            (7, name(b"g/a") + b"\0\5", INVALID),
+            (7, struct.pack(">I", 2**32 - 1), INVALID),
+            (7, bytes(MiB), TOO_BIG),
+            (10, name(b"g/a") + bytes(4), INVALID),
+            (8, b"", ACK),
+            (2, b"", ACK),
+        ]:
+            connection.sendall(struct.pack(">QII", OPTION_MAGIC, option, len(body)) + body)
+            _, echoed, kind, length = struct.unpack(">QIII", replies.read(20))
+            replies.read(length)
+            assert (echoed, kind) == (option, expected)
+        assert replies.read() == b""
+
+
+def test_each_refusal_has_its_error_and_keeps_the_connection(host):
+    client = connect(host.uri("g/a"), set_strict_mode=0)
+    for expected, call, *arguments in [
+        ("ENOSPC", client.pwrite, b"xy", SIZE - 1),
+        ("ENOSPC", client.zero, 2, SIZE - 1),
+        ("EINVAL", client.pread, 2, SIZE - 1),
+        ("EINVAL", client.trim, 2, SIZE - 1),
+        ("EINVAL", client.pwrite, bytes(33 * MiB), 0),
+        ("EINVAL", client.pread, 33 * MiB, 0),
+        ("EINVAL", client.pwrite, b"xy", 0, nbd.CMD_FLAG_NO_HOLE),
+        ("EINVAL", client.cache, 512, 0),
+    ]:
+        with pytest.raises(nbd.Error) as error:
+            call(*arguments)
+        assert error.value.errno == expected
+    client.flush()
+
+
+def test_block_status_and_allocation(shared_lab, host):
+    client = connect(host.uri("g/b"), add_meta_context="base:allocation")
+
+    def extents(*flags):
+        found = []
+        client.block_status(SIZE, 0, lambda _context, _offset, entries, _error: found.extend(entries), *flags)
+        return found
+
+    client.trim(SIZE, 0)
+    client.pwrite(b"x" * 2 * MiB, MiB, nbd.CMD_FLAG_FUA)
+    assert extents() == [MiB, 3, 2 * MiB, 0, SIZE - 3 * MiB, 3]
+    assert extents(nbd.CMD_FLAG_REQ_ONE) == [MiB, 3]
+    client.zero(MiB, MiB, nbd.CMD_FLAG_NO_HOLE)
+    client.zero(MiB, 2 * MiB)
+    assert MiB <= shared_lab.primary("g/b").stat().st_blocks * 512 < 2 * MiB
+    assert client.pread(4 * MiB, 0) == bytes(4 * MiB)
+
+
+def test_writes_sent_before_a_disconnect_are_carried_out(host):
+    client = connect(host.uri("g/a"))
+    data = random.randbytes(64 * KiB)
+    cookies = [client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), i * len(data)) for i in range(64)]
+    client.shutdown()
+    assert all(map(client.aio_command_completed, cookies))
+    assert connect(host.uri("g/a")).pread(64 * len(data), 0) == 64 * data
+
+
+@pytest.mark.skipif("asan" in str(VARVE) or "tsan" in str(VARVE), reason="sanitizers keep freed memory")
+def test_memory_stays_bounded_under_the_largest_requests(host):
+    def work(index):
+        client = connect(host.uri(host.volumes[index % 2]))
+        data = random.randbytes([32 * MiB, 5 * MiB, 31 * MiB][index % 3])
+        client.pwrite(data, 0)
+        client.pread(len(data), 0)
+
+    with ThreadPoolExecutor(9) as pool:
+        list(pool.map(work, range(9)))
+    peak = int(open(f"/proc/{host.pid}/status").read().split("VmHWM:")[1].split()[0]) * KiB
+    assert peak < 128_000_000
+
+
+def protect_at(lab, volume, listen, *more):
+    lab.primary(volume).write_bytes(bytes(MiB))
+    return ("protect", "--state", lab.fresh_path("state"), "--listen", listen, *more, f"{volume}={lab.primary(volume)}")
+
+
+def test_the_socket_is_private_and_never_taken_from_anyone(shared_lab, host, folder):
+    assert stat.S_IMODE(os.stat(host.address).st_mode) == 0o600
+    (folder / "file").write_text("precious")
+    for path in (host.address, folder / "file"):
+        shared_lab.varve(*protect_at(shared_lab, "g/c", f"unix:{path}"), config=shared_lab.host_config, expect=1)
+    assert (folder / "file").read_text() == "precious"
+    connect(host.uri("g/a")).flush()
+
+
+@pytest.mark.parametrize("listen", ["0.0.0.0:10809", "unix:", "10809", "127.0.0.1:99999", "unix:/" + "x" * 200])
+def test_an_address_that_is_unsafe_or_malformed(shared_lab, host, listen):
+    shared_lab.varve(*protect_at(shared_lab, "g/c", listen), config=shared_lab.host_config, expect=2)
+
+
+def make_certificates(folder):
+    """In the layout that QEMU and libnbd expect."""
+    folder.mkdir()
+    for name in ("ca", "server", "client"):
+        signing = ("-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-addext", "basicConstraints=CA:FALSE")
+        run(
+            *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
+            *("-subj", f"/CN={name}", "-keyout", f"{name}-key.pem", "-out", f"{name}-cert.pem"),
+            *(() if name == "ca" else (*signing, "-addext", "subjectAltName=IP:127.0.0.1")),
+            cwd=folder,
+        )
+    return folder
+
+
+def test_tls_admits_only_clients_with_our_certificates(shared_lab, folder):
+    shared_lab.create_group("tls")
+    ours, theirs = make_certificates(folder / "ours"), make_certificates(folder / "theirs")
+    (theirs / "ca-cert.pem").write_bytes((ours / "ca-cert.pem").read_bytes())
+    port = free_port()
+    command = protect_at(shared_lab, "tls/v", f"127.0.0.1:{port}", "--tls-certificates", ours)
+    env = shared_lab.env_with(shared_lab.host_config)
+
+    def over_tls(certificates):
+        return connect(f"nbds://127.0.0.1:{port}/tls/v", set_tls_certificates=str(certificates))
+
+    with NbdServer(VARVE, *command, address=port, volumes=[], log=folder / "host.log", env=env) as server:
+        data = random.randbytes(MiB)
+        over_tls(ours).pwrite(data, 0)
+        assert over_tls(ours).pread(MiB, 0) == data
+        run(
+            *("qemu-io", "--object", f"tls-creds-x509,id=tls,endpoint=client,dir={ours}", "--image-opts"),
+            f"driver=nbd,host=127.0.0.1,port={port},export=tls/v,tls-creds=tls",
+            *("-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M"),
+        )
+        for settings in ({}, {"set_handshake_flags": 0}):
+            with pytest.raises(nbd.Error):
+                connect(server.uri("tls/v"), **settings)
+        with pytest.raises(nbd.Error):
+            over_tls(theirs)
+        (theirs / "client-cert.pem").unlink()
+        with pytest.raises(nbd.Error):
+            over_tls(theirs)
