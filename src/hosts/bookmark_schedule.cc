@@ -37,7 +37,8 @@ Task<> BookmarkSchedule::run() {
 }
 
 Task<> BookmarkSchedule::make(GroupInfo group, Progress& progress) {
-  const std::time_t seconds = std::chrono::floor<std::chrono::seconds>(progress.period).time_since_epoch().count();
+  const std::time_t seconds =
+      std::chrono::floor<std::chrono::seconds>(progress.period).time_since_epoch().count();
   const CreateBookmarkRequest request{.name = fmt::format("auto-{:%Y%m%dT%H%M%SZ}", fmt::gmtime(seconds)),
                                       .token = runtime().random(),
                                       .scheduled = true};

@@ -13,7 +13,7 @@ enum class OrderKind : uint8_t {
   kResize,   // To `size`.
   kVerify,   // Compares the primary with history. Gives in `bytes` and `ranges` what differs or is damaged.
   kRepair,   // The same, and then copies that to history.
-  kRecopy,   // Copies `ranges` to history again, since their stored bytes are damaged. It opens no gap.
+  kRecopy,   // Copies `ranges` to history again, so that they are stored anew. It opens no gap.
   kFreeze,   // Runs the host's freeze command for the group. Gives 1 in `bytes` if it has one.
   kThaw,     // Ends the freeze that had this `token`. Fails if the host had thawed by itself already.
   kReserve,  // Fails if a client is connected, and otherwise keeps clients away until a rollback or kRelease.

@@ -31,12 +31,27 @@ uint64_t CopyThrottle::window() const { return std::min(kAllWindows / volumes_, 
 
 Task<> Copier::run() {
   while (ledger_.dirty().any()) {
-    generation_ = ledger_.generation();
-    if (is_outdated()) throw Error(ErrorCode::kUnavailable, "writes are not being logged");
+    begin_pass();
     for (auto run = ledger_.dirty().next(0); run && !is_outdated(); run = ledger_.dirty().next(run->end()))
       co_await copy_run(*run);
     co_await wait_for_room(0);
   }
+}
+
+Task<> Copier::resend(const std::vector<Range>& ranges) {
+  cleans_ = false;
+  for (const Range& range : ranges) {
+    do {
+      begin_pass();
+      co_await copy_run(range.within({0, primary_.size()}));
+    } while (is_outdated());
+  }
+  co_await wait_for_room(0);
+}
+
+void Copier::begin_pass() {
+  generation_ = ledger_.generation();
+  if (is_outdated()) throw Error(ErrorCode::kUnavailable, "writes are not being logged");
 }
 
 Task<> Copier::copy_run(Range run) {
@@ -112,7 +127,7 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
     co_await log_.wait_until_saved(unsaved_.front().last);
     copied = unsaved_.front().covered;
     // Most of the run has been cleared before, so only its part that is still dirty is looked at.
-    if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && !is_outdated())
+    if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && cleans_ && !is_outdated())
       ledger_.mark_copied(Range::between(dirty->offset, copied.end()));
     unsaved_bytes_ -= unsaved_.front().bytes;
     unsaved_.pop_front();

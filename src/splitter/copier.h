@@ -36,6 +36,9 @@ class Copier {
   // Returns once nothing is dirty. Throws if the primary cannot be read, or the attachment is over.
   Task<> run();
 
+  // Sends ranges that history has right already, and leaves the dirty map alone.
+  Task<> resend(const std::vector<Range>& ranges);
+
  private:
   struct Sent {
     WriteId last;
@@ -43,6 +46,7 @@ class Copier {
     uint64_t bytes = 0;
   };
 
+  void begin_pass();
   Task<> copy_run(Range run);
   Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
   Task<> copy_piece(Range piece);
@@ -57,6 +61,7 @@ class Copier {
   Attachment& log_;
   CopyThrottle& throttle_;
   uint64_t generation_ = 0;
+  bool cleans_ = true;
   WriteId last_;
   std::deque<Sent> unsaved_;
   uint64_t unsaved_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/defer.h"
 #include "base/units.h"
 
 namespace varve::splitter {
@@ -202,13 +203,30 @@ Task<> Protection::keep_copying() {
   });
 }
 
-Task<> Protection::recopy(const std::vector<Range>& ranges, bool was_wrong) {
+Task<> Protection::correct(const std::vector<Range>& ranges) {
   for (const Range& range : ranges) replica_.ledger.mark_dirty(range);
   // Without a log, the next attachment opens the gap.
-  if (was_wrong && log_ && replica_.ledger.dirty().any()) {
+  if (log_ && replica_.ledger.dirty().any()) {
     log_->append(make_record(RecordKind::kLapse));
     log_awaits_copy_ = true;
   }
+  co_await wait_until_mirrored();
+}
+
+Task<> Protection::resend(std::vector<Range> ranges) {
+  co_await wait_until_mirrored();
+  const Promise<> sent;
+  resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
+    const Defer cut_short([&] {
+      sent.fail(std::make_exception_ptr(Error(ErrorCode::kUnavailable, "its splitter lost touch with the cluster")));
+    });
+    Copier copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle);
+    co_await deliver(copier.resend(ranges), sent);
+  });
+  co_await sent.get();
+}
+
+Task<> Protection::wait_until_mirrored() {
   while (!is_mirrored() || log_awaits_copy_) {
     if (const auto& failure = replica_.path.failure()) throw Error(*failure);
     co_await sleep_for(kGlance);
@@ -253,6 +271,7 @@ void Protection::note_acknowledged() {
 void Protection::leave() {
   note_acknowledged();
   replica_.path.unlink();
+  resending_.cancel();
   log_.reset();
   changed_.notify();
 }
@@ -267,6 +286,7 @@ void Protection::fail(const Error& reason) {
 Task<> Protection::stop() {
   WritePath& path = replica_.path;
   life_.cancel();
+  resending_.cancel();
   if (!serving_ || path.failure()) co_return;
   bool log_answers = path.spell_in_log().has_value();
   try {

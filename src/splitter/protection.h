@@ -22,9 +22,13 @@ class Protection {
   // Leaves everything so that the next start has nothing to do, as far as the cluster answers.
   Task<> stop();
 
-  // Sends ranges to the log again, and returns once nothing is dirty. If history has been wrong in
-  // them, and not just unreadable, that is recorded as a gap.
-  Task<> recopy(const std::vector<Range>& ranges, bool was_wrong);
+  // For ranges that history has wrong: records a gap, and returns once they have been copied.
+  Task<> correct(const std::vector<Range>& ranges);
+
+  // For ranges that history has right, but stored badly: sends them again, with no gap.
+  Task<> resend(std::vector<Range> ranges);
+
+  Task<> wait_until_mirrored();
 
   // Whether writes are logged, and history holds all of the primary.
   bool is_mirrored() const { return replica_.path.spell_in_log() && !replica_.ledger.dirty().any(); }
@@ -59,6 +63,7 @@ class Protection {
   uint64_t admitted_ = 0;  // The ledger's generation when log_awaits_copy_ was last worked out.
   bool vouches_ = false;
   Signal changed_;
+  Scope resending_;  // They use log_.
   Scope life_;
   Scope chores_;
 };

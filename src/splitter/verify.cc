@@ -119,8 +119,8 @@ class Verification {
   }
 
   Task<> repair_found() {
-    if (!wrong_.empty()) co_await protection_.recopy(std::exchange(wrong_, {}), true);
-    if (!damaged_.empty()) co_await protection_.recopy(std::exchange(damaged_, {}), false);
+    if (!wrong_.empty()) co_await protection_.correct(std::exchange(wrong_, {}));
+    if (!damaged_.empty()) co_await protection_.resend(std::exchange(damaged_, {}));
   }
 
   Replica& replica_;

@@ -76,7 +76,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
     case OrderKind::kRepair:
       co_return co_await verify(replica_, protection_, order.kind == OrderKind::kRepair, status);
     case OrderKind::kRecopy:
-      co_return co_await protection_.recopy(order.ranges, false);
+      co_return co_await protection_.resend(order.ranges);
     case OrderKind::kReserve:
       co_return co_await reserve(order.position);
     case OrderKind::kRelease:
@@ -142,7 +142,7 @@ Task<> Volume::roll_back(Position position, OrderStatus& status) {
   note.rolling_back_to = position;
   reserved_until_ = {};
   co_await replica_.ledger.save();
-  co_await protection_.recopy({}, false);
+  co_await protection_.wait_until_mirrored();
   co_await replica_.host.read_history(
       changes_since(position), kHistoryPatience, [&](const VolumeRuns& reply) -> Task<> {
         co_await change_size(reply.size);

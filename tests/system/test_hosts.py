@@ -189,7 +189,9 @@ def test_a_huge_volume_and_huge_trims(shared_lab):
     client = connect(host, "huge/v")
     client.pwrite(b"gone|kept", 14 * TiB - 5)
     for gibibytes in range(0, 14 * 1024, 2):
-        client.trim(2 << 30, gibibytes << 30)
+        client.aio_trim(2 << 30, gibibytes << 30)
+    while client.aio_in_flight():
+        client.poll(-1)
     lab.varve("verify", "huge")
     with (lab.restore("huge@latest") / "v.img").open("rb") as image:
         image.seek(14 * TiB - 5)

@@ -70,6 +70,28 @@ TEST(Verify, FindsOnlyRealDifferencesWhileTheHostWritesAndRepairsThem) {
   });
 }
 
+TEST(Recopy, OpensNoGapEvenIfACrashCutsItShort) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, estate.noise(kSize)));
+    host.options.copy_rate = 100 * kKiB;
+    co_await host.protect();
+    const Order order{.kind = OrderKind::kRecopy, .ranges = {{5, kMiB}, {kMiB + 9, kGiB}}};
+    co_await race(deliver(estate.order(order), Promise<OrderStatus>()), sleep_for(15s));
+    host.power_cut();
+    co_await host.start();
+    const uint64_t before = (co_await estate.state()).bytes;
+    co_await estate.order(order);
+    EXPECT_EQ((co_await estate.state()).bytes - before, kSize - 9);
+    Scope writing;
+    writing.spawn(host.scribble(200));
+    co_await estate.order(order);
+    co_await writing.join();
+    co_await host.expect_mirrored();
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
 TEST(Rollback, GoesBackAcrossAResizeAndCanBeUndone) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
