@@ -1,10 +1,11 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
+#include "base/child.h"
 #include "base/local_disk.h"
 #include "cli/command.h"
 #include "splitter/file_primary.h"
-#include "splitter/shell.h"
 #include "splitter/splitter.h"
 
 namespace varve::cli {
@@ -33,6 +34,21 @@ std::map<std::string, std::string> parse_volumes(const std::vector<std::string>&
   return paths;
 }
 
+Task<> run_in_shell(std::string command) {
+  Child shell({"/bin/sh", "-c", std::move(command)});
+  if (const int code = co_await shell.wait(); code != 0)
+    throw Error(ErrorCode::kFailed, "it exited with {}", code);
+}
+
+// Left to itself, malloc learns to serve even 31 MiB from its heap, and keeps several such holes there.
+void bound_the_heap() {
+  constexpr int kLargestInHeap = 3 * kMiB;
+  constexpr int kMostKeptFree = 16 * kMiB;
+  mallopt(M_MMAP_THRESHOLD, kLargestInHeap);  // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_TRIM_THRESHOLD, kMostKeptFree);   // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_ARENA_MAX, 2);                    // NOLINT(concurrency-mt-unsafe)
+}
+
 Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter& volumes) {
   co_await volumes.start();
   nbd::Server server(options.server, volumes.exports());
@@ -48,10 +64,11 @@ Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter&
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
+  bound_the_heap();
   const auto paths = parse_volumes(options.volumes);
   nbd::Server::check(options.server);
   splitter::SplitterOptions settings{
-      .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = splitter::run_in_shell};
+      .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = run_in_shell};
   std::vector<std::unique_ptr<splitter::Primary>> primaries;
   for (const auto& [name, path] : paths) {
     primaries.push_back(splitter::open_primary(path));

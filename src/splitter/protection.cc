@@ -218,7 +218,8 @@ Task<> Protection::resend(std::vector<Range> ranges) {
   const Promise<> sent;
   resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
     const Defer cut_short([&] {
-      sent.fail(std::make_exception_ptr(Error(ErrorCode::kUnavailable, "its splitter lost touch with the cluster")));
+      sent.fail(std::make_exception_ptr(
+          Error(ErrorCode::kUnavailable, "its splitter lost touch with the cluster")));
     });
     Copier copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle);
     co_await deliver(copier.resend(ranges), sent);
