@@ -98,7 +98,9 @@ class Run {
 
   Task<> collect() {
     spdlog::info("a collection is asked for");
-    if (co_await estate_.attempt(await_job(estate_.admin, CollectRequest{}, 5s))) ++estate_.tally.collections;
+    // Nobody waits long: writes go on meanwhile, and would make each collection longer than the last.
+    auto collection = with_timeout(10s, "a collection", await_job(estate_.admin, CollectRequest{}, 5s));
+    if (co_await estate_.attempt(std::move(collection))) ++estate_.tally.collections;
   }
 
   Task<> collect_and_check() {
