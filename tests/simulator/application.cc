@@ -80,7 +80,7 @@ void Application::stop() {
 }
 
 Task<> Application::run(splitter::Volume& volume) {
-  const Duration pause = spread(world_, 100ms, 2s);
+  const Duration pause = spread(world_, 250ms, 4s);
   try {
     while (!stopping_) {
       co_await (world_.chance(0.01) ? resize(volume) : burst(volume));

@@ -39,7 +39,7 @@ Task<> Nemesis::run() {
   if (plan.overload)
     estate_.store.faults().bytes_per_second = static_cast<double>(spread(world_, 100'000, 2'000'000));
 
-  const Duration longest_calm = spread(world_, 500ms, 8s);
+  const Duration longest_calm = spread(world_, 400ms, plan.storm / 3);
   for (const Instant end = now() + plan.storm; now() < end;) {
     co_await sleep_for(world_.chance(0.3) ? spread(world_, 100us, 100ms) : world_.between({}, longest_calm));
     estate_.trouble_ahead.notify();

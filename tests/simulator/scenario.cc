@@ -19,10 +19,10 @@ Scenario Scenario::draw(World& world) {
   Scenario plan{.nodes = world.chance(0.6) ? 3 : 4 + world.below(2),
                 .hosts = 1 + world.below(3),
                 .harm = static_cast<Harm>(world.below(5) / 2),
-                .overload = world.chance(0.04),
+                .overload = world.chance(0.025),
                 .wild_clocks = world.chance(0.15),
                 .short_memory = world.chance(0.35),
-                .storm = world.between(3s, 20s),
+                .storm = spread(world, 2s, 20s),
                 .latency = spread(world, 200us, 20ms),
                 .batch_age = spread(world, 100ms, 4s),
                 .batch_bytes = spread(world, 64 * kKiB, 4 * kMiB)};
