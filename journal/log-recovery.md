@@ -54,3 +54,5 @@ to the bucket. The cost: none can be made while etcd is down.
 | A recovery started from the newest snapshot even if that was uncommitted, and dropped the spans before it | Rereading | Start there only if it is known to be committed |
 | After a release whose answer was lost, a reader took the pruned span for a lost range, and skipped it | Rereading | Ask etcd before any skip |
 | A release waited for room in the log, which a full journal never has | Rereading, before it ran | It does not wait |
+| A power cut during an attachment, with every disk intact, opened a gap | The simulator | Under slight doubt the volume is added as a first copy |
+| Splitters' testimony covers acknowledged writes only. An old disk could drop one that a restore had served but whose acknowledgement was lost, and its resend got a later time | An independent review | A restore notes in etcd how far it read, and no recovery ends the log before that without a gap |

@@ -54,14 +54,8 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp since) {
 
 void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
-  const auto [entry, is_new] = state.volumes.try_emplace(record.volume);
-  VolumeState& volume = entry->second;
-  if (is_new) {
-    volume.name = details.volume;
-    volume.size = details.size;
-    state.last_volume = record.volume;
-    if (state.first_point) open_outage(state.first_copies, record.time - 1ns);
-  }
+  if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
+  VolumeState& volume = state.volumes.at(record.volume);
   volume.host = details.host;
   volume.session = details.session;
   volume.attached = true;
@@ -172,6 +166,12 @@ std::optional<VolumeId> GroupState::find_volume(std::string_view name) const {
     if (volume.name == name) return id;
   }
   return std::nullopt;
+}
+
+void GroupState::add_volume(VolumeId id, const Attach& details, Timestamp since) {
+  volumes[id] = {.name = details.volume, .host = details.host, .size = details.size};
+  last_volume = std::max(last_volume, id);
+  if (first_point) open_outage(first_copies, since);
 }
 
 void GroupState::lose_history(Timestamp since) {

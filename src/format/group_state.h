@@ -69,6 +69,9 @@ struct GroupState {
 
   std::optional<VolumeId> find_volume(std::string_view name) const;
 
+  // Moments after `since` are no points until its first copy ends.
+  void add_volume(VolumeId id, const Attach& details, Timestamp since);
+
   // Records that all writes after `since` may be lost, and makes every splitter copy its volume again.
   void lose_history(Timestamp since);
 

@@ -59,7 +59,8 @@ Task<std::shared_ptr<const Catalogue>> Source::reload() {
 }
 
 Task<LogStatus> Source::status(bool quick) {
-  LogStatus status = co_await cluster_->call_leader(group_, LogStatusRequest{.quick = quick}, kPatience);
+  const LogStatusRequest request{.quick = quick, .to_read = !quick};
+  LogStatus status = co_await cluster_->call_leader(group_, request, kPatience);
   check_same_group(status.group.id);
   co_return status;
 }

@@ -25,14 +25,16 @@ void cast_doubt(GroupState& state, Doubt doubt, const Placement& placement, Time
   }
 }
 
-// A volume whose very attachment is lost still belongs to the group, and holds a gap open until it is copied.
-void add_lost_volumes(GroupState& state, const Placement& placement) {
+// A volume whose very attachment may be lost still belongs to the group, and no later moment is a point until
+// it is copied. Under slight doubt the attachment most likely never was committed, so that is a first copy,
+// not a gap.
+void add_lost_volumes(GroupState& state, Doubt doubt, const Placement& placement) {
   for (const auto& [id, attach] : placement.announced) {
     if (attach.attachments <= state.attachments || state.volumes.contains(id)) continue;
     if (const auto namesake = state.find_volume(attach.volume)) state.volumes.erase(*namesake);
-    state.volumes[id] = {
-        .name = attach.volume, .host = attach.host, .size = attach.size, .phase = VolumePhase::kResync};
-    state.last_volume = std::max(state.last_volume, id);
+    state.add_volume(id, attach, state.time);
+    if (doubt == Doubt::kSlight) continue;
+    state.volumes.at(id).phase = VolumePhase::kResync;
     state.lose_volume(id);
   }
 }
@@ -44,7 +46,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp time = std::max(cluster_time, end_time + 1ns);
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end.doubt, placement, time);
-    add_lost_volumes(state, placement);
+    add_lost_volumes(state, end.doubt, placement);
   }
 
   const bool unusual = end.from_disks || loss.has_value();

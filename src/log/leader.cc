@@ -208,6 +208,16 @@ Task<> Leader::release(GroupState shipped) {
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }
 
+Task<> Leader::note_served(Position news) {
+  const std::string key = served_key(group_.id);
+  while (news > std::max(served_, released_.position)) {
+    const auto stored = co_await load<Position>(context_.kv, key);
+    if (stored.value >= news || co_await replace(context_.kv, key, stored.revision, news)) {
+      served_ = std::max(served_, news);
+    }
+  }
+}
+
 Task<> Leader::send_trim(NodeName node) {
   try {
     co_await context_.ask(node, TrimRequest{group_.id, released_.position}, 5s, Lane::kControl);

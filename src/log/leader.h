@@ -31,6 +31,9 @@ class Leader : public GroupLog {
   Position append(Record record);
   Task<> wait_until_committed(Position position);
 
+  // Records in etcd that readers have seen the log up to `news`.
+  Task<> note_served(Position news);
+
   // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
 
@@ -66,6 +69,7 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
+  Position served_;
   bool deposed_ = false;
   bool missing_copies_ = false;
   std::optional<Loss> loss_;

@@ -129,6 +129,8 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   if (awaited && !open.is_held_by(context.self)) throw keep_waiting();
 
   LogEnd end = co_await replay(context, group, placement, released, answers);
+  const Position served = (co_await load<Position>(context.kv, served_key(group))).value;
+  end.cut_short = end.cut_short || end.tail.committed.position + end.tail.records.size() < served;
   if (!awaited) {
     end.doubt = believable >= 2 ? Doubt::kSlight : Doubt::kStrong;
   } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, testimonies)) {

@@ -17,7 +17,7 @@ struct LogEnd {
   LogTail tail;
   bool from_disks = false;  // No copy was live, so records past the end may have been committed.
   Doubt doubt = Doubt::kNone;
-  bool cut_short = false;  // Every copy of the next record is damaged or gone.
+  bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
 };
 
 // What splitters have told this process, by volume.

@@ -1,5 +1,7 @@
 #include "log/log_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/names.h"
 #include "log/balancer.h"
 #include "log/choose_nodes.h"
@@ -68,6 +70,7 @@ class RunningLogService : public LogService {
     also.expect.emplace_back(group_key(group.name), listed.revision);
     also.changes.push_back({group_key(group.name)});
     also.changes.push_back({released_key(group.id)});
+    also.changes.push_back({served_key(group.id)});
     also.changes.push_back(
         {placement_key(group.id), encode(Placement{.group = group.name, .deleted = true})});
     if (!co_await context_.kv.commit(std::move(also))) {
@@ -169,9 +172,17 @@ class RunningLogService : public LogService {
   }
 
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {
-    const auto log = find(request.group);
-    if (!request.quick) co_await log->tick();
-    co_return log->status();
+    const auto leader = supervisor_.find(request.group).leader;
+    if (!request.quick) co_await leader->tick();
+    const LogStatus status = leader->status();
+    try {
+      if (request.to_read)
+        co_await with_timeout(1s, "asking etcd", leader->note_served(status.state.last_news));
+    } catch (const Error& error) {
+      // Restores go on while etcd is down.
+      spdlog::warn("{}: cannot record how far it was read: {}", status.group.name, error.what());
+    }
+    co_return status;
   }
 
   Task<std::vector<Record>> read(Identity /*caller*/, ReadLogRequest request) const {

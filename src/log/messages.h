@@ -51,6 +51,7 @@ struct LogStatusRequest {
   using Reply = LogStatus;
   GroupId group;
   bool quick = false;
+  bool to_read = false;  // A point will be served from the answer, so no recovery may end the log before it.
 };
 
 // Committed records from `from`, as GroupLog::read() gives them.

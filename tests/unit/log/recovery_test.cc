@@ -229,6 +229,47 @@ TEST(Recovery, AReleaseWhoseAnswerWasLostIsNoHoleInTheLog) {
   });
 }
 
+TEST(Recovery, AWriteThatWasServedButNeverAcknowledgedKeepsItsTime) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+    const auto old_disk = cluster.machine(copies[1]).disk.take_copy();
+    cluster.network.cut(copies[0], "host");
+    host.send();
+    co_await sleep_for(20ms);
+    const LogStatus served = co_await cluster.admin.call_leader("g", LogStatusRequest{.to_read = true}, 1s);
+    for (const NodeName& node : copies) cluster.power_cut(node);
+    cluster.machine(copies[1]).disk.put_back(old_disk);
+    co_await cluster.start(copies[1]);
+    co_await sleep_for(10s);
+    cluster.heal();
+    co_await cluster.start(copies[0]);
+    std::vector<Record> log = co_await cluster.read_all();
+    std::erase_if(log, [&](const Record& record) { return record.time > served.state.time; });
+    host.expect_all_in(log);
+  });
+}
+
+TEST(Recovery, APowerCutDuringAnAttachmentIsNoGap) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(2);
+        TestHost host(cluster);
+        Scope attaching;
+        attaching.spawn([&]() -> Task<> { co_await failure_of(host.attach()); });
+        co_await sleep_for(cluster.world.between(0ms, 15ms));
+        for (const NodeName node : {"n1", "n2"}) cluster.power_cut(node);
+        for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+        co_await attaching.join();
+        const GroupState state = (co_await cluster.status()).state;
+        EXPECT_TRUE(state.is_protected());
+        EXPECT_TRUE(state.gaps.empty());
+      },
+      40);
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
