@@ -39,7 +39,7 @@ Task<OrderStatus> OrderDesk::pass_on(Identity caller, OrderRequest request) {
   const auto inbox = tray(request.group, request.volume);
   if (inbox->pending.size() >= kMaxPending)
     throw Error(ErrorCode::kUnavailable, "too many orders wait for {}", volume.name);
-  const auto entry = inbox->pending.emplace(inbox->pending.end(), std::move(request.order));
+  const auto entry = inbox->pending.emplace(inbox->pending.end(), std::move(request.order), volume.session);
   const Defer withdraw([&] { inbox->pending.erase(entry); });
   inbox->filled.notify();
   const std::string what = fmt::format("waiting for the splitter of {} on {}", volume.name, volume.host);
@@ -52,6 +52,10 @@ Task<std::vector<Order>> OrderDesk::hand_out(Identity caller, PollOrdersRequest 
     throw Error(ErrorCode::kFenced, "this splitter does not have {}", volume.name);
   const auto inbox = tray(request.group, request.volume);
   for (const Pending& pending : inbox->pending) {
+    // Its caller may have given up on the last splitter. One that has not asks again.
+    if (pending.session != request.session)
+      pending.answer.fail(
+          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "its splitter has restarted")));
     if (const auto found = request.answers.find(pending.order.id); found != request.answers.end())
       pending.answer.set(found->second);
   }

@@ -14,6 +14,7 @@ class OrderDesk {
  private:
   struct Pending {
     Order order;
+    Session session;  // The volume's, when the order came.
     Promise<OrderStatus> answer;
   };
   struct Tray {
