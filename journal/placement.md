@@ -23,3 +23,13 @@ The test is in the simulator: 24 groups, four of them five times as busy as the 
 
 With one number, a node that follows a lot and leads nothing looks the same as one that does half as much of each, and
 its disk and network are not. A move must now relieve one measure, and lower the sum of the squares of both.
+
+## Flapping
+
+The first five-minute benchmark (three nodes, six uneven groups) showed one group moving back and forth seven times, and
+six moves in the 25 s after the load had stopped. Any gain above zero was enough, and a move that helps one measure and
+hurts the other nets to about zero, so noise chose its sign. When load stops, the averages fade at different speeds.
+
+Now each move pays a toll of 12% of the mean, and a log moves only while its 2 s and 10 s rates agree. A first test, with
+4% noise on ideal rates, passed with or without the fix, so it was dropped. A test with bursty writers on simulated nodes
+fails without the fix and passes with it.

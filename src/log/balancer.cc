@@ -11,10 +11,14 @@ constexpr Duration kMeanInterval = 4s;
 // A log's rate means little until it has been measured for this long.
 constexpr Duration kSettling = 15s;
 
+// Nor while it is this many times what it was, or what it is becoming.
+constexpr double kSteady = 1.4;
+
 // Below these, in bytes a second and as a share of the mean, a move costs more than it gains.
 constexpr double kLeastLoad = 1e6;
 constexpr double kOverloaded = 1.08;
 constexpr double kLeastRelief = 0.03;
+constexpr double kToll = 0.12;
 
 // A new leader ships again what the old one had under way, and starts with cold caches.
 constexpr double kNewLeaderDiscount = 0.5;
@@ -34,9 +38,10 @@ class Measure {
     return before > std::max(kLeastLoad, kOverloaded * mean_) && before - after > kLeastRelief * mean_;
   }
 
-  // The fall in the sum of the squared loads. Every move lowers it, so moves come to an end.
+  // The fall in the sum of the squared loads, less a toll. Every move lowers the sum by more than the noise
+  // in the rates could, so moves come to an end.
   double gain(const NodeLoad& from, const NodeLoad& to, double moved) const {
-    return moved * (from.*load_ - to.*load_ - moved) / (mean_ * mean_);
+    return (moved / mean_) * (((from.*load_ - to.*load_ - moved) / mean_) - kToll);
   }
 
  private:
@@ -105,6 +110,8 @@ Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
     std::vector<GroupLoad> groups;
     for (const auto& leader : supervisor.leaders()) {
       if (leader->epoch_age() < kSettling || leader->write_rate() < kLeastLoad * kLeastRelief) continue;
+      const double recent = leader->recent_write_rate();
+      if (recent < leader->write_rate() / kSteady || recent > leader->write_rate() * kSteady) continue;
       groups.push_back({leader->group().id, leader->write_rate(), leader->placement().open.nodes()});
     }
     if (groups.empty()) co_return;

@@ -78,6 +78,7 @@ Position Leader::append(Record record) {
     head_.apply(next);
     since_snapshot_ += next.footprint();
     written_.add(next.footprint());
+    just_written_.add(next.footprint());
     replicator_->append(std::move(next), written_.rate());
   };
   sequence(std::move(record));

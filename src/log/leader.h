@@ -40,6 +40,7 @@ class Leader : public GroupLog {
   const Placement& placement() const { return placement_; }
   double fullness() const;
   double write_rate() const { return written_.rate(); }
+  double recent_write_rate() const { return just_written_.rate(); }
   void inherit_write_rate(double rate) { written_.set(rate); }
   Duration epoch_age() const { return now() - epoch_began_; }
 
@@ -77,6 +78,7 @@ class Leader : public GroupLog {
   uint64_t since_snapshot_ = 0;
   Instant epoch_began_;
   RateMeter written_{10s};
+  RateMeter just_written_{2s};
   std::function<std::optional<double>()> write_limit_;
   Semaphore placement_turn_{1};
   Signal progress_;

@@ -6,6 +6,18 @@
 namespace varve {
 namespace {
 
+Task<> keep_draining(LogCluster& cluster, const std::vector<std::string>& groups) {
+  co_await repeat("draining", 1s, [&]() -> Task<> {
+    for (const std::string& group : groups) co_await cluster.drain(group);
+  });
+}
+
+Task<uint64_t> epochs(LogCluster& cluster, const std::vector<std::string>& groups) {
+  uint64_t sum = 0;
+  for (const std::string& group : groups) sum += (co_await cluster.status(group)).epoch.value;
+  co_return sum;
+}
+
 TEST(Balance, OneBusyGroupIsNotMovedAround) {
   EXPECT_FALSE(best_move({{{1}, 100e6, {"a", "b"}}},
                          {{"a", {100e6, 100e6, "1"}}, {"b", {100e6, 0, "2"}}, {"c", {0, 0, "3"}}}));
@@ -17,6 +29,34 @@ TEST(Balance, CopiesStayInDifferentZones) {
       groups,
       {{"a", {40e6, 10e6, "1"}}, {"b", {90e6, 10e6, "2"}}, {"c", {0, 0, "1"}}, {"d", {30e6, 10e6, "2"}}});
   EXPECT_EQ(move.value().copies, (std::vector<NodeName>{"a", "d"}));
+}
+
+TEST(Balance, AFewBurstyGroupsSettleAndStayWhenTheyStop) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3);
+        std::list<TestHost> hosts;
+        Scope writing;
+        Scope draining;
+        std::vector<std::string> groups;
+        for (const int share : {62, 38, 29, 26, 24, 21}) {
+          groups.push_back(fmt::format("g{}", share));
+          co_await cluster.add_group(groups.back());
+          TestHost& host = hosts.emplace_back(cluster, "host", groups.back());
+          co_await host.attach();
+          writing.spawn([&cluster, &host, share]() -> Task<> {
+            for (;; co_await sleep_for(cluster.world.between(0ms, 400ms))) host.send(share * 4 * kKiB);
+          });
+        }
+        draining.spawn(keep_draining(cluster, groups));
+        co_await sleep_for(60s);
+        const uint64_t settled = co_await epochs(cluster, groups);
+        co_await sleep_for(150s);
+        writing.cancel();
+        co_await sleep_for(40s);
+        EXPECT_LE(co_await epochs(cluster, groups), settled + 1);
+      },
+      1);
 }
 
 TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
@@ -35,18 +75,11 @@ TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
           hosts.back().keep_writing(200ms, (i < 4 ? 200 : 40) * kKiB);
         }
         Scope draining;
-        draining.spawn(repeat("draining", 1s, [&]() -> Task<> {
-          for (const std::string& group : groups) co_await cluster.drain(group);
-        }));
-        const auto epochs = [&]() -> Task<uint64_t> {
-          uint64_t sum = 0;
-          for (const std::string& group : groups) sum += (co_await cluster.status(group)).epoch.value;
-          co_return sum;
-        };
+        draining.spawn(keep_draining(cluster, groups));
         co_await sleep_for(150s);
-        const uint64_t settled = co_await epochs();
+        const uint64_t settled = co_await epochs(cluster, groups);
         co_await sleep_for(40s);
-        EXPECT_EQ(co_await epochs(), settled);
+        EXPECT_EQ(co_await epochs(cluster, groups), settled);
 
         std::vector<double> rates;
         for (size_t i = 1; i <= kNodes; ++i) {
