@@ -42,3 +42,6 @@ if(VARVE_SANITIZE MATCHES address)
   target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
   target_link_libraries(fuzz PRIVATE varve_world)
 endif()
+
+# These tests use the same whole, simulated cluster.
+target_sources(history_test PRIVATE unit/splitter/estate.cc)

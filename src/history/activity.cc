@@ -73,6 +73,7 @@ class Survey {
       auto added = changes.names.begin();
       for (const Change& change : changes.list) {
         if (change.kind == Change::Kind::kAdd) name(change.volume, {*added++, change.length});
+        if (change.kind != Change::Kind::kWrite) continue;
         Activity one;
         count_activity(change, one);
         count(change.volume, change.mark.time, one);

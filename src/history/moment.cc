@@ -124,11 +124,14 @@ Task<std::shared_ptr<const Moment::Opened>> Moment::open_on(std::shared_ptr<cons
   const auto turn = co_await opening_.acquire();
   if (is_open()) co_return opened_;
 
-  if (mark_.time != Timestamp::max()) co_await check_retained(source_, *catalogue, mark_.time);
+  if (mark_.time != Timestamp::max()) co_await check_point_again(source_, *catalogue, mark_.time);
   OpenView opening = co_await open_view(source_.archive().blocks, catalogue->timeline, mark_);
   co_await for_each_unshipped(source_, catalogue->state, mark_,
                               [&](const Changes& changes) { opening.replay.apply(changes, mark_); });
   View view = co_await opening.finish();
+  if (opened_ && view.position != opened_->view.position)
+    throw Error(ErrorCode::kInGap, "that moment of {} was lost with the journals that held it",
+                source_.group());
   opened_ = std::make_shared<Opened>(Opened{std::move(view), std::move(catalogue)});
   co_return opened_;
 }

@@ -2,7 +2,8 @@
 //
 // Where the bytes are may change while it is open: the tail is shipped and released, and objects are
 // replaced and collected. It then opens itself anew. Calls may run side by side. They throw kDamaged for
-// what is really missing or damaged, and kNotRetained if the moment has been thinned away.
+// what is really missing or damaged, kNotRetained if the moment has been thinned away, and kInGap if it has
+// been lost with the journals.
 #pragma once
 
 #include "history/source.h"

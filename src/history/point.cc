@@ -160,8 +160,9 @@ void check_point(std::string_view group, Timestamp time, const GroupState& state
               nearest_points(time, state, kept));
 }
 
-Task<> check_retained(Source& source, const Catalogue& catalogue, Timestamp time) {
-  if (time < catalogue.timeline.all_since)
+Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp time) {
+  const Outage* gap = find_outage(catalogue.state.gaps, time);
+  if (time < catalogue.timeline.all_since || (gap != nullptr && time <= catalogue.state.time))
     co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 

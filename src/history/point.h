@@ -30,7 +30,8 @@ Task<Timestamp> resolve_point(Source& source, Point point);
 void check_point(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
                  bool is_shipped);
 
-// The same for retention alone.
-Task<> check_retained(Source& source, const Catalogue& catalogue, Timestamp time);
+// The same for a time that has been resolved, against a catalogue that may be newer or may end before it:
+// the moment may have been thinned away since, or lost with the journals.
+Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp time);
 
 }  // namespace varve

@@ -31,6 +31,10 @@ void add_differences(const GroupState& before, const GroupState& after, Changes&
 void Changes::add(GroupState& state, const Record& record, std::span<const Piece> recipe) {
   if (record.kind == RecordKind::kSnapshot || record.kind == RecordKind::kAttach ||
       record.kind == RecordKind::kRetire) {
+    if (record.position != state.position + 1 && state.position != Position{}) {
+      list.push_back({.kind = Change::Kind::kLeap, .mark = {record.time, state.position + 1}});
+      list.push_back({.kind = Change::Kind::kLand, .mark = {record.time, record.position}});
+    }
     GroupState before;
     before.volumes = state.volumes;
     state.apply(record);
@@ -73,12 +77,11 @@ bool looks_random(const Record& write) {
   return seen.count() >= 140;
 }
 
-void count_activity(const Change& change, Activity& activity) {
-  if (change.kind != Change::Kind::kWrite) return;
-  if (!change.is_copy) ++activity.writes;
-  (change.is_copy ? activity.copied_bytes : activity.bytes) += change.length;
-  if (change.looks_random)
-    (change.is_copy ? activity.copied_random_bytes : activity.random_bytes) += change.length;
+void count_activity(const Change& write, Activity& activity) {
+  if (!write.is_copy) ++activity.writes;
+  (write.is_copy ? activity.copied_bytes : activity.bytes) += write.length;
+  if (write.looks_random)
+    (write.is_copy ? activity.copied_random_bytes : activity.random_bytes) += write.length;
 }
 
 void Replay::apply(const Changes& changes, const Mark& until, const Mark& after) {
@@ -102,6 +105,7 @@ void Replay::apply(const Changes& changes, const Mark& until, const Mark& after)
 
 void Replay::apply(const Change& change, std::span<const Piece> recipe) {
   position_ = change.mark.position;
+  is_in_leap_ = change.kind == Change::Kind::kLeap;
   if (change.kind == Change::Kind::kResize) volumes_[change.volume].size = change.offset;
   if (change.kind == Change::Kind::kRetire) volumes_.erase(change.volume);
   Extent extent{.volume = change.volume, .offset = change.offset, .length = change.length};

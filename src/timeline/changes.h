@@ -10,8 +10,8 @@
 namespace varve {
 
 struct Change {
-  // The numbers are stored.
-  enum class Kind : uint8_t { kWrite, kZero, kResize, kAdd, kRetire };
+  // The numbers are stored. A kLeap and a kLand enclose positions that the log skipped, or has lost.
+  enum class Kind : uint8_t { kWrite, kZero, kResize, kAdd, kRetire, kLeap, kLand };
 
   Kind kind = Kind::kWrite;
   bool is_copy = false;       // Made by a first copy or a resync.
@@ -43,7 +43,7 @@ struct Changes {
 // byte.
 bool looks_random(const Record& write);
 
-void count_activity(const Change& change, Activity& activity);
+void count_activity(const Change& write, Activity& activity);
 
 // The effect of successive changes on a group.
 class Replay {
@@ -56,6 +56,9 @@ class Replay {
   const Shapes& volumes() const { return volumes_; }
   Position position() const { return position_; }  // Of the last change.
 
+  // It has stopped at a position that the log does not have.
+  bool is_in_leap() const { return is_in_leap_; }
+
   // Sorted and disjoint, with the zeros that hide earlier content.
   Extents take_extents() const { return flatten_extents(extents_); }
 
@@ -64,6 +67,7 @@ class Replay {
 
   Shapes volumes_;
   Position position_;
+  bool is_in_leap_ = false;
   Extents extents_;
   size_t flat_size_ = 0;
 };

@@ -122,8 +122,8 @@ Changes unpack_segment(const Segment& segment) {
     change.length = in.get_size(kLength);
     recent.advance(stream, change.offset + change.length);
     if (change.kind == Change::Kind::kAdd) ++added;
-    if (change.kind > Change::Kind::kRetire || added > changes.names.size() ||
-        change.offset > kMaxVolumeSize || change.length > kMaxVolumeSize - change.offset) {
+    if (change.kind > Change::Kind::kLand || added > changes.names.size() || change.offset > kMaxVolumeSize ||
+        change.length > kMaxVolumeSize - change.offset) {
       throw Error(ErrorCode::kDamaged, "a segment has an impossible change");
     }
     if (change.kind == Change::Kind::kWrite) get_recipe(in, change, changes.pieces);

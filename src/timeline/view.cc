@@ -84,6 +84,8 @@ Task<> View::scan_all(BlockCache& cache, SpotRange range, std::function<Task<>(E
 }
 
 Task<View> OpenView::finish() const {
+  if (replay.is_in_leap())
+    throw Error(ErrorCode::kInGap, "that moment was lost with the journals that held it");
   co_return View{replay.position(), replay.volumes(), layers,
                  co_await offload(Pool::kCompute, [&] { return replay.take_extents(); })};
 }

@@ -1,0 +1,168 @@
+#include "collect/jobs.h"
+#include "history/diff.h"
+#include "history/read_ahead.h"
+#include "reader.h"
+
+namespace varve {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+Task<> collect(Estate& estate) {
+  co_await sleep_for(5s);
+  co_await await_job(estate.admin, CollectRequest{}, 60s);
+}
+
+TEST(Moment, FollowsItsTailIntoTheStore) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(100);
+    co_await estate.ship();
+    co_await host.scribble(100);
+    const Bytes expected = host.primary->content();
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    const Scan found_in_journals = co_await moment->scan({});
+    co_await host.scribble(100);
+    co_await estate.ship();
+    co_await sleep_for(5s);
+    EXPECT_TRUE(co_await read_whole(*moment) == expected);
+    for (const Filled& part : co_await moment->fetch(found_in_journals.extents))
+      EXPECT_TRUE(part.content == expected.slice(part.spot.offset, part.content.size()));
+  });
+}
+
+TEST(Moment, IsRefusedOnceItsTailIsLostWithEveryJournal) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(50);
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    co_await host.scribble(50);
+    for (auto& [name, machine] : estate.machines) estate.store.cut(name);
+    estate.store.faults().down = false;
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    estate.store.heal();
+    for (auto& [name, machine] : estate.machines) {
+      machine.journal.wipe();
+      co_await estate.start_node(name);
+    }
+    co_await sleep_for(60s);
+    co_await host.expect_mirrored();
+    co_await estate.ship();
+
+    EXPECT_EQ(co_await failure_of(read_whole(*moment)), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(Moment::open(reader.source, moment->mark())), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(Moment::open(reader.source, {.position = moment->position()})),
+              ErrorCode::kInGap);
+  });
+}
+
+TEST(Moment, OutlivesRetentionOnlyIfItIsHeld) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const auto overwrite = [&]() -> Task<> {
+      co_await host.make(make_write(0, estate.noise(splitter::kSize)));
+      co_await estate.ship();
+      co_await sleep_for(3s);
+    };
+    co_await overwrite();
+    TestReader loose(estate, false);
+    const auto unheld = co_await loose.open(Latest{});
+    co_await host.make(make_write(0, estate.noise(splitter::kSize)));
+    const Bytes expected = host.primary->content();
+    TestReader pinned(estate);
+    pinned.source.pin();
+    const Timestamp time = co_await resolve_point(pinned.source, Latest{});
+    const auto held = co_await Moment::open(pinned.source, {time});
+    co_await pinned.source.hold(time);
+    for (int i = 0; i < 3; ++i) {
+      co_await overwrite();
+      co_await collect(estate);
+    }
+    EXPECT_TRUE(co_await read_whole(*held) == expected);
+    // The pin also holds the catalogue that was current, so that moment lasts as long.
+    co_await pinned.source.unpin();
+    co_await overwrite();
+    co_await collect(estate);
+    EXPECT_EQ(co_await failure_of(read_whole(*unheld)), ErrorCode::kNotRetained);
+  };
+  simulate(body, {.keep_all = 2s, .keep = {}}, 2);
+}
+
+TEST(Diff, CoversAResizeAndSkipsWhatWasWrittenAgain) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 64 * kKiB);
+    co_await host.protect();
+    const Bytes content = estate.noise(64 * kKiB);
+    co_await host.make(make_write(0, content));
+    TestReader reader(estate);
+    const auto before = co_await reader.open(Latest{});
+    co_await estate.ship();
+    co_await host.make(make_write(0, content.slice(0, 32 * kKiB)));
+    co_await host.make(make_zero(1030, 600));
+    co_await estate.order({.kind = OrderKind::kResize, .size = 60 * kKiB});
+    const auto after = co_await reader.open(Latest{});
+    std::vector<ByteRange> ranges;
+    co_await diff(*before, *after, false, [&](VolumeId, ByteRange range) { ranges.push_back(range); });
+    EXPECT_THAT(ranges, testing::ElementsAre(ByteRange{1030, 600}, ByteRange{60 * kKiB, 4 * kKiB}));
+  });
+}
+
+TEST(ReadAhead, ReadsInOrderWithoutARoundTripForEach) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate, 24 * kMiB);
+        co_await host.protect();
+        for (uint64_t at = 0; at < 24 * kMiB; at += kMiB) {
+          co_await host.make(make_write(at, estate.noise(kMiB)));
+          co_await estate.ship();
+        }
+        estate.store.faults().least = estate.store.faults().most = 300ms;
+        TestReader reader(estate, false);
+        const auto moment = co_await reader.open(Latest{});
+        ReadAhead ahead(*moment, 64 * kMiB);
+        const Bytes expected = host.primary->content();
+        const Instant began = now();
+        for (uint64_t at = 0; at < 24 * kMiB; at += 64 * kKiB)
+          EXPECT_TRUE(co_await ahead.read(moment->volumes().begin()->first, at, 64 * kKiB) ==
+                      expected.slice(at, 64 * kKiB));
+        EXPECT_LT(now() - began, 24 * 300ms);
+      },
+      {}, 1);
+}
+
+TEST(Point, ARefusalSaysWhyAndNamesTheNearestPoints) {
+  const Timestamp noon = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1) + 12h;
+  const GroupState state{.time = noon + 5h, .first_point = noon, .gaps = {{noon + 3h, noon + 4h}}};
+  const Retention kept{noon + 2h, {noon + 1h}};
+  const auto expect = [&](Duration at, ErrorCode code, const char* why, const char* nearest) {
+    const auto check = [&]() -> Task<> { co_return check_point("g", noon + at, state, kept, false); };
+    EXPECT_THAT([&] { sim::World().run(check); },
+                testing::Throws<Error>(
+                    AllOf(testing::Property(&Error::code, code),
+                          testing::Property(&Error::what, AllOf(HasSubstr(why), HasSubstr(nearest))))));
+  };
+  expect(-1ns, ErrorCode::kNotRetained, "first copy", "is 2020-01-01T13:00:00Z");
+  expect(90min, ErrorCode::kNotRetained, "thinned", "13:00:00Z and 2020-01-01T14:00:00Z");
+  expect(3h + 1ns, ErrorCode::kInGap, "lapsed", "15:00:00Z and 2020-01-01T16:00:00Z");
+  expect(5h + 1ns, ErrorCode::kNotRetained, "future", "is 2020-01-01T17:00:00Z");
+}
+
+TEST(Point, IsParsedAsPeopleWriteIt) {
+  EXPECT_EQ(std::get<Duration>(parse_group_point("g@-15m").point), 15min);
+  EXPECT_EQ(std::get<std::string>(parse_group_point("g@2020-01-01").point), "2020-01-01");
+  EXPECT_EQ(std::get<Timestamp>(parse_group_point("g@1970-01-01T01:00:00.000000001+01:00").point),
+            Timestamp(1ns));
+  for (const char* bad : {"g", "g@", "@latest", "g@-", "g@-15", "g@../x", "g@25:00", "g@a@b"})
+    EXPECT_THROW(parse_group_point(bad), Error) << bad;
+}
+
+}  // namespace
+}  // namespace varve

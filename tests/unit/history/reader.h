@@ -1,0 +1,33 @@
+#pragma once
+
+#include "history/moment.h"
+#include "history/point.h"
+#include "unit/splitter/estate.h"
+
+namespace varve {
+
+using splitter::Estate;
+using splitter::failure_of;
+using splitter::simulate;
+using splitter::TestHost;
+
+// A command's view of the group g.
+struct TestReader {
+  explicit TestReader(Estate& estate, bool through_cluster = true)
+      : archive({*estate.admin_store, {}}, 8 * kMiB),
+        source(archive, "g", through_cluster ? &estate.admin : nullptr) {}
+
+  Task<std::unique_ptr<Moment>> open(Point point) {
+    co_return co_await Moment::open(source, {co_await resolve_point(source, std::move(point))});
+  }
+
+  Archive archive;
+  Source source;
+};
+
+inline Task<Bytes> read_whole(Moment& moment) {
+  const auto& [id, shape] = *moment.volumes().begin();
+  return moment.read(id, 0, shape.size);
+}
+
+}  // namespace varve

@@ -1,0 +1,96 @@
+#include "history/restore.h"
+
+#include "reader.h"
+
+namespace varve {
+namespace {
+
+// Keeps only what a power cut would: the image as of the last reached().
+class MemoryTarget : public RestoreTarget {
+ public:
+  explicit MemoryTarget(size_t size) : image(size, 0xee) {}
+
+  void expect(uint64_t /*bytes*/) override {}
+
+  Task<> write(std::vector<Filled> parts) override {
+    co_await sleep_for(Duration(runtime().random() % 2'000'000'000));
+    for (const Filled& part : parts) {
+      std::ranges::copy(part.content.view(), &image[part.spot.offset]);
+      written += part.content.size();
+    }
+  }
+
+  Task<> zero(Extents holes) override {
+    for (const Extent& hole : holes) std::fill_n(&image[hole.offset], hole.length, 0);
+    co_return;
+  }
+
+  Task<> reached(Piece piece) override {
+    done = piece;
+    if (cuts_power) throw Error(ErrorCode::kFailed, "power cut");
+    co_return;
+  }
+
+  std::vector<uint8_t> image;
+  uint64_t written = 0;
+  std::optional<Piece> done;
+  bool cuts_power = false;
+};
+
+Task<uint64_t> restore_in_small_steps(Estate& estate, Moment& moment, MemoryTarget& target) {
+  sim::SimDisk disk(estate.world);
+  const auto scratch = co_await disk.open("extents");
+  RestoreOptions options{
+      .resume_after = target.done, .batch_bytes = 32 * kKiB, .batches_in_flight = 4, .extents_in_memory = 16};
+  for (const auto& [id, shape] : moment.volumes()) options.volumes.insert(id);
+  co_return co_await restore(moment, target, *scratch, std::move(options));
+}
+
+TEST(Restore, GoesOnAfterAPowerCutWhileItsTailIsShipped) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    for (int round = 0; round < 4; ++round) {
+      co_await estate.ship();
+      co_await host.scribble(100);
+    }
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    MemoryTarget target(splitter::kSize);
+    target.cuts_power = true;
+    EXPECT_EQ(co_await failure_of(restore_in_small_steps(estate, *moment, target)), ErrorCode::kFailed);
+
+    co_await estate.ship();
+    target.cuts_power = false;
+    target.written = 0;
+    TestReader later(estate, false);
+    const uint64_t total =
+        co_await restore_in_small_steps(estate, *co_await later.open(moment->mark().time), target);
+    EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+    EXPECT_LT(target.written, total);
+  });
+}
+
+TEST(Restore, FetchesNothingTwice) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    for (int round = 0; round < 4; ++round) {
+      co_await host.scribble(100);
+      co_await estate.ship();
+    }
+    co_await host.stop();
+    estate.machines.clear();
+    const uint64_t before = estate.store.counters().downloaded_bytes;
+    Archive archive({*estate.admin_store, {}}, 256 * kMiB);
+    Source source(archive, "g");
+    MemoryTarget target(splitter::kSize);
+    co_await restore_in_small_steps(
+        estate, *co_await Moment::open(source, {co_await resolve_point(source, Latest{})}), target);
+    EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+    EXPECT_LT(estate.store.counters().downloaded_bytes - before, estate.store.stored_bytes() * 5 / 4);
+  });
+}
+
+}  // namespace
+}  // namespace varve
