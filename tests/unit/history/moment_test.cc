@@ -149,10 +149,10 @@ TEST(Point, ARefusalSaysWhyAndNamesTheNearestPoints) {
                     AllOf(testing::Property(&Error::code, code),
                           testing::Property(&Error::what, AllOf(HasSubstr(why), HasSubstr(nearest))))));
   };
-  expect(-1ns, ErrorCode::kNotRetained, "first copy", "is 2020-01-01T13:00:00Z");
-  expect(90min, ErrorCode::kNotRetained, "thinned", "13:00:00Z and 2020-01-01T14:00:00Z");
-  expect(3h + 1ns, ErrorCode::kInGap, "lapsed", "15:00:00Z and 2020-01-01T16:00:00Z");
-  expect(5h + 1ns, ErrorCode::kNotRetained, "future", "is 2020-01-01T17:00:00Z");
+  expect(-1ns, ErrorCode::kNotRetained, "first copy", "is 2020-01-01T13:00:00.000000000Z");
+  expect(90min, ErrorCode::kNotRetained, "thinned", "13:00:00.000000000Z and 2020-01-01T14:00:00.000000000Z");
+  expect(3h + 1ns, ErrorCode::kInGap, "lapsed", "15:00:00.000000000Z and 2020-01-01T16:00:00.000000000Z");
+  expect(5h + 1ns, ErrorCode::kNotRetained, "future", "is 2020-01-01T17:00:00.000000000Z");
 }
 
 TEST(Point, IsParsedAsPeopleWriteIt) {
