@@ -19,18 +19,21 @@ def planted(name, bug):
     text, count = re.subn(pattern, lambda _: bug["put"], (ROOT / bug["file"]).read_text())
     if count != 1:
         sys.exit(f"{name}: its text occurs {count} times in {bug['file']}; update tests/planted/bugs.toml")
-    return text
+    return text.encode()
 
 
-def build(changes):
-    """Writes only the files that differ, so that only those are compiled again."""
+def read_project():
     listing = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    names = set(subprocess.check_output(listing, cwd=ROOT, text=True).split("\0")[:-1])
-    for source in COPY.glob("src/**/*.cc"):
-        if str(source.relative_to(COPY)) not in names:
+    names = subprocess.check_output(listing, cwd=ROOT, text=True).split("\0")
+    return {name: (ROOT / name).read_bytes() for name in names if (ROOT / name).is_file()}
+
+
+def build(files):
+    """Writes only the files that differ, so that only those are compiled again."""
+    for source in [*COPY.glob("src/**/*.cc"), *COPY.glob("tests/**/*.cc")]:
+        if str(source.relative_to(COPY)) not in files:
             source.unlink()
-    for name in names:
-        content = changes[name].encode() if name in changes else (ROOT / name).read_bytes()
+    for name, content in files.items():
         target = COPY / name
         if not target.exists() or target.read_bytes() != content:
             target.parent.mkdir(parents=True, exist_ok=True)
@@ -62,13 +65,14 @@ def main():
     if options.check:
         return 0
 
+    project = read_project()
     caught = {}
     for name, change in changes.items():
-        build(change)
+        build(project | change)
         if failure := first_failure("--count", options.seeds):
             caught[name] = failure[0]
         print(f"{name}: " + ("caught by seed {}: {:.150}".format(*failure) if failure else "MISSED"), flush=True)
-    build({})
+    build(project)
     unfair = [name for name, seed in caught.items() if first_failure("--seed", seed)]
     for name in unfair:
         print(f"{name}: seed {caught[name]} FAILS WITHOUT THE BUG too")
