@@ -28,7 +28,9 @@ Image noise(uint64_t seed, size_t size) {
 Application::Application(Estate& estate, const VolumePlan& of)
     : plan(of),
       group(estate.plan.groups[of.group]),
-      primary(estate.world, of.size), estate_(estate), world_(estate.world) {
+      primary(estate.world, of.size),
+      estate_(estate),
+      world_(estate.world) {
   primary.slowest = estate.plan.latency / 4;
 }
 
@@ -43,7 +45,7 @@ Image Application::primary_content() const {
 }
 
 bool Application::may_lapse() const {
-  const bool is_gap_group = group.policy.on_overload == OverloadPolicy::kGap;
+  const bool is_gap_group = estate_.gap_groups.contains(group.name);
   const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.plan.harm == Harm::kBeyond);
   return in_doubt || (is_gap_group && (stalled_ || estate_.host_restarted));
 }
@@ -64,7 +66,7 @@ void Application::after_start() {
   const Image found = primary_content();
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
-    const bool is_whole = !intersect(truth.windows_of(checksum(found)), {{time, time}}).empty();
+    const bool is_whole = !intersect(truth.windows_of(checksum(found), false), {{time, time}}).empty();
     const bool has_enough =
         lost_power_ ? truth.has_bytes_since_flushed(found) : truth.has_bytes_since_saved(found);
     require(may_lapse() ? has_enough : is_whole, "at {} the primary of {}/{} came back without saved writes",
@@ -79,11 +81,12 @@ void Application::stop() {
   estate_.trouble_ahead.notify();
 }
 
-Task<> Application::run(splitter::Volume& volume) {
+Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
   const Duration pause = spread(world_, 250ms, 4s);
   try {
     while (!stopping_) {
       co_await (world_.chance(0.01) ? resize(volume) : burst(volume));
+      if (rolls_back_ && world_.chance(0.1)) co_await (keepsake_ ? roll_back(volume) : remember(cluster));
       if (world_.chance(0.1)) {
         const size_t saved = truth.last_saved();
         co_await volume.flush();
@@ -160,6 +163,34 @@ Task<> Application::resize(splitter::Volume& volume) {
     if (!may_lapse()) throw;
   }
   truth.mark_saved(truth.replace(primary_content(), sent), world_.true_time());
+}
+
+Task<> Application::remember(ClusterClient& cluster) {
+  const auto view = co_await estate_.attempt(
+      cluster.call_leader(group.name, DescribeVolumeRequest{.volume = plan.name}, 2s));
+  if (view && view->state.phase == VolumePhase::kProtected && !may_lapse())
+    keepsake_ = {view->position, truth.newest()};
+}
+
+Task<> Application::roll_back(splitter::Volume& volume) {
+  const auto [position, image] = std::exchange(keepsake_, {}).value();
+  const Timestamp sent = world_.true_time();
+  spdlog::info("{}/{} is rolled back to position {}", group.name, plan.name, position);
+  const size_t version = truth.replace(image, sent);
+  truth.allow(VolumeTruth::kAnything, sent);
+  const Defer time_it(
+      [this, sent] { stalled_ = stalled_ || world_.true_time() - sent >= group.policy.max_stall; });
+  for (bool done = false; !done; co_await sleep_for(10ms)) {
+    try {
+      OrderStatus status;
+      co_await volume.carry_out({.kind = OrderKind::kRollBack, .position = position}, status);
+      done = true;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable && !estate_.gap_groups.contains(group.name)) throw;
+    }
+  }
+  require(primary_content() == image, "{}/{} was rolled back to the wrong bytes", group.name, plan.name);
+  truth.mark_saved(version, world_.true_time());
 }
 
 }  // namespace varve::sim

@@ -3,8 +3,8 @@
 
 #include "simulator/estate.h"
 #include "simulator/truth.h"
-#include "world/sim_primary.h"
 #include "splitter/volume.h"
+#include "world/sim_primary.h"
 
 namespace varve::sim {
 
@@ -20,7 +20,7 @@ class Application {
   void after_start();
 
   // Returns after stop(), once nothing is in flight. Any error from the volume fails the run.
-  Task<> run(splitter::Volume& volume);
+  Task<> run(splitter::Volume& volume, ClusterClient& cluster);
   void stop();
 
   void power_cut();
@@ -37,11 +37,16 @@ class Application {
   Task<> burst(splitter::Volume& volume);
   Task<> change(splitter::Volume& volume);
   Task<> resize(splitter::Volume& volume);
+  Task<> remember(ClusterClient& cluster);
+  Task<> roll_back(splitter::Volume& volume);
   Image primary_content() const;
   Image make_content(Range range);
 
   Estate& estate_;
   World& world_;
+  const bool rolls_back_ =
+      estate_.plan.harm != Harm::kBeyond && !estate_.plan.short_memory && world_.chance(0.3);
+  std::optional<std::pair<Position, Image>> keepsake_;
   Timestamp starting_since_;
   bool has_started_ = false;
   bool lost_power_ = false;

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
-#include "history/moment.h"
-#include "history/relayed_store.h"
+#include "hosts/orders.h"
 #include "ship/messages.h"
 
 namespace varve::sim {
 namespace {
 
-constexpr size_t kReaderMemory = 8 * kMiB;
 constexpr Duration kLongestRecovery = 2min;
 
 bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
@@ -38,30 +36,16 @@ Auditor::Target Auditor::random_time() const {
   return at(world_.true_time() - (world_.chance(0.5) ? world_.between({}, age) : spread(world_, 1ms, 4s)));
 }
 
-Task<Auditor::Restored> Auditor::read(Target target, bool from_store) {
-  Restored restored{.target = target, .from_store = from_store, .began = world_.true_time()};
-  const auto direct = estate_.store.attach("admin");
-  RelayedStore relayed(estate_.admin);
-  Archive archive({from_store ? *direct : relayed, estate_.key}, kReaderMemory);
-  Source source(archive, group_.name, from_store ? nullptr : &estate_.admin);
-  if (!from_store) source.pin();
-  restored.label = co_await resolve_point(source, target.point);
-  restored.target.window.to = std::min(target.window.to, world_.true_time());
-  const auto moment = co_await Moment::open(source, {.time = restored.label});
-  if (world_.chance(0.15)) co_await sleep_for(spread(world_, 100ms, 8s));  // Shipping and collection go on.
-  for (const auto& [id, shape] : Shapes(moment->volumes())) {
-    restored.digests[shape.name] = checksum(co_await moment->read(id, 0, shape.size));
-  }
-  if (!from_store) co_await source.unpin();
-  co_return restored;
-}
-
 Task<std::optional<Error>> Auditor::restore(Target target, bool from_store) {
   const std::string what =
       fmt::format("{}@{}{}", group_.name, target.name, from_store ? " from the store" : "");
   spdlog::info("restoring {}", what);
   try {
-    restored_.push_back(co_await with_timeout(kLongestRecovery, "a restore", read(target, from_store)));
+    const Timestamp began = world_.true_time();
+    const RestoredPoint point = co_await with_timeout(
+        kLongestRecovery, "a restore", restore_point(estate_, group_.name, target.point, from_store));
+    target.window.to = std::min(target.window.to, point.resolved);
+    restored_.push_back({target, from_store, point.label, began, point.digests});
   } catch (const Error& error) {
     spdlog::info("{} is refused: {}", what, error.what());
     ++estate_.tally.refusals;
@@ -110,7 +94,18 @@ Task<> Auditor::check_reported_lag() {
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
 }
 
+Task<> Auditor::verify() {
+  const Application& volume = *pick(world_, volumes_);
+  spdlog::info("verifying {}/{}", group_.name, volume.plan.name);
+  auto order = give_order(estate_.admin, group_.name, volume.plan.name, {.kind = OrderKind::kVerify}, 3s);
+  const auto status = co_await estate_.attempt(with_timeout(10s, "verifying", std::move(order)));
+  require(!status || status->bytes == 0 || std::ranges::any_of(volumes_, &Application::may_lapse),
+          "at {} verify says that {}/{} differs from its history", clock_text(world_.true_time()),
+          group_.name, volume.plan.name);
+}
+
 Task<> Auditor::probe() {
+  if (world_.chance(0.04)) co_return co_await verify();
   const bool from_store = world_.chance(0.5);
   Target target = random_time();
   switch (world_.below(7)) {

@@ -1,8 +1,8 @@
 // Restores one group again and again, as its users would, and judges what comes back.
 #pragma once
 
-#include "history/point.h"
 #include "simulator/application.h"
+#include "simulator/restorer.h"
 
 namespace varve::sim {
 
@@ -22,8 +22,6 @@ class Auditor {
   void judge() const;
 
  private:
-  using Digests = std::map<std::string, uint64_t>;  // By volume.
-
   struct Target {
     std::string name;
     Point point;
@@ -41,11 +39,11 @@ class Auditor {
   Target at(Timestamp label) const;
   Target latest(bool from_store) const;
   Target random_time() const;
-  Task<Restored> read(Target target, bool from_store);
   Task<std::optional<Error>> restore(Target target, bool from_store);
   Task<> restore_or_excuse(Target target, bool from_store, bool is_damaged = false);
   Task<> audit_points(bool from_store, bool is_damaged);
   Task<> make_bookmark();
+  Task<> verify();
   Task<bool> wait_until_shipped(Duration patience);
   Task<> check_reported_lag();
   bool may_have_expired(const Target& target) const;

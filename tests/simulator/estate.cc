@@ -63,6 +63,9 @@ Estate::Estate(uint64_t seed) : world(seed) {
   store.faults().most = spread(world, 10ms, 300ms);
   store.faults().list_delay = world.chance(0.5) ? 30s : 0s;
   store.faults().late = 20s;
+  for (const GroupInfo& group : plan.groups) {
+    if (group.policy.on_overload == OverloadPolicy::kGap) gap_groups.insert(group.name);
+  }
   for (size_t i = 0; i < plan.nodes; ++i) nodes.emplace_back(*this, fmt::format("node{}", i));
 }
 

@@ -78,9 +78,11 @@ struct Estate {
   SimStore store{world};
   std::deque<NodeMachine> nodes;
 
-  // What has happened so far that can excuse a gap.
+  // What has happened so far that can excuse a gap, or a lost pin.
   bool disk_harmed = false;
   bool host_restarted = false;
+  bool etcd_upset = false;
+  std::set<std::string> gap_groups;
 
   uint64_t bytes_written = 0;
   Signal trouble_ahead;  // Applications write then, so that a fault meets writes in flight.

@@ -41,7 +41,7 @@ Task<> HostMachine::live() {
   enter(Phase::kServing);
   co_await parallel_for(applications.size(), applications.size(), [&](size_t index) {
     nbd::Export* volume = splitter.exports().at(options.volumes[index].name.text());
-    return applications[index].run(dynamic_cast<splitter::Volume&>(*volume));
+    return applications[index].run(dynamic_cast<splitter::Volume&>(*volume), cluster);
   });
   enter(Phase::kResting);
   while (!terminated_) co_await changed_.wait();

@@ -17,7 +17,7 @@ Task<> Nemesis::run() {
        {&Nemesis::cut_power, &Nemesis::black_out, &Nemesis::pause, &Nemesis::partition, &Nemesis::isolate,
         &Nemesis::reset_connections, &Nemesis::slow_disk, &Nemesis::fill_disk, &Nemesis::upset_etcd,
         &Nemesis::upset_store, &Nemesis::crash_host, &Nemesis::restart_host, &Nemesis::drain_node,
-        &Nemesis::move_log, &Nemesis::change_copies, &Nemesis::damage_index}) {
+        &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
   if (plan.wild_clocks) kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
@@ -34,6 +34,7 @@ Task<> Nemesis::run() {
       kinds.insert(kinds.end(), world_.below(3), kind);
     }
     kinds.push_back(&Nemesis::swap_disk);
+    if (plan.harm == Harm::kBeyond && world_.chance(0.2)) kinds.push_back(&Nemesis::wipe_host_state);
     copying.spawn(keep_old_disks());
   }
   if (plan.overload)
@@ -139,6 +140,7 @@ Task<> Nemesis::isolate() {
   spdlog::info("FAULT: {} is cut off (from etcd: {}, from the store: {})", machine.name(), from_etcd,
                from_store);
   silence(machine);
+  estate_.etcd_upset = estate_.etcd_upset || from_etcd;
   if (from_etcd) estate_.kv.cut(machine.name());
   if (from_store) estate_.store.cut(machine.name());
   co_await linger();
@@ -175,6 +177,7 @@ Task<> Nemesis::fill_disk() {
 }
 
 Task<> Nemesis::upset_etcd() {
+  estate_.etcd_upset = true;
   KvFaults& faults = estate_.kv.faults();
   faults.down = world_.chance(0.4);
   faults.errors = faults.watch_breaks = static_cast<double>(world_.below(4)) / 6;
@@ -239,13 +242,21 @@ Task<> Nemesis::move_log() {
   co_await estate_.attempt(estate_.admin.call_leader(group.name, request, 3s));
 }
 
-Task<> Nemesis::change_copies() {
+Task<> Nemesis::change_policy() {
   const std::string name = pick(world_, estate_.plan.groups).name;
   const auto inventory = co_await estate_.attempt(estate_.admin.call_any(InventoryRequest{name}, 3s));
   if (!inventory) co_return;
   SetPolicyRequest request{inventory->groups.at(0), inventory->groups.at(0).policy};
-  request.policy.copies = request.policy.copies == 2 ? 3 : 2;
-  spdlog::info("FAULT: {} is set to {} copies", name, request.policy.copies);
+  GroupPolicy& policy = request.policy;
+  if (world_.chance(0.6)) {
+    policy.copies = policy.copies == 2 ? 3 : 2;
+    spdlog::info("FAULT: {} is set to {} copies", name, policy.copies);
+  } else {
+    const bool to_gap = policy.on_overload == OverloadPolicy::kSlow;
+    policy.on_overload = to_gap ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
+    estate_.gap_groups.insert(name);
+    spdlog::info("FAULT: {} is set to {}", name, to_gap ? "gap" : "slow");
+  }
   co_await estate_.attempt(estate_.admin.call_any(request, 3s));
 }
 

@@ -31,7 +31,7 @@ class Nemesis {
   Task<> restart_host();
   Task<> drain_node();
   Task<> move_log();
-  Task<> change_copies();
+  Task<> change_policy();
   Task<> damage_index();
 
   // These lose what was synced.
@@ -39,6 +39,7 @@ class Nemesis {
   Task<> damage_disk();
   Task<> break_disk();
   Task<> remove_node();
+  Task<> wipe_host_state();
   Task<> wipe_two_at_once();
 
   // Stops the machines, calls `meanwhile` on each, and starts them again one by one. Skips any that another

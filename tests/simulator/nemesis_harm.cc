@@ -69,6 +69,14 @@ Task<> Nemesis::remove_node() {
   spdlog::info("FAULT ENDS: {} is admitted", node.name());
 }
 
+Task<> Nemesis::wipe_host_state() {
+  estate_.disk_harmed = true;
+  return take_down({&pick(world_, hosts_)}, world_.chance(0.5), [](Machine& host) {
+    spdlog::info("FAULT: {} loses its state directory", host.name());
+    host.disk.wipe();
+  });
+}
+
 // The first fault of its run: after others, an epoch may have had only two copies.
 Task<> Nemesis::wipe_two_at_once() {
   estate_.trouble_ahead.notify();

@@ -148,13 +148,14 @@ class Run {
   Scope latecomers_;
 };
 
-// No key of a timeline is used twice, so a late put or remove can never hit one that is in use again.
+// No key of a pack or a timeline is used twice, so a late put or remove can never hit one that is in use
+// again.
 void forbid_reused_keys(SimStore& store) {
   store.observe([seen = std::map<std::string, uint64_t>()](const std::string& key,
                                                            const std::optional<Bytes>& content) mutable {
     if (content) spdlog::debug("the store gets {}", key);
     if (!content) spdlog::debug("the store drops {}", key);
-    if (!content || !key.starts_with("timelines/")) return;
+    if (!content || (!key.starts_with("packs/") && !key.starts_with("timelines/"))) return;
     const uint64_t digest = checksum(*content);
     require(seen.try_emplace(key, digest).first->second == digest, "{} was written twice, differently", key);
   });

@@ -60,7 +60,7 @@ void VolumeTruth::mark_flushed(size_t version) {
   }
 }
 
-Windows VolumeTruth::windows_of(uint64_t digest) const {
+Windows VolumeTruth::windows_of(uint64_t digest, bool with_allowed) const {
   Windows windows;
   Timestamp replaced = Timestamp::max();
   for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
@@ -71,7 +71,8 @@ Windows VolumeTruth::windows_of(uint64_t digest) const {
     replaced = std::min(replaced, version->saved);
   }
   for (const Version& allowed : allowed_) {
-    if (allowed.digest == digest) windows.push_back({allowed.sent, allowed.saved});
+    if (with_allowed && (allowed.digest == digest || allowed.digest == kAnything))
+      windows.push_back({allowed.sent, allowed.saved});
   }
   return windows;
 }

@@ -26,7 +26,8 @@ std::string describe(const Windows& windows);
 // never saved is possible until a later one is saved.
 class VolumeTruth {
  public:
-  static constexpr uint64_t kAbsent = 0;  // The digest of a volume that has not joined its group.
+  static constexpr uint64_t kAbsent = 0;    // The digest of a volume that has not joined its group.
+  static constexpr uint64_t kAnything = 1;  // A volume that is being rolled back is a mix.
 
   // Each returns the new version's number.
   size_t write(uint64_t offset, ByteView content, Timestamp sent);
@@ -41,7 +42,7 @@ class VolumeTruth {
   const Image& newest() const { return newest_; }
 
   // When the volume can have had the content with this checksum.
-  Windows windows_of(uint64_t digest) const;
+  Windows windows_of(uint64_t digest, bool with_allowed = true) const;
 
   // Whether each byte is the last saved one, or the last flushed one, or one written since.
   bool has_bytes_since_saved(const Image& image) const { return has_bytes_since(saved_, image); }

@@ -1,0 +1,90 @@
+#include "simulator/restorer.h"
+
+#include <algorithm>
+
+#include "history/relayed_store.h"
+#include "history/restore.h"
+
+namespace varve::sim {
+namespace {
+
+constexpr size_t kReaderMemory = 8 * kMiB;
+
+// It starts out full of junk, so that a range that a restore leaves out shows.
+class MemoryTarget : public RestoreTarget {
+ public:
+  explicit MemoryTarget(const Shapes& volumes) {
+    for (const auto& [id, shape] : volumes) images_[id].assign(shape.size, 0xee);
+  }
+
+  void expect(uint64_t /*bytes*/) override {}
+  Task<> reached(Piece /*done*/) override { co_return; }
+
+  Task<> write(std::vector<Filled> parts) override {
+    for (const auto& [spot, content] : parts) std::ranges::copy(content.view(), at(spot, content.size()));
+    co_return;
+  }
+
+  Task<> zero(Extents holes) override {
+    for (const Extent& hole : holes) std::fill_n(at(hole.first(), hole.length), hole.length, 0);
+    co_return;
+  }
+
+  uint64_t digest(VolumeId volume) const { return checksum(images_.at(volume)); }
+
+ private:
+  uint8_t* at(Spot spot, uint64_t length) {
+    require(spot.offset + length <= images_.at(spot.volume).size(),
+            "a restore writes past the end of a volume");
+    return images_.at(spot.volume).data() + spot.offset;
+  }
+
+  std::map<VolumeId, std::vector<uint8_t>> images_;
+};
+
+Task<Digests> copy_out(World& world, Source& source, Timestamp label) {
+  const auto moment = co_await Moment::open(source, {.time = label});
+  const Shapes volumes = moment->volumes();
+  if (world.chance(0.15)) co_await sleep_for(spread(world, 100ms, 8s));  // Shipping and collection go on.
+  Digests digests;
+  if (world.chance(0.3)) {  // As `varve serve` reads.
+    for (const auto& [id, shape] : volumes)
+      digests[shape.name] = checksum(co_await moment->read(id, 0, shape.size));
+    co_return digests;
+  }
+  RestoreOptions options{.batch_bytes = spread(world, 32 * kKiB, kMiB),
+                         .extents_in_memory = spread(world, 32, 4096)};
+  for (const auto& [id, shape] : volumes) options.volumes.insert(id);
+  MemoryTarget target(volumes);
+  SimDisk disk(world);
+  const auto scratch = co_await disk.open("scratch");
+  co_await restore(*moment, target, *scratch, options);
+  for (const auto& [id, shape] : volumes) digests[shape.name] = target.digest(id);
+  co_return digests;
+}
+
+}  // namespace
+
+Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store) {
+  const auto direct = estate.store.attach("admin");
+  RelayedStore relayed(estate.admin);
+  Archive archive({from_store ? *direct : relayed, estate.key}, kReaderMemory);
+  Source source(archive, group, from_store ? nullptr : &estate.admin);
+  if (!from_store) source.pin();
+  RestoredPoint restored{co_await resolve_point(source, point)};
+  restored.resolved = estate.world.true_time();
+  if (!from_store) co_await source.hold(restored.label);
+  try {
+    restored.digests = co_await copy_out(estate.world, source, restored.label);
+  } catch (const Error& error) {
+    const Duration age = restored.resolved - restored.label;
+    require(error.code() != ErrorCode::kNotRetained || from_store || estate.etcd_upset ||
+                estate.plan.wild_clocks || age > 100ms,
+            "a pinned restore of {}@{} lost its point: {}", group, clock_text(restored.label), error.what());
+    throw;
+  }
+  if (!from_store) co_await source.unpin();
+  co_return restored;
+}
+
+}  // namespace varve::sim

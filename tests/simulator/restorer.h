@@ -1,0 +1,19 @@
+// One restore, made the way the command makes it.
+#pragma once
+
+#include "history/point.h"
+#include "simulator/estate.h"
+
+namespace varve::sim {
+
+using Digests = std::map<std::string, uint64_t>;  // By volume.
+
+struct RestoredPoint {
+  Timestamp label;
+  Timestamp resolved;  // In true time.
+  Digests digests;
+};
+
+Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store);
+
+}  // namespace varve::sim
