@@ -9,12 +9,13 @@ namespace varve::sim {
 namespace {
 
 constexpr size_t kReaderMemory = 8 * kMiB;
+constexpr uint8_t kJunk = 0;
 
 // It starts out full of junk, so that a range that a restore leaves out shows.
 class MemoryTarget : public RestoreTarget {
  public:
   explicit MemoryTarget(const Shapes& volumes) {
-    for (const auto& [id, shape] : volumes) images_[id].assign(shape.size, 0xee);
+    for (const auto& [id, shape] : volumes) images_[id].assign(shape.size, kJunk);
   }
 
   void expect(uint64_t /*bytes*/) override {}
