@@ -1,12 +1,12 @@
 """A scaled night: steady writes at 1.5 times the uplink, a burst at 7.5 times, and a node killed in it.
 
-    /usr/bin/python3 -m bench.night ample|slow|gap [--uplink 8] [--burst 90] [--plot night.png]
+    /usr/bin/python3 -m bench.night ample|slow|gap [--uplink 8] [--burst 90] [--out night.json]
 
 ample  The journals are as large as `varve plan` says. No host may be slowed.
 slow   They are a quarter of that. Loud groups share what drains, and a quiet one does not pay for them.
 gap    Likewise, but the groups would rather run unprotected. Each moment is exact, or inside a gap.
 
-The data reduces 4:1. The ample journals of the defaults take about 15 GB of disk.
+The data reduces 4:1. The ample journals of the defaults take 17 GB of disk.
 """
 
 import json
@@ -21,7 +21,7 @@ from pathlib import Path
 import numpy as np
 
 from bench.common import MB, Sampler, Scorecard, parser_for, peak_memory, scratch_lab
-from bench.night_record import Night, Sample, plot
+from bench.night_record import Night, Sample
 from lab.harness.estate import Lab
 from lab.harness.points import SECOND, Point, parse_time, violations
 from lab.harness.programs import VARVE, MiB, flags, run, wait_until
@@ -43,6 +43,8 @@ def live_through(lab: Lab, uplink: float, burst: int, policy: dict[str, str], pa
     for group in ("quiet", *LOUD):
         lab.create_group(group, **policy)
     hosts = [lab.protect(*(f"{g}/{volume}" for g in ("quiet", *LOUD)), size=VOLUME_SIZE) for volume in "ab"]
+    for group in LOUD:
+        lab.wait(group, "shipped")
     quiet_rate = QUIET_SHARE * STEADY * uplink
     steady, peak, evening = int(STEADY * uplink - quiet_rate), int(BURST * uplink - quiet_rate), 30
 
@@ -148,7 +150,10 @@ def main() -> int:
     parser.add_argument("--uplink", type=float, default=8, help="MB/s (8)")
     parser.add_argument("--burst", type=int, default=90, help="seconds (90; the customer's is 1200)")
     parser.add_argument("--moments", type=int, help="how many to restore and judge (40; 1000 for gap)")
-    parser.add_argument("--plot", type=Path, help="(night-CASE.png)")
+    parser.add_argument(
+        "--out", type=Path, help="for the curves, and beside them their plot (night-CASE.json)"
+    )
+    parser.add_argument("--no-plot", action="store_true", help="leave that to bench.night_plot")
     args = parser.parse_args()
     uplink = args.uplink * MB
 
@@ -165,8 +170,11 @@ def main() -> int:
         args.scratch, nodes=NODES, journal_size=journal_size, store_bandwidth=int(uplink)
     ) as lab:
         night = live_through(lab, uplink, args.burst, policy, patience=4 * plan["drain_seconds"] + 120)
-        planned_lag = plan["peak_lag_seconds"] if args.case == "ample" else None
-        plot(night, args.case, planned_lag, args.plot or Path(f"night-{args.case}.png"))
+        planned_lag = plan["peak_lag_seconds"]
+        out = args.out or Path(f"night-{args.case}.json")
+        out.write_text(json.dumps(night.curves() | {"case": args.case, "planned_lag": planned_lag}))
+        if not args.no_plot:
+            run(sys.executable, "-m", "bench.night_plot", out)
         score.add("host bytes per uploaded byte", night.reduction())
         memory = max(peak_memory(node["pid"]) for node in lab.processes("node") if node["pid"])
         score.add("peak memory of a node", memory / MB, "MB")
@@ -176,7 +184,7 @@ def main() -> int:
             score_gap(score, night)
         else:
             score.add("gaps", gaps, most=0)
-            score_ample(score, night, planned_lag) if planned_lag else score_slow(score, night)
+            score_ample(score, night, planned_lag) if args.case == "ample" else score_slow(score, night)
         judge_moments(score, lab, night, args.moments or (1000 if args.case == "gap" else 40))
     return int(score.missed)
 

@@ -1,10 +1,9 @@
-"""What was seen in one scaled night, and its plot."""
+"""What was seen in one scaled night."""
 
 from dataclasses import dataclass
-from pathlib import Path
+from typing import Any
 
 import numpy as np
-from matplotlib.figure import Figure
 
 from bench.common import MB
 from lab.harness.load import Load
@@ -64,48 +63,37 @@ class Night:
                 dirty += min(group_size, int(writes["length"][inside].sum()))
         return dirty
 
+    def curves(self) -> dict[str, Any]:
+        """What bench/night_plot.py draws. Times are seconds from the first sample."""
+        origin = self.samples[0][0]
+        times = np.array([at - origin for at, _ in self.samples]) / SECOND
+        step = max(1, round(times[-1] / 200))
+        edges = np.arange(0, times[-1], step)
+        loud = self.loud.writes()
 
-def plot(night: Night, title: str, planned_lag: float | None, path: Path) -> None:
-    figure = Figure(figsize=(9, 8), layout="constrained")
-    hosts, uplink, lag, latency = figure.subplots(4, sharex=True)
-    origin = night.samples[0][0]
-    times = np.array([at - origin for at, _ in night.samples]) / SECOND
-    step = max(1, round(times[-1] / 200))
-    edges = np.arange(0, times[-1], step)
+        def rate(column: str) -> Any:
+            seconds = (loud[column] - origin) / SECOND
+            return np.histogram(seconds, edges, weights=loud["length"] / step / MB)[0]
 
-    loud = night.loud.writes()
-    for label, column in (("due", "due"), ("acknowledged", "ended")):
-        sums, _ = np.histogram((loud[column] - origin) / SECOND, edges, weights=loud["length"].astype(float))
-        hosts.stairs(sums / step / MB, edges, label=label, baseline=None)
-    hosts.set_ylabel("loud hosts, MB/s")
+        def p99_wait(load: Load) -> Any:
+            writes = load.writes()
+            waits, bins = (writes["ended"] - writes["sent"]) / 1e6, (writes["ended"] - origin) // (
+                step * SECOND
+            )
+            parts = (waits[bins == index] for index in range(len(edges) - 1))
+            return [np.percentile(part, 99) if len(part) else np.nan for part in parts]
 
-    uploaded = np.interp(edges, times, [sample.uploaded for _, sample in night.samples])
-    uplink.stairs(np.diff(uploaded) / step / MB, edges, label="carried", baseline=None)
-    uplink.axhline(night.uplink / MB, color="grey", linestyle=":", label="capacity")
-    uplink.set_ylabel("uplink, MB/s")
-
-    lag.plot(times, [sample.lag for _, sample in night.samples], label="reported")
-    if planned_lag:
-        lag.axhline(planned_lag, color="grey", linestyle=":", label="planned peak")
-    for index, (start, end) in enumerate(gap for gaps in night.gaps.values() for gap in gaps):
-        span = ((start - origin) / SECOND, (end - origin) / SECOND)
-        lag.axvspan(*span, color="red", alpha=0.06, linewidth=0, label=None if index else "a group's gap")
-    lag.set_ylabel("lag, s")
-
-    for label, load in (("loud", night.loud), ("quiet", night.quiet)):
-        writes = np.sort(load.writes(), order="ended")
-        parts = np.split(
-            (writes["ended"] - writes["sent"]) / 1e6,
-            np.searchsorted(writes["ended"], origin + edges * SECOND),
-        )
-        p99 = [np.percentile(part, 99) if len(part) else np.nan for part in parts[1:-1]]
-        latency.stairs(p99, edges, label=label, baseline=None)
-    latency.set(yscale="log", ylabel="p99 wait of a write, ms", xlabel="seconds")
-
-    for axes in (hosts, uplink, lag, latency):
-        axes.axvline((night.killed - origin) / SECOND, color="black", linewidth=0.8, linestyle="--")
-        axes.legend(loc="upper right")
-    for axes in (hosts, uplink, lag):
-        axes.set_ylim(bottom=0)
-    hosts.set_title(f"A scaled night: {title}. The dashed line is the death of a node.")
-    figure.savefig(path, dpi=90)
+        uploaded = np.interp(edges, times, [sample.uploaded for _, sample in self.samples])
+        curves = {
+            "edges": edges,
+            "due": rate("due"),
+            "acknowledged": rate("ended"),
+            "carried": np.diff(uploaded) / step / MB,
+            "capacity": self.uplink / MB,
+            "lag": np.interp(edges, times, [sample.lag for _, sample in self.samples]),
+            "gaps": (np.array([gap for gaps in self.gaps.values() for gap in gaps]) - origin) / SECOND,
+            "loud": p99_wait(self.loud),
+            "quiet": p99_wait(self.quiet),
+            "killed": (self.killed - origin) / SECOND,
+        }
+        return {name: np.round(values, 2).tolist() for name, values in curves.items()}

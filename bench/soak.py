@@ -44,7 +44,9 @@ def misbehave(lab: Lab, chance: random.Random) -> str:
     return kind
 
 
-def choose(lab: Lab, chance: random.Random, group: str, pinned: list[Point], start: int) -> tuple[Point, float]:
+def choose(
+    lab: Lab, chance: random.Random, group: str, pinned: list[Point], start: int
+) -> tuple[Point, float]:
     """A retained point, and the time until which it must stay so."""
     now = time.time_ns()
     kind = chance.random()
@@ -108,7 +110,9 @@ def main() -> int:
                 round_end = time.monotonic() + ROUND
                 seeds = [random.Random(chance.random()) for _ in range(len(GROUPS) + 1)]
                 fault = pool.submit(misbehave, lab, seeds.pop())
-                samplers = [pool.submit(sample, lab, seeds.pop(), g, pinned[g], start, round_end) for g in GROUPS]
+                samplers = [
+                    pool.submit(sample, lab, seeds.pop(), g, pinned[g], start, round_end) for g in GROUPS
+                ]
                 restored = [each for sampler in samplers for each in sampler.result()]
                 kind = fault.result()
                 group = GROUPS[rounds % len(GROUPS)]
