@@ -14,11 +14,14 @@ target_link_libraries(varve_core PUBLIC
   PkgConfig::uring
   PkgConfig::xxhash
   PkgConfig::zstd
+  prometheus-cpp::core
   pugixml::pugixml
   roaring::roaring
   spdlog::spdlog
   Threads::Threads
   tomlplusplus::tomlplusplus)
+
+include(${PROJECT_SOURCE_DIR}/cmake/console.cmake)
 
 file(GLOB_RECURSE commands CONFIGURE_DEPENDS cli/*.cc)
 add_executable(varve ${commands})

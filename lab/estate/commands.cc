@@ -2,12 +2,14 @@
 
 #include <CLI/CLI.hpp>
 
+#include "access/messages.h"
 #include "base/event_loop.h"
 #include "base/units.h"
 #include "config/enrolment.h"
 #include "config/text.h"
 #include "lab/estate/lifecycle.h"
 #include "lab/store/shelf.h"
+#include "log/cluster_client.h"
 #include "net/role.h"
 
 namespace varve::lab {
@@ -22,6 +24,7 @@ struct Arguments {
   std::string role = "host";
   std::optional<size_t> nodes;
   std::string store_url;
+  std::filesystem::path kit;
   std::vector<std::string> settings;
   StoreOptions store;
 };
@@ -36,6 +39,7 @@ json describe(const Estate& estate) {
                                                         {"data_dir", estate.data_dir(process)},
                                                         {"address", process.address()},
                                                         {"ports", process.ports}});
+    if (process.role == "node") entry["url"] = "https://" + process.address(1);
     if (process.role != "store") entry["config"] = estate.config_file(process);
   }
   if (const Process* store = estate.find("store")) {
@@ -65,9 +69,25 @@ void status(Estate& estate, const Arguments& arguments) {
   }
 }
 
+// The cluster must list a certificate before it can revoke it.
+void record_certificates(const Estate& estate, const std::vector<std::string>& holders) {
+  EventLoop().run([&]() -> Task<> {
+    const Config founder = estate.cluster();
+    TlsNetwork network(founder.credentials);
+    RpcClient rpc(network);
+    ClusterClient cluster(rpc, founder.nodes);
+    for (const std::string& holder : holders) {
+      const Config config = load_config_file(estate.path(holder + ".toml"));
+      co_await cluster.call_any(RecordCertificateRequest{config.credentials.certificate}, 60s);
+    }
+  });
+}
+
 void up(Estate& estate, const Arguments& arguments) {
-  if (!estate.exists()) {
-    estate.create({arguments.nodes.value_or(3), arguments.store_url, parse_overrides(arguments.settings)});
+  const bool is_new = !estate.exists();
+  if (is_new) {
+    estate.create({arguments.nodes.value_or(3), arguments.store_url, arguments.kit,
+                   parse_overrides(arguments.settings)});
   } else {
     estate.open();
     const Config before = estate.cluster();
@@ -81,13 +101,14 @@ void up(Estate& estate, const Arguments& arguments) {
   }
   if (estate.find("store") != nullptr) {
     arguments.store.apply_to(*estate.store_dials());
-  } else {
+  } else if (!arguments.store_url.empty()) {
     EventLoop().run([&]() -> Task<> {
       S3Store store(estate.cluster().store.s3);
       co_await store.create_bucket();
     });
   }
   bring_up(estate);
+  if (is_new) record_certificates(estate, {"admin", "host"});
   if (!arguments.json)
     fmt::print("The lab is up. Use it with: export VARVE_CONFIG={}\n", estate.path("admin.toml").string());
 }
@@ -117,6 +138,7 @@ void credentials(Estate& estate, const Arguments& arguments) {
   const auto file = estate.path(arguments.name + ".toml");
   require_absent(file);
   save_config(file, config, fmt::format("The lab's {} {}.", arguments.role, arguments.name));
+  record_certificates(estate, {arguments.name});
   if (!arguments.json) fmt::print("{}\n", file.string());
 }
 
@@ -165,6 +187,9 @@ void add_estate_commands(CLI::App& app) {
   start_all.add_option(
       "--store", arguments->store_url,
       "Use http://HOST:PORT/BUCKET, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  start_all
+      .add_option("--kit", arguments->kit, "Use the store and key of this recovery kit, for `varve adopt`")
+      ->excludes("--store");
   arguments->store.add_to(start_all);
 
   add("status", "List the processes, and what the store has counted", status);

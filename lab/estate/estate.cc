@@ -48,7 +48,9 @@ void Estate::create(const EstateOptions& options) {
     require_absent(path(name));
   }
   Config layout{.node = {.journal_size = kGiB}};
-  if (options.store_url.empty()) {
+  if (!options.kit.empty()) {
+    layout.store = load_recovery_kit(options.kit);
+  } else if (options.store_url.empty()) {
     layout.store.s3 = {.url = fmt::format("http://{}/varve", add_process("store", "store", 1).address()),
                        .access_key = "varve-lab",
                        .secret_key = Shelf::unique_name()};
@@ -141,6 +143,7 @@ const Process& Estate::add_process(const std::string& name, const std::string& r
 void Estate::save_node_config(const Config& cluster, const Process& node) const {
   Config config = enrol_node(cluster, node.name, node.address());
   config.node.data_dir = data_dir(node);
+  config.web.listen = node.address(1);
   save_config(config_file(node), config, "For `varve node`.");
 }
 

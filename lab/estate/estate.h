@@ -28,8 +28,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, name, role, ports)
 
 struct EstateOptions {
   size_t nodes = 3;
-  std::string store_url;  // Empty for the lab's own store.
-  Overrides settings;     // For every node.
+  std::string store_url;      // Empty for the lab's own store.
+  std::filesystem::path kit;  // Or else the store and key of this recovery kit.
+  Overrides settings;         // For every node.
 };
 
 class Estate {

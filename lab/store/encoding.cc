@@ -1,6 +1,5 @@
 #include "lab/store/encoding.h"
 
-#include <curl/curl.h>
 #include <openssl/hmac.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -54,14 +53,6 @@ std::string percent_encode(std::string_view text, std::string_view keep) {
     encoded += plain ? std::string(1, c) : "%" + boost::algorithm::hex(std::string(1, c));
   }
   return encoded;
-}
-
-std::string percent_decode(std::string_view text) {
-  if (text.empty()) return "";
-  int size = 0;
-  const std::unique_ptr<char, decltype(&curl_free)> decoded(
-      curl_easy_unescape(nullptr, text.data(), static_cast<int>(text.size()), &size), curl_free);
-  return {decoded.get(), static_cast<size_t>(size)};
 }
 
 }  // namespace varve::lab

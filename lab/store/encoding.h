@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "net/percent.h"
+
 namespace varve::lab {
 
 class Digest {
@@ -26,6 +28,5 @@ std::string base64(std::string_view bytes);
 
 // Escapes all but RFC 3986's unreserved characters and those in `keep`.
 std::string percent_encode(std::string_view text, std::string_view keep = "");
-std::string percent_decode(std::string_view text);
 
 }  // namespace varve::lab

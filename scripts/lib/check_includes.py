@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ORDER = """
-    base net store format control config journal log pack index reduce timeline catalogue history ship
-    collect nbd splitter node cli
+    base net store format control config access journal log pack index reduce timeline catalogue history ship
+    hosts collect nbd splitter node web cli
 """.split()
 
 

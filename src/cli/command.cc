@@ -64,6 +64,12 @@ std::string full_name(const CLI::App& command) {
   return (command.get_parent() == nullptr ? "" : full_name(*command.get_parent()) + " ") + command.get_name();
 }
 
+std::string summarise(const CLI::App& command) {
+  const auto given = command.get_options(
+      [](const CLI::Option* option) { return option->get_positional() && option->count() > 0; });
+  return command.get_name() + (given.empty() ? "" : " " + given.front()->results().front());
+}
+
 std::string describe_stray(const CLI::App& varve) {
   const CLI::App& command = innermost(varve);
   const std::string word = varve.remaining(true).front();
@@ -164,6 +170,7 @@ int run_program(int argc, char** argv) {
     for (const auto add : program().registrations) add(varve);
     if (!parse(varve, argc, argv)) return 0;
     if (program().verbose) spdlog::set_level(spdlog::level::debug);
+    options.summary = summarise(innermost(varve));
     options.settings.merge(parse_overrides(program().assignments));
     run_command(innermost(varve), invocation.emplace(loop.emplace(), options));
     return 0;

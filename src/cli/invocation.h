@@ -20,6 +20,7 @@ struct GlobalOptions {
   std::filesystem::path config_file;
   Overrides settings;
   bool json = false;
+  std::string summary;  // The command's name and first argument, such as "restore shop@-15m".
 };
 
 class Invocation {
@@ -32,6 +33,7 @@ class Invocation {
 
   // Who the config's certificate says that we are.
   Identity identity() { return network().identity(); }
+  // It takes up a renewed certificate within seconds of the config file changing.
   TlsNetwork& network();
   ClusterClient& cluster();
 
@@ -40,8 +42,9 @@ class Invocation {
   Bucket open_store(const StoreConfig& store);
 
   // SIGINT or SIGTERM cancels the command's task, and it fails. A server calls this once it is up: from then
-  // on the first signal only ends this wait, so that it can stop cleanly and succeed.
-  Task<> wait_for_stop() { return loop_.stop_requested(); }
+  // on the first signal only ends this wait, so that it can stop cleanly and succeed. It also tells systemd
+  // that it is ready.
+  Task<> wait_for_stop();
 
   bool json() const { return options_.json; }
 
@@ -50,6 +53,8 @@ class Invocation {
   bool has_printed() const { return has_printed_; }
 
  private:
+  Task<> follow_credentials();
+
   EventLoop& loop_;
   GlobalOptions options_;
   bool has_printed_ = false;
@@ -58,6 +63,7 @@ class Invocation {
   std::optional<RpcClient> rpc_;
   std::optional<ClusterClient> cluster_;
   std::list<S3Store> stores_;
+  Scope tasks_;
 };
 
 }  // namespace varve::cli

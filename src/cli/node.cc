@@ -1,11 +1,12 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
-#include <systemd/sd-daemon.h>
 
+#include "base/defer.h"
 #include "base/local_disk.h"
 #include "cli/command.h"
 #include "node/etcd_member.h"
+#include "web/site.h"
 
 namespace varve::cli {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
   require_node(config);
-  TlsNetwork network(config.credentials);
+  TlsNetwork& network = invocation.network();
   const Identity self = network.identity();
   if (self.role != Role::kNode) {
     throw Error(ErrorCode::kUsage,
@@ -23,12 +24,13 @@ Task<> serve(Invocation& invocation) {
   LocalDisk index_disk(config.node.data_dir / "index");
   Etcd etcd(etcd_options(config.etcd));
   S3Store store(config.store.s3);
+  const Bucket bucket{store, *config.store.encryption_key};
   const auto node = co_await Node::start(
       {.self = {self.name, config.node.address, config.node.zone},
-       .listen = config.node.listen,
+       .listen = config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen,
        .network = network,
        .kv = etcd,
-       .bucket = {store, *config.store.encryption_key},
+       .bucket = bucket,
        .journal_disk = journal_disk,
        .index_disk = index_disk,
        .journal_size = config.node.journal_size,
@@ -36,15 +38,28 @@ Task<> serve(Invocation& invocation) {
        .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort},
        .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
                   std::bind_front(&S3Store::queued_bytes, &store)},
-.collect = {.uplink = config.store.uplink}});
+       .collect = {.uplink = config.store.uplink},
+       .trend_period = 10s});
+  network.refuse_revoked([&](const std::string& serial) { return node->credentials().is_revoked(serial); });
+  const Defer refuse_all([&] { network.refuse_revoked([](const std::string&) { return true; }); });
+
+  Site site(node->cluster(), bucket);
+  std::optional<HttpsServer> web;
+  if (WebConfig settings = config.web; !settings.listen.empty()) {
+    if (settings.certificate.key.empty())
+      settings.certificate = {config.credentials.certificate, config.credentials.key};
+    web.emplace(settings, std::bind_front(&Site::answer, &site));
+  }
+  Scope chores;
+  chores.spawn(repeat("listing this node's certificate", 10s, [&] {
+    return node->credentials().record_certificate(config.credentials.certificate);
+  }));
   spdlog::info("{} is ready at {}", self.name, config.node.address);
-  sd_notify(0, "READY=1");
-  co_await node->wait_until_removed();
-  spdlog::info("{} has been removed from the cluster", self.name);
+  co_await race(invocation.wait_for_stop(), node->wait_until_removed());
 }
 
 // A node is built to be killed at any moment, so stopping needs no steps of its own.
-Task<> run(Invocation& invocation) { return race(invocation.wait_for_stop(), serve(invocation)); }
+Task<> run(Invocation& invocation) { return race(invocation.loop().stop_requested(), serve(invocation)); }
 
 const Registration kNode([](CLI::App& varve) {
   CLI::App& command =

@@ -1,6 +1,5 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <systemd/sd-daemon.h>
 
 #include "base/child.h"
 #include "base/local_disk.h"
@@ -57,7 +56,6 @@ Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter&
   invocation.print({{"listen", options.server.listen}, {"exports", names}}, "");
   spdlog::info("serving {} on {}", fmt::join(names.get<std::vector<std::string>>(), ", "),
                options.server.listen);
-  sd_notify(0, "READY=1");
   co_await race(invocation.wait_for_stop(), volumes.watch_for_failures());
   co_await volumes.thaw();
   co_await race(server.drain(), sleep_for(kDrainLimit));

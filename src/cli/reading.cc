@@ -48,7 +48,9 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   }
   ClusterClient& cluster = invocation.cluster();
   RelayedStore store(cluster);
-  Archive archive({store, co_await cluster.call_any(BucketKeyRequest{}, kPatience)}, options.cache);
+  Archive archive(
+      {store, co_await cluster.call_any(BucketKeyRequest{invocation.options().summary}, kPatience)},
+      options.cache);
   Source source(archive, std::move(group), &cluster);
   co_await use_pinned(source, use);
 }

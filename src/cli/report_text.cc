@@ -37,21 +37,6 @@ void add_ranges(Table& rows, std::string title, const auto& ranges) {
 
 }  // namespace
 
-std::string format_policy(const GroupPolicy& policy) {
-  std::string text = "every write for " + format_duration(policy.keep_all);
-  for (const RetentionTier& tier : policy.keep) {
-    text += fmt::format(", a point each {} for {}", format_duration(tier.every), format_duration(tier.span));
-  }
-  if (policy.bookmark_every > 0s) {
-    text += fmt::format("; a {}bookmark each {}", policy.bookmark_freezes ? "frozen " : "",
-                        format_duration(policy.bookmark_every));
-  }
-  return fmt::format("{}; {} copies; on overload, {}", text, policy.copies,
-                     policy.on_overload == OverloadPolicy::kGap
-                         ? "a gap after " + format_duration(policy.max_stall)
-                         : "slow the hosts");
-}
-
 std::string format_nodes(const ClusterReport& cluster) {
   Table rows = {{"NODE", "STATE", "ADDRESS", "JOURNAL", "WRITES", "LEADS", "CLOCK ERROR", ""}};
   for (const NodeReport& node : cluster.nodes) {

@@ -5,7 +5,6 @@
 
 namespace varve::cli {
 
-std::string format_policy(const GroupPolicy& policy);
 std::string format_nodes(const ClusterReport& cluster);
 std::string format_groups(const ClusterReport& cluster);
 std::string format_group(const GroupReport& group, const ClusterReport& cluster);

@@ -1,3 +1,6 @@
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/report_text.h"
 #include "node/report_json.h"
@@ -8,13 +11,17 @@ namespace {
 Task<> run(Invocation& invocation) {
   const ClusterReport report =
       co_await survey(invocation.cluster(), {.with_history = invocation.json(), .patience = kPatience});
-  std::string text = format_nodes(report) + "\n\n" + format_groups(report);
+  std::string text = format_nodes(report) + "\n\n" + format_groups(report) + "\n";
   if (const auto reduction = reduction_of(report)) {
-    text += fmt::format("\n\nReduction since the nodes started: {:.1f} to 1.", *reduction);
+    text += fmt::format("\nReduction since the nodes started: {:.1f} to 1.", *reduction);
   }
-  if (!report.etcd_answered)
-    text += "\n\netcd does not answer. Writes go on, but nothing ships, and no group can fail over.";
-  invocation.print(describe(report), text);
+  for (const auto& [group, drill] : report.drills) {
+    if (drill.passed)
+      text += fmt::format("\nThe last drill of {} passed, {} ago.", group,
+                          format_rough_duration(report.time - drill.ended));
+  }
+  for (const std::string& warning : report.warnings()) text += "\nWARNING: " + warning;
+  invocation.print(describe(report), boost::trim_right_copy(text));
 }
 
 const Registration kStatus([](CLI::App& varve) {

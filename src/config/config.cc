@@ -141,6 +141,12 @@ Config load_config(const Path& file, const Overrides& flags) {
   return config;
 }
 
+Config load_config_file(const Path& file) {
+  Config config;
+  FileReader(file, config, {}).read();
+  return config;
+}
+
 Overrides parse_overrides(const std::vector<std::string>& assignments) {
   Overrides overrides;
   for (const std::string& assignment : assignments) {
@@ -161,12 +167,12 @@ StoreConfig load_recovery_kit(const Path& file, const Overrides& flags) {
   return store;
 }
 
-void require_cluster(const Config& config) {
-  require(config, {"cluster.nodes", "tls.ca", "tls.certificate", "tls.key"});
-}
+void require_credentials(const Config& config) { require(config, {"tls.ca", "tls.certificate", "tls.key"}); }
+
+void require_cluster(const Config& config) { require(config, {"cluster.nodes"}); }
 
 void require_node(const Config& config) {
-  require(config, {"node.address", "tls.ca", "tls.certificate", "tls.key"});
+  require(config, {"node.address"});
   require(config, {"etcd.endpoints", "etcd.ca", "etcd.certificate", "etcd.key"});
   require_store(config.store);
   check_node_settings(config.node);

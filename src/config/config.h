@@ -25,6 +25,9 @@ struct StoreConfig {
   uint64_t uplink = 0;  // The whole cluster's cap, in bytes a second. Zero for none.
 };
 
+constexpr uint16_t kNodePort = 7400;  // HTTPS is on the next.
+constexpr uint16_t kEtcdPort = 7402;  // Raft is on the next.
+
 struct NodeConfig {
   Address address;  // Where others reach it.
   Address listen;   // If not `address`.
@@ -46,6 +49,12 @@ struct EtcdConfig {
   std::filesystem::path data_dir = "/var/lib/varve/etcd";
 };
 
+// The console, the HTTP API and the metrics.
+struct WebConfig {
+  Address listen;       // None if it is empty.
+  KeyPair certificate;  // One that browsers trust, instead of the node's own.
+};
+
 // Only in the cluster file, from which all other configs are made.
 struct Authorities {
   KeyPair cluster;
@@ -65,12 +74,20 @@ struct Config {
   StoreConfig store;
   NodeConfig node;
   EtcdConfig etcd;
+  WebConfig web;
   Authorities authorities;
   std::map<std::string, Hooks> hooks;  // By group.
 };
 
 // Throws kUsage unless `address` is HOST:PORT.
 std::string host_of(const Address& address);
+std::string port_of(const Address& address);
+
+Address with_next_port(const Address& address);
+
+// What to bind, so as to be reached at `address`. A name stands for every interface, since Debian resolves a
+// machine's own name to a loopback address.
+Address listen_address(const Address& address);
 
 // Values from flags, by the setting's name.
 using Overrides = std::map<std::string, std::string>;
@@ -82,10 +99,14 @@ void apply_overrides(Config& config, const Overrides& overrides);
 // `file` may be empty. Throws kUsage, naming the line, for a setting that is unknown or malformed.
 Config load_config(const std::filesystem::path& file, const Overrides& flags = {});
 
+// The file alone, to be changed and saved again.
+Config load_config_file(const std::filesystem::path& file);
+
 // Throws kUsage unless the file and the environment give all that reading the store needs.
 StoreConfig load_recovery_kit(const std::filesystem::path& file, const Overrides& flags = {});
 
 // Each throws kUsage, saying which setting is missing.
+void require_credentials(const Config& config);
 void require_cluster(const Config& config);
 void require_node(const Config& config);
 void require_etcd_member(const Config& config);

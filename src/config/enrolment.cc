@@ -44,6 +44,7 @@ Config enrol_node(const Config& cluster, const NodeName& name, const Address& ad
       .node = cluster.node,
       .etcd = {.endpoints = cluster.etcd.endpoints, .credentials = issue(cluster.authorities.etcd, who)}};
   config.node.address = address;
+  config.web.listen = with_next_port(listen_address(address));
   return config;
 }
 
@@ -55,6 +56,27 @@ Config enrol_etcd_member(const Config& cluster, size_t index) {
   config.etcd.credentials =
       issue(cluster.authorities.etcd, {Role::kNode, fmt::format("etcd{}", index + 1)},
             {host_of(config.etcd.member), host_of(cluster.etcd.endpoints.at(index)), "127.0.0.1"});
+  return config;
+}
+
+Config renew_certificates(const Config& cluster, Config config, Duration lifetime) {
+  require_authorities(cluster);
+  if (!config.authorities.cluster.key.empty() ||
+      (config.credentials.key.empty() && config.etcd.credentials.key.empty())) {
+    throw Error(ErrorCode::kUsage,
+                "only the config of a host, a person, a node or an etcd member can be renewed");
+  }
+  const auto renew = [&](TlsCredentials& credentials, const KeyPair& authority) {
+    if (credentials.certificate.empty()) return;
+    if (!is_issued_by(authority, credentials.certificate)) {
+      throw Error(ErrorCode::kUsage, "that config's certificate is not from this cluster");
+    }
+    const KeyPair issued =
+        issue_certificate(authority, inspect_certificate(credentials.certificate).subject, lifetime);
+    credentials = {authority.certificate, issued.certificate, issued.key};
+  };
+  renew(config.credentials, cluster.authorities.cluster);
+  renew(config.etcd.credentials, cluster.authorities.etcd);
   return config;
 }
 

@@ -19,6 +19,9 @@ Config enrol_node(const Config& cluster, const NodeName& name, const Address& ad
 // For the member at `cluster.etcd.peers[index]`.
 Config enrol_etcd_member(const Config& cluster, size_t index);
 
+// The same config with new keys and certificates. Throws kUsage unless this cluster issued the old ones.
+Config renew_certificates(const Config& cluster, Config config, Duration lifetime);
+
 void save_recovery_kit(const std::filesystem::path& file, const Config& cluster);
 
 }  // namespace varve

@@ -149,6 +149,9 @@ KeyPair create_authority(const std::string& name) {
 }
 
 KeyPair issue_certificate(const KeyPair& authority, const Subject& subject, Duration lifetime) {
+  if (lifetime <= 0s || lifetime > kAuthorityLifetime) {
+    throw Error(ErrorCode::kUsage, "a certificate is valid for more than 0s, and at most 30 years");
+  }
   const Certificate issuer = read_certificate(authority.certificate);
   const Key issuer_key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
   require(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
@@ -159,6 +162,13 @@ KeyPair issue_certificate(const KeyPair& authority, const Subject& subject, Dura
   draft.add_extension(NID_ext_key_usage, subject.addresses.empty() ? "clientAuth" : "clientAuth,serverAuth");
   if (!subject.addresses.empty()) draft.add_addresses(subject.addresses);
   return draft.sign(issuer.get(), issuer_key.get());
+}
+
+bool is_issued_by(const KeyPair& authority, const std::string& pem) {
+  const int verdict = X509_verify(read_certificate(pem).get(),
+                                  X509_get0_pubkey(read_certificate(authority.certificate).get()));
+  ERR_clear_error();
+  return verdict == 1;
 }
 
 CertificateFacts inspect_certificate(const std::string& pem) {

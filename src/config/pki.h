@@ -21,6 +21,7 @@ struct Subject {
   std::string name;
   std::string role;
   std::vector<std::string> addresses;  // IP addresses or DNS names. With none, it can only be a client.
+  bool operator==(const Subject&) const = default;
 };
 
 struct CertificateFacts {
@@ -36,6 +37,9 @@ KeyPair create_authority(const std::string& name);
 
 KeyPair issue_certificate(const KeyPair& authority, const Subject& subject,
                           Duration lifetime = kCertificateLifetime);
+
+// Whether or not it has expired.
+bool is_issued_by(const KeyPair& authority, const std::string& pem);
 
 // Throws kUsage if `pem` holds no certificate.
 CertificateFacts inspect_certificate(const std::string& pem);

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
+#include <boost/asio/ip/address.hpp>
 #include <regex>
 
 #include "base/error.h"
@@ -146,6 +147,12 @@ const std::vector<Setting>& all_settings() {
       setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
       setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),
       setting<Effort, kNode, &NodeConfig::effort>("node.effort", "Of compression: 1 to 5, or auto"),
+      setting<OneAddress, &Config::web, &WebConfig::listen>(
+          "web.listen", "HOST:PORT of the console, the API and the metrics"),
+      setting<Pem, &Config::web, &WebConfig::certificate, &KeyPair::certificate>(
+          "web.certificate", "For HTTPS, if not the node's own"),
+      setting<Pem, &Config::web, &WebConfig::certificate, &KeyPair::key>("web.key",
+                                                                         "That certificate's private key"),
       setting<Addresses, kEtcd, &EtcdConfig::endpoints>("etcd.endpoints", "HOST:PORT of each etcd member"),
       setting<Pem, kEtcd, kEtcdTls, &TlsCredentials::authority>("etcd.ca",
                                                                 "The authority of etcd and its clients"),
@@ -175,6 +182,20 @@ const Setting& find_setting(std::string_view name) {
 
 std::string variable_of(std::string_view setting) {
   return "VARVE_" + boost::to_upper_copy(boost::replace_all_copy(std::string(setting), ".", "_"));
+}
+
+std::string port_of(const Address& address) { return address.substr(address.rfind(':') + 1); }
+
+Address with_next_port(const Address& address) {
+  const size_t colon = address.rfind(':');
+  return address.substr(0, colon + 1) + std::to_string(std::stoi(address.substr(colon + 1)) + 1);
+}
+
+Address listen_address(const Address& address) {
+  boost::system::error_code is_name;
+  boost::asio::ip::make_address(host_of(address), is_name);
+  if (!is_name) return address;
+  return (host_of(address) == "localhost" ? "127.0.0.1" : "0.0.0.0") + address.substr(address.rfind(':'));
 }
 
 std::string host_of(const Address& address) {

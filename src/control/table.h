@@ -24,6 +24,15 @@ Task<Versioned<T>> load(Kv& kv, std::string key) {
   co_return entry ? Versioned<T>{decode<T>(entry->value), entry->revision} : Versioned<T>{};
 }
 
+// In the order of their keys.
+template <class T>
+Task<std::vector<T>> load_all(Kv& kv, std::string prefix) {
+  const KvListing listing = co_await kv.list(std::move(prefix));
+  std::vector<T> values;
+  for (const KvEntry& entry : listing.entries) values.push_back(decode<T>(entry.value));
+  co_return values;
+}
+
 // Compare-and-set. Returns the new revision, or nothing if the key has changed since `expected`.
 template <class T>
 Task<std::optional<Revision>> replace(Kv& kv, const std::string& key, Revision expected, const T& value) {

@@ -48,6 +48,7 @@ struct ReadVolumeRequest {
 struct BucketKeyRequest {
   static constexpr std::string_view kMethod = "history.key";
   using Reply = Key;
+  std::string purpose;  // For the audit log.
 };
 
 // ObjectStore's three reads.

@@ -65,6 +65,17 @@ class RpcServer {
         }};
   }
 
+  // Runs `witness` after each call that the registered handler answers without an error, before the reply.
+  template <class Request>
+  void after(std::function<Task<>(Identity, Request, typename Request::Reply)> witness) {
+    auto& run = methods_.at(std::string(Request::kMethod)).run;
+    run = [handler = run, witness = std::move(witness)](Identity caller, Bytes body) -> Task<Chain> {
+      Chain reply = co_await handler(caller, body);
+      co_await witness(caller, decode<Request>(body), decode<typename Request::Reply>(flatten(reply)));
+      co_return reply;
+    };
+  }
+
   void start(std::unique_ptr<Listener> listener);
 
   // Cancels every handler. Call it before destroying what they use.

@@ -8,14 +8,6 @@ namespace varve {
 namespace {
 
 template <class T>
-Task<std::vector<T>> load_all(Kv& kv, std::string prefix) {
-  const KvListing listing = co_await with_timeout(2s, "asking etcd", kv.list(std::move(prefix)));
-  std::vector<T> values;
-  for (const KvEntry& entry : listing.entries) values.push_back(decode<T>(entry.value));
-  co_return values;
-}
-
-template <class T>
 std::vector<T> values_of(const Mirror<T>& mirror) {
   std::vector<T> values;
   for (const auto& [name, value] : mirror.all()) values.push_back(value);
@@ -70,7 +62,7 @@ AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
 Task<Inventory> AdminService::inventory(std::string only_group) {
   Inventory inventory{values_of(parts_.directory.nodes()), values_of(parts_.directory.groups())};
   try {
-    inventory.nodes = co_await load_all<NodeInfo>(parts_.kv, node_key(""));
+    inventory.nodes = co_await with_timeout(2s, "asking etcd", load_all<NodeInfo>(parts_.kv, node_key("")));
     if (only_group.empty()) inventory.groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
     inventory.etcd_answered = true;
   } catch (const Error& error) {

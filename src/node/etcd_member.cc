@@ -26,15 +26,6 @@ struct CompareDisksRequest {
 };
 
 std::string url_of(const Address& address) { return "https://" + address; }
-std::string port_of(const Address& address) { return address.substr(address.rfind(':') + 1); }
-
-// etcd listens only on numeric addresses.
-Address listen_address(const Address& address) {
-  boost::system::error_code is_name;
-  boost::asio::ip::make_address(host_of(address), is_name);
-  if (!is_name) return address;
-  return (host_of(address) == "localhost" ? "127.0.0.1:" : "0.0.0.0:") + port_of(address);
-}
 
 Task<bool> accepts_connections(Address address) {
   using boost::asio::ip::tcp;

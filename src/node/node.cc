@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalogue/catalogue_service.h"
 #include "history/drills.h"
 #include "history/service.h"
@@ -9,7 +11,9 @@
 #include "log/cluster_client.h"
 #include "log/log_service.h"
 #include "node/admin_service.h"
+#include "node/audited_calls.h"
 #include "node/membership.h"
+#include "node/trend.h"
 
 namespace varve {
 namespace {
@@ -38,14 +42,27 @@ class WiredNode : public Node {
         orders_(*logs_, server_),
         schedule_(*logs_, cluster_),
         collector_(Collector::start({name_, kv_, *directory_, parts.bucket, rpc_, server_, parts.collect})),
+
+        credentials_(kv_, server_),
+        audit_(name_, kv_, server_),
+        trend_(name_, parts.trend_period, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
-    server_.start(parts.network.listen(parts.listen.empty() ? parts.self.address : parts.listen));
+    audit_calls(server_, audit_, *directory_);
   }
+
+  Task<> listen(Network& network, Address address) {
+    co_await credentials_.wait_until_loaded();
+    server_.start(network.listen(address));
+  }
+
+  CredentialList& credentials() override { return credentials_; }
+  ClusterClient& cluster() override { return cluster_; }
 
   ~WiredNode() override { server_.stop(); }
 
   Task<> wait_until_removed() override {
     while (directory_->nodes().find(name_) != nullptr) co_await directory_->nodes().changed().wait();
+    spdlog::info("{} has been removed from the cluster", name_);
   }
 
  private:
@@ -66,6 +83,9 @@ class WiredNode : public Node {
   OrderDesk orders_;
   BookmarkSchedule schedule_;
   std::unique_ptr<Collector> collector_;
+  CredentialList credentials_;
+  AuditLog audit_;
+  Trend trend_;
   AdminService admin_;
 };
 
@@ -76,7 +96,9 @@ Task<std::unique_ptr<Node>> Node::start(Parts parts) {
   co_await register_node(parts.kv, parts.self);
   auto directory = std::make_unique<Directory>(parts.kv);
   co_await directory->wait_until_loaded();
-  co_return std::make_unique<WiredNode>(parts, std::move(directory), std::move(journal));
+  auto node = std::make_unique<WiredNode>(parts, std::move(directory), std::move(journal));
+  co_await node->listen(parts.network, parts.listen.empty() ? parts.self.address : parts.listen);
+  co_return node;
 }
 
 }  // namespace varve

@@ -2,10 +2,12 @@
 // To kill it, destroy it.
 #pragma once
 
+#include "access/credential_list.h"
 #include "base/disk.h"
 #include "collect/collector.h"
 #include "control/directory.h"
 #include "format/bucket.h"
+#include "log/cluster_client.h"
 #include "node/uplink_share.h"
 #include "ship/shipper.h"
 
@@ -26,11 +28,15 @@ class Node {
     ShipOptions ship;
     UplinkCap uplink;
     CollectOptions collect;
+    Duration trend_period{};  // Zero to keep no trend.
   };
 
   // Returns once it is listening, which waits for etcd.
   static Task<std::unique_ptr<Node>> start(Parts parts);
   virtual ~Node() = default;
+
+  virtual CredentialList& credentials() = 0;
+  virtual ClusterClient& cluster() = 0;
 
   // Returns if an administrator removes it from the cluster.
   virtual Task<> wait_until_removed() = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "log/throttle.h"
 
 namespace varve {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kCallsAtOnce = 512;
 constexpr Duration kNodePatience = 1500ms;
 constexpr Duration kGroupPatience = 4s;  // Longer than a failover.
+
+constexpr Duration kWorstClockError = 1s;
 
 // A backlog younger than this is only a batch that is filling, and its rates say nothing.
 constexpr Duration kOrdinaryLag = 30s;
@@ -38,6 +41,11 @@ Task<> ask_leader(ClusterClient& cluster, GroupReport& report) {
 
 Task<> ask_history(ClusterClient& cluster, GroupReport& report) {
   report.stored = co_await cluster.call_any(StoredHistoryRequest{report.group.name}, kGroupPatience);
+}
+
+Task<> ask_chores(ClusterClient& cluster, ClusterReport& report) {
+  report.drills = co_await cluster.call_any(DrillsRequest{}, kGroupPatience);
+  report.collector = co_await cluster.call_any(CollectorStatusRequest{}, kGroupPatience);
 }
 
 Duration time_to_move(double bytes, double rate) {
@@ -109,6 +117,47 @@ std::vector<RestorableRange> GroupReport::restorable() const {
   return ranges;
 }
 
+std::vector<std::string> ClusterReport::warnings() const {
+  std::vector<std::string> warnings;
+  if (!etcd_answered) {
+    warnings.emplace_back(
+        "etcd does not answer. Writes go on, but nothing ships, and no group can fail over.");
+  }
+  for (const NodeReport& node : nodes) {
+    if (!node.health || abs(node.health->clock_error) < kWorstClockError) continue;
+    warnings.push_back(fmt::format("The clock of {} is off by {}: check its time service.", node.info.name,
+                                   format_rough_duration(node.health->clock_error)));
+  }
+  if (collector && !collector->damage.empty()) {
+    warnings.push_back(fmt::format(
+        "{} stored objects are damaged or missing: `varve check` names the points that they spoil.",
+        collector->damage.size()));
+  }
+  if (collector && !collector->trouble.empty())
+    warnings.push_back("Garbage collection fails: " + collector->trouble);
+  for (const auto& [group, drill] : drills) {
+    if (!drill.passed)
+      warnings.push_back(fmt::format("The last drill of {} failed: {}", group, drill.message));
+    if (drill.is_overdue(time)) warnings.push_back(fmt::format("The drill of {} is overdue.", group));
+  }
+  return warnings;
+}
+
+std::optional<Duration> ClusterReport::lag() const {
+  Duration longest{};
+  for (const GroupReport& group : groups) {
+    if (!group.ship.lag) return std::nullopt;
+    longest = std::max(longest, *group.ship.lag);
+  }
+  return longest;
+}
+
+uint64_t ClusterReport::backlog_bytes() const {
+  uint64_t bytes = 0;
+  for (const GroupReport& group : groups) bytes += group.ship.backlog_bytes;
+  return bytes;
+}
+
 Forecast ClusterReport::forecast(const GroupReport& group) const {
   const ShipStatus& ship = group.ship;
   if (!group.log || ship.lag.value_or(0s) < kOrdinaryLag) return {};
@@ -130,7 +179,7 @@ Forecast ClusterReport::forecast(const GroupReport& group) const {
 
 Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   const Inventory inventory = co_await cluster.call_any(InventoryRequest{options.group}, options.patience);
-  ClusterReport report{.etcd_answered = inventory.etcd_answered};
+  ClusterReport report{.etcd_answered = inventory.etcd_answered, .time = runtime().wall_time()};
   if (options.with_groups) {
     for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
   }
@@ -139,6 +188,9 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
     if (options.with_history) co_await unless_unavailable(ask_history(cluster, group), group.ship.trouble);
     co_await unless_unavailable(ask_leader(cluster, group), group.ship.trouble);
   });
+  if (std::string ignored; options.with_groups && options.group.empty() && report.etcd_answered) {
+    co_await unless_unavailable(ask_chores(cluster, report), ignored);
+  }
   for (const NodeInfo& node : inventory.nodes) {
     const auto holds_copy = [&](const GroupReport& group) {
       return group.log && std::ranges::count(group.log->copies, node.name) > 0;

@@ -1,6 +1,8 @@
 // What a cluster says of itself. `status`, the HTTP API, the console and the metrics all show this.
 #pragma once
 
+#include "collect/messages.h"
+#include "history/drills.h"
 #include "log/cluster_client.h"
 #include "log/health.h"
 #include "node/messages.h"
@@ -51,7 +53,16 @@ struct ClusterReport {
   std::vector<NodeReport> nodes;
   std::vector<GroupReport> groups;
   bool etcd_answered = false;
+  Timestamp time;                            // Of the survey.
+  std::optional<CollectorStatus> collector;  // These two need etcd, and a survey of all groups.
+  std::map<std::string, Drill> drills;
 
+  // What an operator must act on that no node's or group's condition shows.
+  std::vector<std::string> warnings() const;
+
+  // Of the group that is furthest behind. Not set if any group's is unknown.
+  std::optional<Duration> lag() const;
+  uint64_t backlog_bytes() const;
   Forecast forecast(const GroupReport& group) const;
 };
 

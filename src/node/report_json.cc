@@ -1,6 +1,7 @@
 #include "node/report_json.h"
 
 #include "base/units.h"
+#include "net/role.h"
 
 namespace varve {
 namespace {
@@ -45,6 +46,30 @@ std::optional<double> reduction_of(const ClusterReport& cluster) {
     pack_bytes += node.shipped.pack_bytes;
   }
   return pack_bytes > 0 ? std::optional(host_bytes / pack_bytes) : std::nullopt;
+}
+
+std::string format_policy(const GroupPolicy& policy) {
+  std::string text = "every write for " + format_duration(policy.keep_all);
+  for (const RetentionTier& tier : policy.keep) {
+    text += fmt::format(", a point each {} for {}", format_duration(tier.every), format_duration(tier.span));
+  }
+  if (policy.bookmark_every > 0s) {
+    text += fmt::format("; a {}bookmark each {}", policy.bookmark_freezes ? "frozen " : "",
+                        format_duration(policy.bookmark_every));
+  }
+  return fmt::format("{}; {} copies; on overload, {}", text, policy.copies,
+                     policy.on_overload == OverloadPolicy::kGap
+                         ? "a gap after " + format_duration(policy.max_stall)
+                         : "slow the hosts");
+}
+
+json describe(const AuditEntry& entry) {
+  return {{"time", format_time(entry.time)},
+          {"name", entry.who.name},
+          {"role", role_name(entry.who.role)},
+          {"node", entry.node},
+          {"action", entry.action},
+          {"detail", entry.detail}};
 }
 
 json describe(const GroupPolicy& policy) {
@@ -125,14 +150,22 @@ json describe(const ClusterReport& cluster) {
                  {"groups", json::array()},
                  {"reduction", number_or_null(reduction_of(cluster))}};
   for (const NodeReport& node : cluster.nodes) result["nodes"].push_back(describe(node));
-  std::optional<Duration> lag = 0s;
-  uint64_t backlog = 0;
-  for (const GroupReport& group : cluster.groups) {
-    result["groups"].push_back(describe(group, cluster));
-    lag = lag && group.ship.lag ? std::max(lag, group.ship.lag) : std::nullopt;
-    backlog += group.ship.backlog_bytes;
+  for (const GroupReport& group : cluster.groups) result["groups"].push_back(describe(group, cluster));
+  result["lag_seconds"] = seconds_or_null(cluster.lag());
+  result["warnings"] = cluster.warnings();
+  result["drills"] = json::object();
+  for (const auto& [group, drill] : cluster.drills) {
+    result["drills"][group] = {{"passed", drill.passed},
+                               {"time", format_time(drill.ended)},
+                               {"message", drill.message},
+                               {"point", time_or_null(drill.point)},
+                               {"overdue", drill.is_overdue(cluster.time)}};
   }
-  result.update({{"lag_seconds", seconds_or_null(lag)}, {"backlog_bytes", lag ? json(backlog) : json()}});
+  if (const auto& collector = cluster.collector) {
+    result["last_collection"] = time_or_null(collector->last_collection);
+    result["damaged_objects"] = collector->damage.size();
+  }
+  result["backlog_bytes"] = cluster.lag() ? json(cluster.backlog_bytes()) : json();
   return result;
 }
 

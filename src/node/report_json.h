@@ -3,10 +3,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "access/messages.h"
 #include "node/report.h"
 
 namespace varve {
 
+nlohmann::json describe(const AuditEntry& entry);
 nlohmann::json describe(const GroupPolicy& policy);
 nlohmann::json describe(const Bookmark& bookmark);
 nlohmann::json describe(const NodeReport& node);
@@ -16,6 +18,7 @@ nlohmann::json describe(const ClusterReport& cluster);
 // Host bytes for each byte of packs, since the nodes that answered were started.
 std::optional<double> reduction_of(const ClusterReport& cluster);
 
+std::string format_policy(const GroupPolicy& policy);
 std::string_view phase_name(VolumePhase phase);
 
 }  // namespace varve

@@ -1,0 +1,160 @@
+// varve cluster create.
+#include "base/names.h"
+#include "cli/command.h"
+#include "config/enrolment.h"
+#include "config/text.h"
+
+namespace varve::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kEtcdMembers = 3;
+
+struct Options {
+  fs::path folder;
+  std::vector<std::string> nodes;
+  std::vector<std::string> etcd;
+  fs::path kit;
+};
+
+struct NewNode {
+  NodeName name;
+  Address address;
+  std::string zone;
+};
+
+Address with_port(const std::string& host, uint16_t port) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  Address address = has_port ? host : fmt::format("{}:{}", host, port);
+  host_of(address);
+  return address;
+}
+
+// NAME=HOST[:PORT][,ZONE]
+std::vector<NewNode> parse_nodes(const std::vector<std::string>& texts) {
+  std::vector<NewNode> nodes;
+  for (const std::string& text : texts) {
+    const size_t equals = text.find('=');
+    if (equals == std::string::npos)
+      throw Error(ErrorCode::kUsage, "write each node like node1=10.0.0.11, not {:?}", text);
+    const size_t comma = text.find(',', equals);
+    const NewNode node{text.substr(0, equals),
+                       with_port(text.substr(equals + 1, comma - equals - 1), kNodePort),
+                       comma == std::string::npos ? "" : text.substr(comma + 1)};
+    check_name("node", node.name);
+    if (std::ranges::any_of(nodes, [&](const NewNode& other) {
+          return other.name == node.name || other.address == node.address;
+        })) {
+      throw Error(ErrorCode::kUsage, "{} repeats a node's name or address", text);
+    }
+    nodes.push_back(node);
+  }
+  if (nodes.size() < 2)
+    throw Error(ErrorCode::kUsage, "a cluster needs at least two nodes, and three to ride out a failure");
+  return nodes;
+}
+
+// Each member also takes the port after its own, for Raft.
+void place_etcd(EtcdConfig& etcd, std::vector<std::string> hosts, const std::vector<NewNode>& nodes) {
+  if (hosts.empty()) {
+    for (const NewNode& node : std::span(nodes).first(std::min(nodes.size(), kEtcdMembers))) {
+      hosts.push_back(node.address.substr(0, node.address.rfind(':')));
+    }
+  }
+  etcd.endpoints.clear();
+  etcd.peers.clear();
+  std::set<Address> taken;
+  for (const NewNode& node : nodes) taken.insert(node.address);
+  for (const std::string& host : hosts) {
+    const Address& endpoint = etcd.endpoints.emplace_back(with_port(host, kEtcdPort));
+    const Address& peer = etcd.peers.emplace_back(with_next_port(endpoint));
+    if (!taken.insert(endpoint).second || !taken.insert(peer).second) {
+      throw Error(ErrorCode::kUsage, "{} or {} is used twice: give --etcd other machines or ports", endpoint,
+                  peer);
+    }
+  }
+  if (hosts.size() != 3 && hosts.size() != 5) {
+    throw Error(ErrorCode::kUsage, "etcd needs three or five members: name each one's machine with --etcd");
+  }
+}
+
+Task<> create(Invocation& invocation, const Options& options) {
+  const std::vector<NewNode> nodes = parse_nodes(options.nodes);
+  Config layout{
+      .store = invocation.config().store, .node = invocation.config().node, .etcd = invocation.config().etcd};
+  if (!options.kit.empty()) layout.store = load_recovery_kit(options.kit, invocation.options().settings);
+  place_etcd(layout.etcd, options.etcd, nodes);
+  for (const NewNode& node : nodes) layout.nodes.push_back(node.address);
+  check_node_settings(layout.node);
+  const Config cluster = create_cluster(layout);
+  if (exists(options.folder) && !fs::is_empty(options.folder)) {
+    throw Error(ErrorCode::kExists, "{} is not empty, and may hold another cluster's keys",
+                options.folder.string());
+  }
+  if (options.kit.empty() && !(co_await invocation.open_store(cluster.store).store.list("")).empty()) {
+    throw Error(ErrorCode::kExists,
+                "{} holds objects. For a new cluster add a prefix to the URL; to take over an old one's "
+                "history give --kit",
+                cluster.store.s3.url);
+  }
+
+  Table files = {{"FILE", "GOES TO"}};
+  const auto path_for = [&](const fs::path& name, const std::string& goes_to) {
+    const fs::path file = options.folder / name;
+    create_directories(file.parent_path());
+    fs::permissions(options.folder, fs::perms::owner_all);
+    files.push_back({file, goes_to});
+    return file;
+  };
+  save_config(path_for("cluster.toml", "a safe place: it issues all credentials"), cluster,
+              "The cluster file. It issues all credentials, so keep it secret, and off the nodes.");
+  save_recovery_kit(path_for("recovery-kit.toml", "a safe place away from this site"), cluster);
+  for (const NewNode& node : nodes) {
+    Config config = enrol_node(cluster, node.name, node.address);
+    config.node.zone = node.zone;
+    save_config(path_for(fs::path("nodes") / node.name / "node.toml",
+                         host_of(node.address) + ":/etc/varve/node.toml"),
+                config, "For `varve node`.");
+  }
+  for (size_t i = 0; i < cluster.etcd.peers.size(); ++i) {
+    save_config(path_for(fs::path("etcd") / std::to_string(i + 1) / "etcd.toml",
+                         host_of(cluster.etcd.peers[i]) + ":/etc/varve/etcd.toml"),
+                enrol_etcd_member(cluster, i), "For `varve etcd`.");
+  }
+  Json result = Json::array();
+  for (const auto& row : std::span(files).subspan(1))
+    result.push_back({{"file", row[0]}, {"goes_to", row[1]}});
+  invocation.print(
+      {{"files", result}},
+      fmt::format(
+          "{}\n\nCopy the files, and on those machines run: systemctl enable --now varve-etcd varve-node\n"
+          "Then check it all with: varve --config {} doctor",
+          format_table(files), (options.folder / "cluster.toml").string()));
+}
+
+const Registration kCluster([](CLI::App& varve) {
+  CLI::App& family = add_family(varve, "cluster", "Set up a cluster");
+  auto [command, options] =
+      add_command(family, "create", "Write a new cluster's keys, recovery kit and configs", create);
+  command.add_option("DIR", options.folder, "A new folder for the files")->required();
+  command.add_option("NODE", options.nodes, "NAME=HOST[:PORT][,ZONE]. The port is 7400 unless given")
+      ->required();
+  add_setting(command, "--store", "store.url");
+  add_setting(command, "--region", "store.region");
+  add_setting(command, "--uplink", "store.uplink");
+  add_setting(command, "--journal-size", "node.journal_size");
+  command
+      .add_option("--etcd", options.etcd,
+                  "HOST[:PORT] of an etcd member; repeat it [the first three nodes, 7402]")
+      ->allow_extra_args(false);
+  command.add_option("--kit", options.kit,
+                     "Use a lost cluster's store and key, in order to adopt its bucket");
+  add_examples(command,
+               {"export VARVE_STORE_ACCESS_KEY=... VARVE_STORE_SECRET_KEY=...",
+                "varve cluster create site --store https://s3.example/backups --journal-size 600GB \\",
+                "      node1=10.0.0.11 node2=10.0.0.12 node3=10.0.0.13"});
+});
+
+}  // namespace
+}  // namespace varve::cli

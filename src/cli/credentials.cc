@@ -1,0 +1,154 @@
+// varve enrol, token, and credentials list, renew and revoke.
+#include "access/messages.h"
+#include "access/token.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "config/enrolment.h"
+#include "config/text.h"
+#include "net/role.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  std::string role;
+  std::string name;
+  std::filesystem::path file;
+  Duration valid = kCertificateLifetime;
+  bool yes = false;
+};
+
+Json describe(const Credential& credential) {
+  return {{"id", credential.id},
+          {"kind", credential.kind == CredentialKind::kToken ? "token" : "certificate"},
+          {"name", credential.holder.name},
+          {"role", role_name(credential.holder.role)},
+          {"expires", format_time(credential.expires)},
+          {"revoked", credential.revoked}};
+}
+
+void print_credentials(Invocation& invocation, const std::vector<Credential>& credentials) {
+  Json result = Json::array();
+  Table rows = {{"NAME", "ROLE", "KIND", "EXPIRES", "ID", ""}};
+  for (const Credential& credential : credentials) {
+    const Json& facts = result.emplace_back(describe(credential));
+    const Duration left = credential.expires - runtime().wall_time();
+    rows.push_back({facts["name"], facts["role"], facts["kind"],
+                    left > 0s ? "in " + format_rough_duration(left) : "expired", credential.id,
+                    credential.revoked ? "revoked" : ""});
+  }
+  invocation.print(result, format_table(rows));
+}
+
+void print_file(Invocation& invocation, const std::filesystem::path& file, const std::string& certificate,
+                std::string_view next) {
+  const CertificateFacts facts = inspect_certificate(certificate);
+  invocation.print({{"config", file},
+                    {"name", facts.subject.name},
+                    {"role", facts.subject.role},
+                    {"id", facts.serial},
+                    {"expires", format_time(facts.expires)}},
+                   fmt::format("Wrote {}, valid until {}. {}", file.string(),
+                               format_time(facts.expires).substr(0, 10), next));
+}
+
+Task<> enrol_one(Invocation& invocation, const Options& options) {
+  const Identity who{parse_role(options.role).value(), options.name};
+  const Config config = enrol(invocation.config(), who, options.valid);
+  const std::filesystem::path file = options.file.empty() ? options.name + ".toml" : options.file.string();
+  require_absent(file);
+  // Listed before it exists, so that every certificate can be revoked.
+  co_await invocation.cluster().call_any(RecordCertificateRequest{config.credentials.certificate}, kPatience);
+  save_config(file, config,
+              fmt::format("The credentials of the {} {}. Keep them secret.", options.role, options.name));
+  print_file(invocation, file, config.credentials.certificate,
+             who.role == Role::kHost ? "Copy it to /etc/varve/host.toml on that host."
+                                     : "Its holder names it in VARVE_CONFIG.");
+}
+
+Task<> renew(Invocation& invocation, const Options& options) {
+  const Config old = load_config_file(options.file);
+  const Config config = renew_certificates(invocation.config(), old, options.valid);
+  const bool is_etcd = config.credentials.certificate.empty();
+  const std::string& certificate = (is_etcd ? config.etcd.credentials : config.credentials).certificate;
+  // A node lists its own when it starts, so a cluster whose certificates have all expired can still renew
+  // them.
+  const bool is_server = !config.etcd.credentials.certificate.empty();
+  if (!is_server) {
+    const std::string serial = inspect_certificate(old.credentials.certificate).serial;
+    for (const Credential& listed :
+         co_await invocation.cluster().call_any(ListCredentialsRequest{}, kPatience)) {
+      if (listed.id != serial || !listed.revoked) continue;
+      throw Error(ErrorCode::kDenied, "that certificate was revoked. To trust {} again, use `varve enrol`",
+                  listed.holder.name);
+    }
+    co_await invocation.cluster().call_any(RecordCertificateRequest{certificate}, kPatience);
+  }
+  save_config(options.file, config, "Renewed by `varve credentials renew`. Keep it secret.");
+  print_file(invocation, options.file, certificate,
+             is_server ? "Copy it back, and restart its service; one machine at a time."
+                       : "Copy it back: a running splitter picks it up by itself.");
+}
+
+Task<> revoke(Invocation& invocation, const Options& options) {
+  confirm(fmt::format("This revokes {} for good, and closes its connections. A host's writes then stall or "
+                      "go unprotected.",
+                      options.name),
+          options.yes);
+  print_credentials(invocation,
+                    co_await invocation.cluster().call_any(RevokeRequest{options.name}, kPatience));
+}
+
+Task<> list(Invocation& invocation) {
+  print_credentials(invocation, co_await invocation.cluster().call_any(ListCredentialsRequest{}, kPatience));
+}
+
+Task<> make_token(Invocation& invocation, const Options& options) {
+  const std::string token = new_token();
+  const RecordTokenRequest request{
+      token_id(token), parse_role(options.role).value_or(invocation.identity().role), options.valid};
+  Json result = describe(co_await invocation.cluster().call_any(request, kPatience));
+  result["token"] = token;
+  invocation.print(result, token);
+}
+
+const Registration kCredentials([](CLI::App& varve) {
+  {
+    auto [command, options] = add_command(
+        varve, "enrol", "Write a config for a host or a person. Needs the cluster file", enrol_one);
+    command.add_option("ROLE", options.role)
+        ->required()
+        ->check(CLI::IsMember({"host", "viewer", "operator", "admin"}));
+    command.add_option("NAME", options.name, "A host's volumes belong to this name")->required();
+    command.add_option("-o,--out", options.file, "Where to write it [NAME.toml]");
+    add_duration(command, "--valid", options.valid, "Its certificate's lifetime");
+    add_examples(command, {"varve --config site/cluster.toml enrol host db7",
+                           "varve --config site/cluster.toml enrol operator night-shift"});
+  }
+  {
+    auto [command, options] = add_command(
+        varve, "token", "Print a new token for the web console, the HTTP API or Prometheus", make_token);
+    command.add_option("--role", options.role, "Fewer rights than your own")
+        ->check(CLI::IsMember({"viewer", "operator", "admin"}));
+    add_duration(command, "--valid", options.valid = 12h, "Its lifetime");
+    add_examples(command,
+                 {"varve token", "varve token --role viewer --valid 365d > /etc/prometheus/varve.token"});
+  }
+  CLI::App& family = add_family(varve, "credentials", "List, renew and revoke certificates and tokens");
+  add_runner(family, "list", "List what has been issued, and when it expires", list);
+  {
+    auto [command, options] = add_command(
+        family, "renew", "Give a config new keys and certificates. Needs the cluster file", renew);
+    command.add_option("FILE", options.file, "A host's, person's, node's or etcd member's config")
+        ->required();
+    add_duration(command, "--valid", options.valid, "The new lifetime");
+    add_examples(command, {"varve --config site/cluster.toml credentials renew db7.toml"});
+  }
+  auto [command, options] =
+      add_command(family, "revoke", "Revoke one credential, or all that a name holds", revoke);
+  command.add_option("NAME", options.name, "A holder's name, or an id from the list")->required();
+  command.add_flag("-y,--yes", options.yes, "Do not ask");
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,96 @@
+#include "node/doctor.h"
+
+#include "cli/command.h"
+#include "config/enrolment.h"
+#include "log/health.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr Duration kDoctorPatience = 5s;
+constexpr std::array<const char*, 3> kSeverityNames = {"ok", "warning", "problem"};
+
+Task<> examine_cluster(Invocation& invocation, Doctor& doctor) {
+  ClusterClient& cluster = invocation.cluster();
+  const NodeHealth node = co_await cluster.call_any(HealthRequest{}, kDoctorPatience);
+  doctor.note({Severity::kOk, "cluster", node.name + " answers, and accepts these credentials"});
+  if (abs(node.wall_time - node.clock_error - runtime().wall_time()) > 2s) {
+    doctor.note({Severity::kWarning, "clock", "this machine's clock and the cluster's differ by seconds",
+                 "Fix the one that is wrong: points are named by the cluster's."});
+  }
+  const Role role = invocation.identity().role;
+  if (role == Role::kHost) co_return;
+  const ClusterReport report = co_await survey(cluster, {.patience = kDoctorPatience});
+  doctor.check_cluster(report);
+  if (role <= Role::kAdmin && report.etcd_answered) {
+    doctor.check_issued(co_await cluster.call_any(ListCredentialsRequest{}, kDoctorPatience));
+  }
+}
+
+Task<> examine_disk(Doctor& doctor, const NodeConfig& node) { co_return doctor.check_disk(node); }
+
+Task<> examine_bucket(Invocation& invocation, Doctor& doctor) {
+  StoreConfig store = invocation.config().store;
+  store.s3.patience = kDoctorPatience;
+  co_await doctor.check_bucket(invocation.open_store(store));
+}
+
+// It checks whatever the config gives it the means to.
+Task<> examine(Invocation& invocation, Doctor& doctor) {
+  const Config& config = invocation.config();
+  EtcdConfig etcd = config.etcd;
+  if (!config.authorities.etcd.key.empty()) etcd.credentials = enrol_etcd_member(config, 0).etcd.credentials;
+  if (etcd.credentials.key.empty() && config.store.s3.url.empty()) require_cluster(config);
+
+  doctor.check_config_file(invocation.options().config_file);
+  if (!config.credentials.certificate.empty())
+    doctor.check_certificate("certificate", config.credentials.certificate);
+  if (!config.etcd.member.empty()) doctor.check_certificate("certificate", etcd.credentials.certificate);
+  doctor.check_clock();
+  if (!config.node.address.empty()) {
+    co_await doctor.attempt("disk", "Run this as the node's user, or fix node.data_dir.",
+                            examine_disk(doctor, config.node));
+  }
+  if (!etcd.credentials.key.empty()) co_await doctor.check_etcd(etcd);
+  if (!config.store.s3.url.empty()) {
+    co_await doctor.attempt("bucket",
+                            "The keys in [store] need GetObject, PutObject, DeleteObject and ListBucket.",
+                            examine_bucket(invocation, doctor));
+  }
+  if (!config.nodes.empty()) {
+    co_await doctor.attempt(
+        "cluster",
+        "Check that the nodes run, that their ports are open, and that these credentials are current.",
+        examine_cluster(invocation, doctor));
+  }
+}
+
+Task<> run(Invocation& invocation) {
+  Doctor doctor;
+  co_await examine(invocation, doctor);
+  Json findings = Json::array();
+  Table rows;
+  for (const Finding& finding : doctor.findings()) {
+    const char* severity = kSeverityNames.at(static_cast<size_t>(finding.severity));
+    findings.push_back({{"severity", severity},
+                        {"subject", finding.subject},
+                        {"fact", finding.fact},
+                        {"advice", finding.advice}});
+    rows.push_back({severity, finding.subject, finding.fact});
+    if (!finding.advice.empty()) rows.push_back({"", "", finding.advice});
+  }
+  const auto problems = std::ranges::count(doctor.findings(), Severity::kProblem, &Finding::severity);
+  invocation.print({{"healthy", problems == 0}, {"findings", findings}}, format_table(rows));
+  if (problems > 0) throw Error(ErrorCode::kFailed, "{} of the checks found a problem", problems);
+}
+
+const Registration kDoctor([](CLI::App& varve) {
+  add_examples(
+      add_runner(varve, "doctor",
+                 "Check disks, clocks, certificates, etcd and the bucket, and say what to fix", run),
+      {"varve --config site/cluster.toml doctor", "sudo -u varve varve --config /etc/varve/node.toml doctor",
+       "varve --config recovery-kit.toml doctor"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,78 @@
+import { lineChart } from "./charts.js";
+import { badge, call, card, html, outlook, rate, ratio, size, span, table, tile, toneOf } from "./ui.js";
+
+const TREND_MS = 10000;
+
+function tiles(status) {
+  const count = (title, items, state) => {
+    const tones = items.map((item) => toneOf(item.state));
+    const figure = `${items.filter((item) => item.state === state).length} of ${items.length}`;
+    return tile(title, figure, ["bad", "warn"].find((tone) => tones.includes(tone)) ?? "good");
+  };
+  const isLate = status.lag_seconds == null || status.lag_seconds > 300;
+  return [
+    count("Groups protected", status.groups, "protected"),
+    count("Nodes up", status.nodes, "up"),
+    tile("Lag", span(status.lag_seconds), isLate ? "bad" : ""),
+    tile("Backlog", size(status.backlog_bytes)),
+    tile("Reduction", ratio(status.reduction)),
+  ];
+}
+
+function charts(trend) {
+  return [
+    card("Host writes", lineChart(trend, "write_rate", rate)),
+    card("Lag", lineChart(trend, "lag_seconds", span)),
+    card("Backlog", lineChart(trend, "backlog_bytes", size)),
+    card("Reduction", lineChart(trend, "reduction", ratio)),
+  ];
+}
+
+// Those in trouble come first.
+function groupTable(groups, filter) {
+  const rank = (group) => ["bad", "warn", "good"].indexOf(toneOf(group.state));
+  const rows = groups
+    .filter((group) => group.name.toLowerCase().includes(filter.trim().toLowerCase()))
+    .sort((one, other) => rank(one) - rank(other))
+    .map((group) => [
+      html("a", { href: `#/group/${encodeURIComponent(group.name)}` }, group.name),
+      badge(group.state), group.volumes.length, group.leader ?? "none", rate(group.write_rate),
+      span(group.lag_seconds), size(group.backlog_bytes), group.gaps.length, outlook(group),
+    ]);
+  return table(["Group", "State", "Volumes", "Leader", "Writes", "Lag", "Backlog", "Gaps", ""], rows);
+}
+
+function nodeTable(nodes) {
+  const journal = ({ journal_used_bytes: used, journal_size_bytes: max }) =>
+    [html("meter", { value: used, max, high: 0.6 * max, optimum: 0 }), ` ${size(used)} of ${size(max)}`];
+  const rows = nodes.map((node) => [
+    node.name, badge(node.state), node.address, node.zone,
+    ...(node.state === "down" ? ["", "", "", ""] : [journal(node), rate(node.write_rate), node.groups_led, span(node.clock_error_seconds)]),
+    node.trouble,
+  ]);
+  return table(["Node", "State", "Address", "Zone", "Journal", "Writes", "Leads", "Clock error", ""], rows);
+}
+
+export function overviewPage() {
+  const [warnings, groups, nodes] = [1, 2, 3].map(() => html("div", {}));
+  const [tileRow, chartRow] = ["tiles", "charts"].map((kind) => html("div", { class: kind }));
+  let status = { groups: [] };
+  let trendAt = 0;
+  const showGroups = () => groups.replaceChildren(groupTable(status.groups, filter.value));
+  const filter = html("input", { type: "search", placeholder: "Find a group", "aria-label": "Find a group", oninput: showGroups });
+  const element = html("div", { class: "stack" }, warnings, tileRow, chartRow,
+    card("Groups", html("div", { class: "row" }, filter), groups), card("Nodes", nodes));
+
+  async function refresh() {
+    status = await call(["status"]);
+    warnings.hidden = status.warnings.length === 0;
+    warnings.replaceChildren(card("Needs attention", status.warnings.map((text) => html("div", { class: "bad" }, text))));
+    tileRow.replaceChildren(...tiles(status));
+    showGroups();
+    nodes.replaceChildren(nodeTable(status.nodes));
+    if (Date.now() - trendAt < TREND_MS) return;
+    chartRow.replaceChildren(...charts(await call(["trend"])));
+    trendAt = Date.now();
+  }
+  return { element, refresh };
+}

@@ -1,0 +1,73 @@
+// Elements, formats and calls that all pages share. Text only ever becomes a text node, never markup.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const card = (title, ...children) =>
+  html("section", { class: "card" }, html("h2", {}, title), children);
+
+export const tile = (title, figure, tone = "") =>
+  html("div", { class: "card" }, html("div", { class: "faint" }, title), html("div", { class: `figure ${tone}` }, figure));
+
+export function table(headings, rows, whenEmpty = "None.") {
+  if (rows.length === 0) return html("p", { class: "faint" }, whenEmpty);
+  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  return html("table", {}, html("thead", {}, row("th", headings)), html("tbody", {}, rows.map((cells) => row("td", cells))));
+}
+
+export function toneOf(state) {
+  if (["up", "protected"].includes(state)) return "good";
+  return ["down", "disk-failed", "gap", "unavailable"].includes(state) ? "bad" : "warn";
+}
+
+export const badge = (state) => html("span", { class: `state ${toneOf(state)}` }, state);
+
+export function size(bytes) {
+  if (bytes == null) return "unknown";
+  const units = ["B", "KB", "MB", "GB", "TB", "PB"];
+  let power = 0;
+  for (; bytes >= 999.5 && power < units.length - 1; power++) bytes /= 1000;
+  return `${power === 0 ? Math.round(bytes) : Number(bytes.toPrecision(3))} ${units[power]}`;
+}
+
+export const rate = (bytes) => (bytes == null ? "unknown" : `${size(bytes)}/s`);
+export const ratio = (value) => (value == null ? "none yet" : `${value.toFixed(1)} : 1`);
+
+export function span(seconds) {
+  if (seconds == null) return "unknown";
+  for (const [unit, length] of [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]]) {
+    if (Math.abs(seconds) >= length) return `${Number((seconds / length).toFixed(1))} ${unit}`;
+  }
+  return `${Math.round(seconds * 1000)} ms`;
+}
+
+export const moment = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+export function outlook(group) {
+  if (group.trouble) return group.trouble;
+  if (group.write_limit != null) return `hosts are held to ${rate(group.write_limit)}`;
+  if (group.full_in_seconds != null) return `journals full in ${span(group.full_in_seconds)}`;
+  return group.drained_in_seconds == null ? "" : `drained in ${span(group.drained_in_seconds)}`;
+}
+
+export function apiUrl(parts, query = {}) {
+  const pairs = Object.entries(query).map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
+  return `/api/v1/${parts.map(encodeURIComponent).join("/")}${pairs.length ? "?" : ""}${pairs.join("&")}`;
+}
+
+export async function call(parts, query = {}, options = {}) {
+  const response = await fetch(apiUrl(parts, query), { signal: AbortSignal.timeout(40000), ...options });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
+  return body;
+}

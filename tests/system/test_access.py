@@ -1,0 +1,91 @@
+"""Roles, enrolment, renewal, revocation and the audit log."""
+
+import nbd
+import pytest
+
+from lab.harness.programs import wait_until
+
+
+@pytest.fixture(scope="module")
+def lab(shared_lab):
+    shared_lab.create_group("g")
+    shared_lab.protect("g/v")
+    shared_lab.bookmark("g", "b")
+    return shared_lab
+
+
+def as_founder(lab, *arguments, **options):
+    return lab.varve(*arguments, config=lab.root / "cluster.toml", **options)
+
+
+def enrol(lab, role, name, *arguments):
+    config = lab.dir / f"{name}.toml"
+    as_founder(lab, "enrol", role, name, "--out", config, *arguments)
+    return config
+
+
+def test_each_role_may_do_its_part_and_no_more(lab):
+    roles = {role: enrol(lab, role, f"a-{role}") for role in ("host", "viewer", "operator")}
+    for command, allowed in {
+        ("status",): {"viewer", "operator"},
+        ("group", "show", "g"): {"viewer", "operator"},
+        ("bookmark", "list", "g"): {"viewer", "operator"},
+        ("token",): {"viewer", "operator"},
+        ("token", "--role", "operator"): {"operator"},
+        ("restore", "g@b", "--to", lab.dir / "by-role"): {"operator"},
+        ("token", "--role", "admin"): set(),
+        ("group", "set", "g", "--copies", "3"): set(),
+        ("group", "delete", "g", "--yes"): set(),
+        ("node", "drain", "node1"): set(),
+        ("credentials", "revoke", "admin", "--yes"): set(),
+        ("audit",): set(),
+    }.items():
+        for role, config in roles.items():
+            lab.varve(*command, config=config, expect=0 if role in allowed else 1)
+    assert "cluster file" in lab.varve("enrol", "admin", "another", expect=2).stderr
+
+
+def test_restores_deletions_and_policy_changes_are_audited(lab):
+    lab.create_group("audited")
+    lab.varve("group", "set", "audited", "--keep-all", "1h", "--yes")
+    lab.varve("restore", "g@b", "--to", lab.dir / "audited", config=enrol(lab, "operator", "olga"))
+    lab.varve("group", "delete", "audited", "--yes")
+    entries = [(entry["name"], entry["action"], entry["detail"]) for entry in lab.json("audit", "-n", "5")]
+    assert [entry[1] for entry in entries[:3]] == ["create-group", "set-policy", "issue-certificate"]
+    assert entries[3:] == [("olga", "read-history", "restore g@b"), ("admin", "delete-group", "audited")]
+
+
+def test_a_revoked_name_is_refused_everywhere_and_cannot_be_renewed(lab):
+    config = enrol(lab, "viewer", "leaver")
+    lab.varve("token", config=config)
+    lab.varve("credentials", "revoke", "leaver", expect=2)
+    revoked = lab.json("credentials", "revoke", "leaver", "--yes")
+    assert sorted(each["kind"] for each in revoked) == ["certificate", "token"]
+    for node in lab.processes("node"):
+        ask = ("status", "--set", f"cluster.nodes={node['address']}")
+        wait_until(lambda: lab.varve(*ask, config=config, expect=None).returncode == 1, "a refusal")
+    assert "revoked" in as_founder(lab, "credentials", "renew", config, expect=1).stderr
+
+
+def test_a_running_splitter_takes_up_its_renewed_certificate(lab):
+    lab.create_group("renewed")
+    config = enrol(lab, "host", "db7", "--valid", "1d")
+    host = lab.protect("renewed/v", config=config)
+    [old] = [each["id"] for each in lab.json("credentials", "list") if each["name"] == "db7"]
+    assert "db7's expires in" in lab.varve("doctor").stdout
+    as_founder(lab, "credentials", "renew", config)
+    wait_until(lambda: "renewed certificate" in host.log.read_text(), "the splitter to notice")
+    lab.varve("credentials", "revoke", old, "--yes")
+    client = nbd.NBD()
+    client.connect_uri(host.uri("renewed/v"))
+    client.pwrite(b"after", 0)
+    assert (lab.restore("renewed@latest") / "v.img").read_bytes().startswith(b"after")
+    assert "db7" not in lab.varve("doctor").stdout
+
+
+def test_a_node_and_an_etcd_member_run_on_renewed_certificates(lab):
+    for name in ("etcd1", "node1"):
+        as_founder(lab, "credentials", "renew", lab.process(name)["config"])
+        lab.kill(name)
+        lab.start(name)
+    wait_until(lambda: as_founder(lab, "doctor", expect=None).returncode == 0, "a healthy cluster")

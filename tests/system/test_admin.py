@@ -1,0 +1,113 @@
+"""The administrator's commands: groups, bookmarks, nodes, the uplink's cap and the doctor."""
+
+import time
+
+from lab.harness.programs import wait_until
+
+
+def test_losing_history_needs_consent(shared_lab):
+    lab = shared_lab
+    lab.varve("group", "create", "g", "--keep", "1h:7d", "--keep", "1d:90d")
+    lab.varve("group", "create", "g", expect=1)
+    lab.varve("group", "set", "g", "--keep-all", "100h", "--on-overload", "gap")
+    for shorter in (("--keep-all", "99h"), ("--keep", "none"), ("--keep", "1d:90d")):
+        assert "--yes" in lab.varve("group", "set", "g", *shorter, expect=2).stderr
+    lab.varve("group", "delete", "g", expect=2)
+    policy = lab.group("g")["policy"]
+    assert (policy["keep_all_seconds"], len(policy["keep"]), policy["on_overload"]) == (360_000, 2, "gap")
+    lab.varve("group", "set", "g", "--keep", "none", "--yes")
+    assert lab.group("g")["policy"]["keep"] == []
+    lab.varve("group", "delete", "g", "--yes")
+    assert lab.json("group", "show", "g", expect=1)["exit_code"] == 1
+
+
+def test_senseless_policies_and_slips_are_refused(shared_lab):
+    for bad in (
+        "--copies=1",
+        "--keep=30d:1h",
+        "--keep=1h",
+        "--keep-all=5",
+        "--max-stall=0",
+        "--on-overload=x",
+    ):
+        shared_lab.varve("group", "create", "bad", bad, expect=2)
+    assert "has 3" in shared_lab.varve("group", "create", "bad", "--copies=4", expect=1).stderr
+    assert "did you mean status?" in shared_lab.varve("stauts", expect=2).stderr
+    assert (
+        "did you mean --copies?" in shared_lab.varve("group", "create", "bad", "--copys=2", expect=2).stderr
+    )
+
+
+def test_bookmarks(shared_lab):
+    lab = shared_lab
+    lab.create_group("marks")
+    assert "no volumes" in lab.varve("wait", "marks", "--protected", "--timeout=0", expect=3).stderr
+    lab.protect("marks/v")
+    lab.bookmark("marks", "a", "--pin")
+    lab.bookmark("marks", "b")
+    lab.varve("bookmark", "create", "marks", "b", expect=1)
+    lab.varve("bookmark", "delete", "marks", "a", expect=1)
+    lab.varve("bookmark", "unpin", "marks", "a")
+    lab.varve("bookmark", "delete", "marks", "a")
+    lab.varve("bookmark", "pin", "marks", "b")
+    assert [(each["name"], each["pinned"]) for each in lab.json("bookmark", "list", "marks")] == [("b", True)]
+
+
+def test_nodes_are_added_drained_and_removed_while_hosts_write(lab):
+    lab.create_group("g")
+    load = lab.load(lab.protect("g/v"), rate="1MB/s", duration="10m")
+    leader, follower = lab.group("g")["journal_nodes"]
+    lab.varve("node", "drain", leader)
+    assert leader not in lab.group("g")["journal_nodes"]
+    assert "add one first" in lab.varve("node", "drain", follower, expect=1).stderr
+    lab.lab("add-node")
+    lab.stopped.add(follower)
+    lab.varve("node", "remove", follower)
+    wait_until(lambda: not lab.process(follower)["pid"], "the removed node to stop")
+    assert "was removed" in lab.lab("start", follower, expect=1).stderr
+
+    lab.kill(leader)
+    lab.varve("node", "remove", leader, expect=2)
+    lab.varve("node", "remove", leader, "--yes")
+    lab.varve("node", "add", follower)
+    lab.start(follower)
+    assert {node["name"] for node in lab.json("node", "list")} == set(lab.names("node")) - {leader}
+    point = lab.bookmark("g", "end")
+    load.finish()
+    lab.assert_exact(point)
+    assert lab.group("g")["gaps"] == []
+
+
+def test_uploads_stay_under_the_clusters_cap(make_lab):
+    lab = make_lab(uplink="2MB/s", store_errors=0)
+    for group in "ab":
+        lab.create_group(group)
+    host = lab.protect("a/v", "b/v")
+    began = time.monotonic()
+    lab.load(host, bytes="40MB").wait()
+    for group in "ab":
+        lab.wait(group, "shipped")
+    assert 5e6 < lab.status()["store"]["uploaded_bytes"] < 2e6 * (time.monotonic() - began + 1)
+
+
+def test_status_and_doctor_tell_what_is_down(lab):
+    founder = lab.root / "cluster.toml"
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    lab.varve("doctor", config=founder)
+    assert "opens it" in lab.varve("doctor", config=lab.kit).stdout
+    lab.varve("doctor", "--set", "store.secret_key=wrong", config=lab.kit, expect=1)
+    lab.varve("doctor", "--set", f"store.encryption_key={'0' * 64}", config=lab.kit, expect=1)
+    too_large = ("--set", "node.journal_size=1PB")
+    assert (
+        "lower node"
+        in lab.varve("doctor", *too_large, config=lab.process("node1")["config"], expect=1).stdout
+    )
+
+    dead = lab.group("g")["journal_nodes"]
+    lab.kill("etcd2", *dead)
+    findings = lab.json("doctor", config=founder, expect=1)["findings"]
+    assert {each["subject"] for each in findings if each["severity"] == "problem"} == {"etcd", "g", *dead}
+    group = lab.group("g")
+    assert (group["state"], group["leader"], group["lag_seconds"]) == ("unavailable", None, None)

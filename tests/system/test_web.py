@@ -1,0 +1,184 @@
+"""The HTTP API, the metrics, and the console in a real browser."""
+
+import http.client
+import json
+import os
+import random
+import re
+import shutil
+import socket
+import ssl
+import tomllib
+from pathlib import Path
+
+import nbd
+import pytest
+from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+
+from lab.harness.programs import MiB, run
+
+MONITORING = Path(__file__).parents[2] / "packaging/monitoring"
+PLAIN = b"orders and invoices ".ljust(32) * (8 * MiB // 32)
+HOSTILE = "<img src=x onerror=document.title='owned'>"
+
+
+@pytest.fixture(scope="module")
+def lab(shared_lab):
+    """The volume g/v holds plain text at the bookmark `good`, and is then encrypted."""
+    shared_lab.create_group("g")
+    client = nbd.NBD()
+    client.connect_uri(shared_lab.protect("g/v", size=len(PLAIN)).uri("g/v"))
+    for offset in range(0, len(PLAIN), MiB // 16):
+        client.pwrite(PLAIN[offset : offset + MiB // 16], offset)
+    shared_lab.bookmark("g", "good")
+    for offset in range(0, len(PLAIN), MiB // 16):
+        client.pwrite(random.randbytes(MiB // 16), offset)
+    shared_lab.wait("g", "shipped")
+    shared_lab.varve("drill", "g", "--", "true")
+    return shared_lab
+
+
+def token(lab, role="admin", *arguments):
+    return lab.varve("token", "--role", role, *arguments).stdout.strip()
+
+
+def connect(lab):
+    trust = ssl.create_default_context(cadata=tomllib.loads(lab.admin_config.read_text())["tls"]["ca"])
+    return http.client.HTTPSConnection("127.0.0.1", lab.process("node3")["ports"][1], context=trust)
+
+
+def get(lab, path, bearer="", **headers):
+    connection = connect(lab)
+    connection.request("GET", path, headers={"Authorization": f"Bearer {bearer}"} | headers)
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+def test_everything_but_the_login_page_needs_a_good_token(lab):
+    revoked = lab.json("token")
+    lab.varve("credentials", "revoke", revoked["id"], "--yes")
+    expired = token(lab, "admin", "--valid=1ms")
+    for path in ("/metrics", "/api/v1/status", "/api/v1/groups/g/images/v?at=good"):
+        assert [get(lab, path, bad)[0] for bad in ("", "guess", expired, revoked["token"])] == [401] * 4
+    assert get(lab, "/")[0] == 200
+
+
+def test_roles_and_refusals(lab):
+    viewer = token(lab, "viewer")
+    for path, status in {
+        "groups/g": 200,
+        "groups/g/bookmarks": 200,
+        "groups/g/point?at=good": 200,
+        "trend": 200,
+        "groups/g/images/v?at=good": 403,
+        "audit": 403,
+        "groups/nope": 404,
+        "groups/..%2f..": 400,
+        "groups/g/point?at=2001-01-01T00:00:00Z": 410,
+    }.items():
+        assert get(lab, f"/api/v1/{path}", viewer)[0] == status, path
+
+
+def test_an_image_downloads_whole_or_in_ranges_and_is_audited(lab):
+    operator, path = token(lab, "operator"), "/api/v1/groups/g/images/v?at="
+    assert get(lab, path + "good", operator) == (200, PLAIN)
+    assert get(lab, path + "good", operator, Range="bytes=5-99") == (206, PLAIN[5:100])
+    assert get(lab, path + "good", operator, Range=f"bytes={len(PLAIN)}-")[0] == 416
+    assert get(lab, path + "latest", operator, Range="bytes=5-99")[0] == 400
+    entries = json.loads(get(lab, "/api/v1/audit", token(lab))[1])
+    assert len([entry for entry in entries if entry["detail"].startswith("download g/v@")]) == 1
+
+
+def test_malformed_and_idle_connections_do_not_stop_the_server(lab):
+    idle = [socket.create_connection(("127.0.0.1", lab.process("node3")["ports"][1])) for _ in range(20)]
+    idle[0].sendall(b"GET / HTTP/1.1\r\n\r\n")
+    with pytest.raises(OSError):
+        get(lab, "/" + "a" * 20000)
+    assert get(lab, "/api/v1/status", token(lab))[0] == 200
+
+
+def test_promtool_accepts_the_metrics_and_the_rules_use_real_ones(lab, folder):
+    metrics = get(lab, "/metrics", token(lab, "viewer"))[1].decode()
+    (folder / "metrics").write_text(metrics)
+    run("sh", "-c", "promtool check metrics < metrics", cwd=folder)
+    run("promtool", "test", "rules", MONITORING / "alerts_test.yml")
+    assert 'varve_group_lag_known{group="g"} 1' in metrics
+    used = re.findall(r"varve_\w+", "".join(path.read_text() for path in MONITORING.iterdir()))
+    assert set(used) - set(re.findall(r"varve_\w+", metrics)) == {"varve_group_full_in_seconds"}
+    panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
+    queries = [panel["targets"][0]["expr"].replace("$__rate_interval", "1m") for panel in panels]
+    rules = [{"record": f"panel{i}", "expr": query} for i, query in enumerate(queries)]
+    (folder / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
+    run("promtool", "check", "rules", folder / "panels.yml")
+
+
+@pytest.fixture
+def browser(folder):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for flag in (
+        *("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking"),
+        *("disable-component-update", "disable-sync", "no-proxy-server", "disable-dev-shm-usage"),
+        *("host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "window-size=1300,1100"),
+        *(f"user-data-dir={folder}", *["no-sandbox"] * (os.geteuid() == 0)),
+    ):
+        options.add_argument(f"--{flag}")
+    options.ignore_local_proxy_environment_variables()
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+def test_the_console(lab, browser):
+    patient = WebDriverWait(browser, 60, 0.1, ignored_exceptions=[StaleElementReferenceException])
+
+    def see(text, selector="body"):
+        patient.until(lambda _: text in browser.find_element(By.CSS_SELECTOR, selector).text, text)
+
+    def click(xpath):
+        patient.until(lambda _: browser.find_element(By.XPATH, xpath).click() or True, xpath)
+
+    def enter(field, text):
+        box = patient.until(lambda _: browser.find_element(By.ID, field))
+        box.clear()
+        box.send_keys(text + "\n")
+
+    browser.get(lab.process("node3")["url"])
+    enter("token", "wrong")
+    see("unknown, expired or revoked")
+    enter("token", token(lab))
+    see("3 of 3")
+    click("//a[.='g']")
+    click("//button[.='good']")
+    see("varve restore g@20", "#answer")
+    click("//button[.='Pick the moment before']")
+    see("can be restored", "#answer")
+    enter("point", "2001-01-01T00:00:00Z")
+    see("nearest", "#answer")
+    click("//*[@class='timeline']")
+    patient.until(
+        lambda _: not browser.find_element(By.ID, "point").get_attribute("value").startswith("2001")
+    )
+
+    enter("point", HOSTILE)
+    see(HOSTILE, "#answer")
+    config = lab.process("node1")["config"]
+    lab.kill("node1")
+    Path(config).write_text(Path(config).read_text().replace("[node]", f'[node]\nzone = "{HOSTILE}"'))
+    lab.start("node1")
+    click("//a[.='Overview']")
+    see(HOSTILE)
+    click("//a[.='Audit log']")
+    see("create-group")
+    assert browser.title == "Varve" and not browser.find_elements(By.TAG_NAME, "img")
+    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+    click("//button[.='Log out']")
+    see("Log in")
+    browser.refresh()
+    see("Log in")
