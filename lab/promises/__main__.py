@@ -36,7 +36,7 @@ def run_here(args: argparse.Namespace) -> int:
     partitions = os.environ.get(IN_NAMESPACE) == "1"
     if partitions:
         run("ip", "link", "set", "lo", "up")
-    elif run("unshare", "--net", "true", expect=None).returncode == 0:
+    elif not args.no_partitions and run("unshare", "--net", "true", expect=None).returncode == 0:
         os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | {IN_NAMESPACE: "1"})
     else:
         print("No partitions: they need the right to make a network namespace.", file=sys.stderr)
@@ -94,6 +94,7 @@ def main() -> int:
         command.add_argument("--slack", type=float, default=1, help="multiplies each limit on a write's wait")
     here.add_argument("--faults", type=int, help="how many (one of each kind)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
+    here.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")
     watching.add_argument("uri", nargs="+", help="the NBD addresses of all the groups' volumes")
     watching.add_argument("--seconds", type=float, required=True)
