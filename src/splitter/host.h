@@ -12,6 +12,8 @@ struct Host {
   CopyThrottle throttle;
   Semaphore history_reads{2};  // Each reply takes megabytes.
 
+  std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
+
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,
                       std::function<Task<>(const VolumeRuns&)> use) {

@@ -4,6 +4,7 @@
 
 #include "base/defer.h"
 #include "base/units.h"
+#include "hosts/orders.h"
 
 namespace varve::splitter {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kVouchEvery = 400ms;
 constexpr Duration kCheckpointEvery = kNoteLasts / 3;
 constexpr Duration kReportEvery = 10s;
 constexpr Duration kPatience = 15s;
+constexpr Duration kStallInsideGap = 200ms;
 constexpr Duration kStopPatience = 3s;
 constexpr size_t kSessionsKept = 16;
 
@@ -108,6 +110,7 @@ Task<VolumeView> Protection::attach() {
   const Session last = view.state.session;
   if (session_ != Session{} && last != Session{} && !note_.is_ours(last))
     throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
+  if (view.state.attached && !note_.is_ours(last)) co_await refuse_to_fence_a_live_splitter();
   if (const Objection objection = object_to_log(note_, view, knows_last_write_))
     replica_.distrust(*objection);
 
@@ -128,6 +131,18 @@ Task<VolumeView> Protection::attach() {
   volume_ = view.id;
   session_ = next_session_;
   co_return view;
+}
+
+// A second start by mistake must not take a running application's volume away.
+Task<> Protection::refuse_to_fence_a_live_splitter() {
+  try {
+    co_await give_order(replica_.host.cluster, replica_.name.group, replica_.name.volume, {},
+                        kOrderPollLasts);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+    co_return;
+  }
+  throw Error(ErrorCode::kDenied, "another splitter is serving it: stop that one first");
 }
 
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
@@ -182,7 +197,8 @@ Task<> Protection::keep_copying() {
 
   co_await repeat("copying " + name, 1s, [&]() -> Task<> {
     while (true) {
-      while (!log_awaits_copy_ && admitted_ == ledger.generation()) co_await ledger.dirtied().wait();
+      while (!replica_.path.spell_in_log() || (!log_awaits_copy_ && admitted_ == ledger.generation()))
+        co_await ledger.dirtied().wait();
       log_awaits_copy_ = true;
       Scope reporting;
       reporting.spawn([&]() -> Task<> {
@@ -236,14 +252,19 @@ Task<> Protection::wait_until_mirrored() {
 
 Task<> Protection::watch_for_stalls() {
   for (std::optional<Instant> synced_for;; co_await sleep_for(kGlance)) {
+    Instant& group_alone = replica_.host.last_alone[replica_.name.group];
+    if (replica_.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = note_.max_stall ? replica_.path.waiting_since() : std::nullopt;
     if (!since || !note_.max_stall || replica_.path.failure()) continue;
+    // Once the group is inside a gap, a second stall would buy nothing.
+    const Duration limit =
+        std::min(*note_.max_stall, now() - group_alone < 1s ? kStallInsideGap : Duration::max());
     // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
-    if (now() - *since >= *note_.max_stall / 2 && std::exchange(synced_for, since) != since)
+    if (now() - *since >= limit / 2 && std::exchange(synced_for, since) != since)
       chores_.spawn(deliver(replica_.checkpoint(), Promise<>()));
-    if (now() - *since < *note_.max_stall) continue;
+    if (now() - *since < limit) continue;
     spdlog::warn("{}: a write has waited {}: going on alone, inside a gap", replica_.name.text(),
-                 format_duration(*note_.max_stall));
+                 format_duration(limit));
     note_acknowledged();
     replica_.path.go_alone();
     changed_.notify();

@@ -40,6 +40,7 @@ class Protection {
   Task<> live();
   Task<> join();
   Task<VolumeView> attach();
+  Task<> refuse_to_fence_a_live_splitter();
   bool admit_differences(const VolumeView& view);
   Task<> stay();
   Task<> vouch();

@@ -102,15 +102,21 @@ def test_a_primary_that_changed_behind_our_back_is_kept_and_copied(shared_lab, h
     assert (lab.restore(before) / "v.img").read_bytes()[: 3 * MiB] == b"old" * MiB
 
 
-def test_a_second_splitter_is_refused_the_same_files_and_fences_the_first_otherwise(shared_lab, folder):
+def test_a_second_splitter_is_refused_unless_the_first_is_silent(shared_lab, folder):
     lab, first = shared_lab, protect(shared_lab, "twice")
     other = shutil.copy(lab.primary("twice/v"), folder / "other.img")
-    for state, primary in ((folder / "state", lab.primary("twice/v")), (first.log.with_suffix(""), other)):
+    for state, primary, why in [
+        (folder / "state", lab.primary("twice/v"), "in use"),
+        (first.log.with_suffix(""), other, "in use"),
+        (folder / "state", other, "another splitter is serving"),
+    ]:
         command = ("protect", "--state", state, "--listen", f"unix:{folder}/s", f"twice/v={primary}")
-        assert "in use" in lab.varve(*command, config=lab.host_config, expect=1).stderr
+        assert why in lab.varve(*command, config=lab.host_config, expect=1).stderr
     assert run("qemu-io", "-f", "raw", "-c", "write 0 1", lab.primary("twice/v"), expect=1)
     os.replace(other, lab.primary("twice/v"))
+    first.pause()
     second = lab.protect("twice/v")
+    first.resume()
     assert first.process.wait(30) == 1
     assert "another splitter" in first.log.read_text()
     write(second, "twice/v", b"second")

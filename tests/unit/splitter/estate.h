@@ -74,7 +74,7 @@ class TestHost {
   void power_cut();
   void cut_off();
 
-  nbd::Export& volume() { return *running_->splitter.exports().begin()->second; }
+  nbd::Export& volume(const std::string& name = "g/v") { return *running_->splitter.exports().at(name); }
   Task<> wait_for_failure() { return running_->splitter.watch_for_failures(); }
 
   // A write or a zeroing of any length and alignment.
@@ -87,6 +87,7 @@ class TestHost {
 
   sim::SimDisk state;
   std::unique_ptr<sim::SimPrimary> primary;
+  std::unique_ptr<sim::SimPrimary> second_primary;  // Of g/w, if it is set.
   SplitterOptions options;
 
  private:

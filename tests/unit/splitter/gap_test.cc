@@ -33,6 +33,18 @@ TEST(Gap, OpensAfterMaxStallAndClosesByResendingOnlyWhatIsDirty) {
   });
 }
 
+TEST(Gap, AHostPaysTheStallOnceForAllOfAGroupsVolumes) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB);
+    co_await host.protect();
+    host.cut_off();
+    const Instant sent = now();
+    for (const char* name : {"g/v", "g/w"}) co_await host.volume(name).write(0, estate.noise(10));
+    EXPECT_LT(now() - sent, 2600ms);
+  });
+}
+
 TEST(Gap, DoesNotOpenForAShortStallOrAnIdleCut) {
   simulate_gap_group([](Estate& estate) -> Task<> {
     TestHost host(estate);

@@ -149,6 +149,7 @@ TEST(Restart, ACrashWhileTakingOverNeverRollsTheOtherPrimarysWritesOntoOurs) {
     const Bytes ours = second.primary->content();
     co_await first.protect();
     co_await first.scribble(30);
+    co_await first.stop();
     for (Duration life = 0ms; life < 25ms; life += 700us) {
       co_await race(second.start(), sleep_for(life));
       second.power_cut();
@@ -160,14 +161,21 @@ TEST(Restart, ACrashWhileTakingOverNeverRollsTheOtherPrimarysWritesOntoOurs) {
   });
 }
 
-TEST(Fencing, TheFirstSplitterStopsServingAndLeavesItsPrimaryAlone) {
+TEST(Fencing, ALiveSplitterIsKeptAndASilentOneIsFenced) {
   simulate([](Estate& estate) -> Task<> {
     TestHost first(estate);
     TestHost second(estate);
-    co_await first.protect();
+    sim::Process& process = estate.world.add_process("first");
+    const Promise<> started;
+    Scope starting;
+    process.enter([&] { starting.spawn(deliver(first.protect(), started)); });
+    co_await started.get();
     co_await first.scribble(10);
     const Bytes content = first.primary->content();
+    EXPECT_EQ(co_await failure_of(second.start()), ErrorCode::kDenied);
+    process.pause();
     co_await second.start();
+    process.resume();
     EXPECT_EQ(co_await failure_of(first.make(first.random_change())), ErrorCode::kFenced);
     EXPECT_THROW(first.volume().on_connect(), Error);
     EXPECT_EQ(co_await failure_of(first.wait_for_failure()), ErrorCode::kFailed);
