@@ -1,4 +1,3 @@
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "base/child.h"
@@ -39,15 +38,6 @@ Task<> run_in_shell(std::string command) {
     throw Error(ErrorCode::kFailed, "it exited with {}", code);
 }
 
-// Left to itself, malloc learns to serve even 31 MiB from its heap, and keeps several such holes there.
-void bound_the_heap() {
-  constexpr int kLargestInHeap = 3 * kMiB;
-  constexpr int kMostKeptFree = 16 * kMiB;
-  mallopt(M_MMAP_THRESHOLD, kLargestInHeap);  // NOLINT(concurrency-mt-unsafe)
-  mallopt(M_TRIM_THRESHOLD, kMostKeptFree);   // NOLINT(concurrency-mt-unsafe)
-  mallopt(M_ARENA_MAX, 2);                    // NOLINT(concurrency-mt-unsafe)
-}
-
 Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter& volumes) {
   co_await volumes.start();
   nbd::Server server(options.server, volumes.exports());
@@ -62,7 +52,6 @@ Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter&
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
-  bound_the_heap();
   const auto paths = parse_volumes(options.volumes);
   nbd::Server::check(options.server);
   splitter::SplitterOptions settings{

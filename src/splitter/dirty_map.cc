@@ -48,6 +48,11 @@ std::optional<Range> DirtyMap::next(uint64_t from) const {
   return Range::between(std::max(from, first * granule_), std::min(size_, end * granule_));
 }
 
+bool DirtyMap::touches(Range range) const {
+  const std::optional<Range> dirty = next(range.offset);
+  return dirty && dirty->offset < range.end();
+}
+
 DirtyMap::Stored DirtyMap::store() const {
   std::vector<uint8_t> bytes(bits_.num_blocks());
   boost::to_block_range(bits_, bytes.begin());

@@ -25,6 +25,7 @@ class DirtyMap {
   // The first dirty bytes at or after `from`. A long run comes in several parts.
   std::optional<Range> next(uint64_t from) const;
 
+  bool touches(Range range) const;
   bool any() const { return count_ > 0; }
   bool all() const { return count_ == granules(); }
   uint64_t dirty_bytes() const { return std::min(count_ * granule_, size_); }

@@ -23,10 +23,6 @@ constexpr size_t kMaxWriteOnLoop = 64 * kKiB;
 constexpr Duration kHeldUp = 1ms;
 constexpr Duration kTimeOffLoop = 1s;
 
-// File systems and partition tables change the start of a device whenever they are used.
-constexpr uint64_t kSampledHead = 256 * kKiB;
-constexpr uint64_t kSampledPages = 32;
-
 Timestamp to_time(statx_timestamp time) {
   return Timestamp(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
@@ -69,11 +65,11 @@ class FilePrimary : public Primary {
 
   Task<Stamp> stamp() override {
     return offload(Pool::kBlocking, [this, size = size()] {
-      if (!is_device_) return Stamp{.modified = to_time(inspect().stx_mtime)};
-      uint64_t sample = checksum(read_now({0, std::min(size, kSampledHead)}));
-      for (uint64_t page = 1; page <= kSampledPages && size >= kSampledHead; ++page)
-        sample = checksum(read_now({size / kSampledPages * page - kPage, kPage}), sample);
-      return Stamp{.sample = sample};
+      Stamp stamp;
+      if (!is_device_) stamp.modified = to_time(inspect().stx_mtime);
+      for (const Range& page : sampled_pages(size))
+        stamp.pages.push_back(checksum(file_.read(page.offset, page.length)));
+      return stamp;
     });
   }
 

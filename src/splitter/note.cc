@@ -35,8 +35,7 @@ Objection object_to_primary(const Note& note, const Primary& primary, const Stam
   if (note.size != primary.size() && note.resizing_to != primary.size())
     return "its primary was resized while no splitter ran";
   const bool written_late = stamp.modified && *stamp.modified > note.saved_at + 2 * kNoteLasts;
-  if (stamp != note.stamp && (note.stopped || written_late))
-    return "its primary was changed while no splitter ran";
+  if (stamp != note.stamp && (note.stopped || written_late)) return kChangedMeanwhile;
   return std::nullopt;
 }
 

@@ -49,6 +49,7 @@ Note open_note(const Bytes& sealed);
 
 // Each says why history cannot be taken for a mirror of this primary, or nothing if it can.
 using Objection = std::optional<std::string_view>;
+constexpr std::string_view kChangedMeanwhile = "its primary was changed while no splitter ran";
 Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp);
 
 // `knows_last_write` says that no write was acknowledged after `note.acknowledged`.

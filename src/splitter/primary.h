@@ -15,10 +15,13 @@ struct Edit {
   bool keep_allocated = false;
 };
 
+// Where superblocks lie, which change whenever a file system is mounted, and a few pages further on.
+std::vector<Range> sampled_pages(uint64_t size);
+
 // Evidence of whether a primary has been written to.
 struct Stamp {
   std::optional<Timestamp> modified;  // Of a file.
-  uint64_t sample = 0;                // Of a block device: a checksum of some of its blocks.
+  std::vector<uint64_t> pages;        // The checksum of each of sampled_pages().
   bool operator==(const Stamp&) const = default;
 };
 

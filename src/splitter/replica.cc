@@ -28,6 +28,11 @@ Task<> Replica::open() {
   Note& note = ledger.note();
   const Stamp stamp = co_await primary.stamp();
   written_since_checkpoint_ = stamp != note.stamp && !note.ahead;
+  const std::vector<Range> pages = sampled_pages(primary.size());
+  for (size_t i = 0; i < std::min(pages.size(), note.stamp.pages.size()) && !note.resizing_to; ++i) {
+    const bool written_alone = note.ahead && ledger.dirty().touches(pages[i]);
+    if (stamp.pages[i] != note.stamp.pages[i] && !written_alone) changed_pages_.push_back(pages[i]);
+  }
   if (const Objection objection = object_to_primary(note, primary, stamp)) {
     distrust(*objection);
     note.resizing_to.reset();
@@ -59,6 +64,7 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
                                     .at = view.position,
                                     .end = primary.size(),
                                     .ranges_only = note.ahead};
+    if (!co_await explains_changed_pages(request, patience)) co_return distrust(kChangedMeanwhile);
     if (view.state.last_write > note.synced.write) {
       co_await host.read_history(request, patience, [&](const VolumeRuns& changes) {
         for (const VolumeRun& run : changes.runs) changed += run.length;
@@ -70,10 +76,24 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     distrust(fmt::format("its last writes cannot be read back: {}", error.what()));
     co_return;
   }
-  if (changed == 0 && written_since_checkpoint_ && !note.resizing_to)
-    distrust("its primary was changed while no splitter ran");
+  if (changed == 0 && written_since_checkpoint_ && !note.resizing_to) distrust(kChangedMeanwhile);
   if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
   reconciled_ = true;
+}
+
+// A page that changed although the log has no write to it shows that someone else has used the primary.
+Task<bool> Replica::explains_changed_pages(ReadVolumeRequest changes, Duration patience) {
+  if (changed_pages_.empty()) co_return true;
+  changes.offset = changed_pages_.front().offset;
+  changes.end = changed_pages_.back().end();
+  changes.ranges_only = true;
+  co_await host.read_history(changes, patience, [this](const VolumeRuns& reply) -> Task<> {
+    for (const VolumeRun& run : reply.runs)
+      std::erase_if(changed_pages_,
+                    [&](Range page) { return !page.within({run.offset, run.length}).empty(); });
+    co_return;
+  });
+  co_return changed_pages_.empty();
 }
 
 Task<> Replica::roll_forward(const VolumeRuns& changes) {
@@ -81,8 +101,7 @@ Task<> Replica::roll_forward(const VolumeRuns& changes) {
   for (const VolumeRun& run : changes.runs) {
     const Range range{run.offset, run.length};
     // An inexact run may cover bytes that only the primary has.
-    const auto dirty = changes.exact ? std::nullopt : ledger.dirty().next(range.offset);
-    if (ledger.note().ahead || (dirty && dirty->offset < range.end())) {
+    if (ledger.note().ahead || (!changes.exact && ledger.dirty().touches(range))) {
       ledger.mark_dirty(range);
     } else {
       edits.push_back(edit_for(run));

@@ -39,10 +39,12 @@ class Replica {
   WritePath path;
 
  private:
+  Task<bool> explains_changed_pages(ReadVolumeRequest changes, Duration patience);
   Task<> roll_forward(const VolumeRuns& changes);
 
   bool reconciled_ = false;
   bool written_since_checkpoint_ = false;
+  std::vector<Range> changed_pages_;  // Sampled ones that differed from the note at the start.
   Semaphore checkpointing_{1};
 };
 

@@ -55,7 +55,9 @@ void SimPrimary::tamper(const Record& change, bool leaves_trace) {
 
 Task<splitter::Stamp> SimPrimary::stamp() {
   co_await delay();
-  co_return splitter::Stamp{.modified = cached_.modified};
+  splitter::Stamp stamp{.modified = cached_.modified};
+  for (const Range& page : splitter::sampled_pages(size())) stamp.pages.push_back(checksum(peek(page)));
+  co_return stamp;
 }
 
 Task<Bytes> SimPrimary::read(uint64_t offset, size_t length) {

@@ -97,6 +97,15 @@ Task<> changed_long_after_a_busy_crash(Estate& estate, TestHost& host) {
   host.primary->tamper(make_write(0, estate.noise(kMiB)));
 }
 
+// As on a block device, no time tells of it.
+Task<> mounted_after_a_busy_crash(Estate& estate, TestHost& host) {
+  co_await sleep_for(11s);
+  co_await host.volume().write(8 * kKiB, estate.noise(kMiB));
+  host.kill();
+  host.primary->tamper(make_write(kKiB, estate.noise(4)), false);
+  host.primary->tamper(make_write(kMiB, estate.noise(4)), false);
+}
+
 Task<> shrunk(Estate& /*estate*/, TestHost& host) {
   host.kill();
   host.primary->tamper(make_resize(kMiB));
@@ -137,8 +146,9 @@ Task<> protected_elsewhere_meanwhile(Estate& estate, TestHost& host) {
 
 INSTANTIATE_TEST_SUITE_P(Restart, Distrust,
                          testing::Values(changed_while_stopped, changed_after_an_idle_crash,
-                                         changed_long_after_a_busy_crash, shrunk, grown, another_file,
-                                         state_lost, state_damaged, protected_elsewhere_meanwhile));
+                                         changed_long_after_a_busy_crash, mounted_after_a_busy_crash, shrunk,
+                                         grown, another_file, state_lost, state_damaged,
+                                         protected_elsewhere_meanwhile));
 
 TEST(Restart, ACrashWhileTakingOverNeverRollsTheOtherPrimarysWritesOntoOurs) {
   simulate([](Estate& estate) -> Task<> {
