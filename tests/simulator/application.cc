@@ -47,7 +47,10 @@ Image Application::primary_content() const {
 bool Application::may_lapse() const {
   const bool is_gap_group = estate_.gap_groups.contains(group.name);
   const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.plan.harm == Harm::kBeyond);
-  return in_doubt || (is_gap_group && (stalled_ || estate_.host_restarted));
+  // After a crash, a file that seems to have been written long after the splitter's last note is copied
+  // again.
+  const bool seems_tampered = estate_.host_clock_jumped && estate_.host_restarted;
+  return in_doubt || seems_tampered || (is_gap_group && (stalled_ || estate_.host_restarted));
 }
 
 void Application::power_cut() {

@@ -176,9 +176,12 @@ Task<> Auditor::audit_cluster() {
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
     const bool is_well = status && status->state.is_protected() && !status->degraded &&
                          status->state.volumes.size() == volumes_.size();
-    if (is_well) {
+    if (is_well && co_await wait_until_shipped(20s)) {
+      // A splitter that is still alone reports its gap only later.
+      const auto later =
+          co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
       final_ = status->state;
-      if (co_await wait_until_shipped(20s)) break;
+      if (later && later->state.gaps == final_.gaps) break;
     }
     require(now() < deadline, "with no fault left, {} is not {}", group_.name,
             !status            ? "led"

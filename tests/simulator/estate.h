@@ -81,6 +81,7 @@ struct Estate {
   // What has happened so far that can excuse a gap, or a lost pin.
   bool disk_harmed = false;
   bool host_restarted = false;
+  bool host_clock_jumped = false;
   bool etcd_upset = false;
   std::set<std::string> gap_groups;
 

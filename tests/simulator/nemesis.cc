@@ -204,6 +204,7 @@ Task<> Nemesis::jump_clock() {
   Machine& machine = any_machine();
   const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
+  if (machine.name().starts_with("host") && std::chrono::abs(jump) > 30s) estate_.host_clock_jumped = true;
   machine.process.shift_wall_clock(jump);
   co_await linger();
   spdlog::info("FAULT ENDS: the clock of {} jumps back", machine.name());
