@@ -26,15 +26,26 @@ Task<Scan> scan_data(const View& view, BlockCache& cache, SpotRange range) {
   co_return scan;
 }
 
-// Where the bytes of `stale` are now.
-Task<Extents> find_again(const View& view, BlockCache& cache, Extents stale) {
+// Where the bytes of `stale` are now. A write in the journals is one extent, but shipping finds the zeros
+// in it, and those go to `zeros`.
+Task<Extents> find_again(const View& view, BlockCache& cache, Extents stale, std::vector<Filled>& zeros) {
   Extents found;
   std::ranges::sort(stale, {}, &Extent::first);
-  co_await parallel_for(stale.size(), kLookupsInFlight, [&](size_t i) {
-    return view.scan_all(cache, stale[i].range(), [&](Extents extents) -> Task<> {
-      std::ranges::remove_copy_if(extents, std::back_inserter(found), &Extent::is_zeros);
+  co_await parallel_for(stale.size(), kLookupsInFlight, [&](size_t i) -> Task<> {
+    Spot at = stale[i].first();
+    const auto skip_to = [&](Spot next) {
+      if (at < next) zeros.push_back({at, Bytes(std::vector<uint8_t>(next.offset - at.offset))});
+    };
+    co_await view.scan_all(cache, stale[i].range(), [&](Extents extents) -> Task<> {
+      for (const Extent& extent : extents) {
+        if (extent.is_zeros()) continue;
+        skip_to(extent.first());
+        at = extent.limit();
+        found.push_back(extent);
+      }
       co_return;
     });
+    skip_to(stale[i].limit());
   });
   co_return found;
 }
@@ -90,8 +101,9 @@ Task<std::vector<Filled>> Moment::fetch(Extents extents) {
   }
   std::vector<Filled> filled;
   co_await retry([&](const Opened& opened) -> Task<> {
-    const Extents found = co_await find_again(opened.view, source_.archive().blocks, extents);
-    filled = co_await fetch_once(found);
+    filled.clear();
+    const Extents found = co_await find_again(opened.view, source_.archive().blocks, extents, filled);
+    std::ranges::move(co_await fetch_once(found), std::back_inserter(filled));
   });
   co_return filled;
 }

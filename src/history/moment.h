@@ -31,7 +31,7 @@ class Moment {
   Task<Scan> scan(SpotRange range);
   Task<> scan_all(SpotRange range, std::function<Task<>(Extents)> use);
 
-  // Covers all but the zeros of extents from scan(), in any order. Ask for many at once.
+  // Every byte of extents from scan(), in parts and in any order. Ask for many at once.
   Task<std::vector<Filled>> fetch(Extents extents);
 
   // A range inside a volume.

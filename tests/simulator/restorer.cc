@@ -9,7 +9,7 @@ namespace varve::sim {
 namespace {
 
 constexpr size_t kReaderMemory = 8 * kMiB;
-constexpr uint8_t kJunk = 0;
+constexpr uint8_t kJunk = 0xee;
 
 // It starts out full of junk, so that a range that a restore leaves out shows.
 class MemoryTarget : public RestoreTarget {

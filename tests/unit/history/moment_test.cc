@@ -21,6 +21,7 @@ TEST(Moment, FollowsItsTailIntoTheStore) {
     co_await host.scribble(100);
     co_await estate.ship();
     co_await host.scribble(100);
+    co_await host.make(make_write(0, flatten({estate.noise(kKiB), Bytes(std::vector<uint8_t>(kMiB))})));
     const Bytes expected = host.primary->content();
     TestReader reader(estate);
     const auto moment = co_await reader.open(Latest{});
@@ -29,8 +30,13 @@ TEST(Moment, FollowsItsTailIntoTheStore) {
     co_await estate.ship();
     co_await sleep_for(5s);
     EXPECT_TRUE(co_await read_whole(*moment) == expected);
-    for (const Filled& part : co_await moment->fetch(found_in_journals.extents))
+    uint64_t missing = 0;
+    for (const Extent& extent : found_in_journals.extents) missing += extent.length;
+    for (const Filled& part : co_await moment->fetch(found_in_journals.extents)) {
       EXPECT_TRUE(part.content == expected.slice(part.spot.offset, part.content.size()));
+      missing -= part.content.size();
+    }
+    EXPECT_EQ(missing, 0);
   });
 }
 
