@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "index/messages.h"
-#include "index/recent_hooks.h"
+#include <algorithm>
+
+#include "index/rebuild.h"
+#include "index/shard.h"
 
 namespace varve {
 namespace {
@@ -12,56 +14,99 @@ constexpr Duration kPatience = 500ms;
 constexpr Duration kRestAfterFailure = 5s;
 constexpr size_t kParallelCalls = 128;
 
+constexpr Duration kLongestWait = 8s;
+constexpr Duration kPollPause = 250ms;
+constexpr Duration kRestAfterVainWait = 60s;
+
+// Rendezvous hashing: a node that comes or goes moves only its own share.
+class Owners {
+ public:
+  Owners(Directory& directory, const NodeName& self) {
+    for (const auto& [name, info] : directory.nodes().all()) names_.push_back(name);
+    if (names_.empty()) names_.push_back(self);
+    for (const NodeName& name : names_) seeds_.push_back(checksum(as_view(name)));
+  }
+
+  size_t size() const { return names_.size(); }
+  const NodeName& name(size_t index) const { return names_[index]; }
+
+  size_t of(Hook hook) const {
+    const auto score = [&](uint64_t seed) {
+      const uint64_t mixed = (hook ^ seed) * 0x9e3779b97f4a7c15;
+      return (mixed ^ mixed >> 32) * 0xd6e8feb86659fd93;
+    };
+    return std::ranges::max_element(seeds_, {}, score) - seeds_.begin();
+  }
+
+ private:
+  std::vector<NodeName> names_;
+  std::vector<uint64_t> seeds_;
+};
+
 }  // namespace
 
 class ClusterIndex::Parts {
  public:
-  Parts(NodeName self, Directory& directory, RpcClient& client, RpcServer& server, size_t memory)
-      : self_(std::move(self)), directory_(directory), client_(client), recent_(memory / 128) {
-    server.handle<FindHooksRequest>({Role::kNode},
-                                    [this](auto, auto request) { return serve(std::move(request)); });
-    server.handle<AddHooksRequest>({Role::kNode},
-                                   [this](auto, auto request) { return serve(std::move(request)); });
+  Parts(NodeName self, Directory& directory, RpcClient& client, RpcServer& server, Disk& disk, Bucket bucket,
+        size_t memory)
+      : self_(std::move(self)),
+        directory_(directory),
+        client_(client),
+        shard_(disk, memory / 128, memory - memory / 128) {
+    const auto serve = [this](const Identity&, auto request) { return shard_.serve(std::move(request)); };
+    server.handle<FindHooksRequest>({Role::kNode}, serve);
+    server.handle<AddHooksRequest>({Role::kNode}, serve);
+    tasks_.spawn(load_or_rebuild(shard_.sampled(), disk, bucket, [this]() -> Task<HookFilter> {
+      co_await directory_.wait_until_loaded();
+      co_return [this, owners = Owners(directory_, self_)](Hook hook) {
+        return owners.name(owners.of(hook)) == self_;
+      };
+    }));
   }
 
-  Task<std::vector<FrameId>> find(std::vector<Hook> hooks) {
-    const std::vector<NodeName> nodes = members();
-    std::vector<FindHooksRequest> requests(nodes.size());
-    for (const Hook hook : hooks) requests[(hook >> 10) % nodes.size()].hooks.push_back(hook);
-    std::vector<FrameId> found;
-    co_await parallel_for(nodes.size(), kParallelCalls, [&](size_t i) -> Task<> {
-      if (requests[i].hooks.empty()) co_return;
-      const auto frames = co_await ask(nodes[i], std::move(requests[i]));
-      found.insert(found.end(), frames.begin(), frames.end());
-    });
-    co_return found;
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks) {
+    const Ticket ticket{runtime().wall_time(), checksum(as_view(self_))};
+    const size_t worth_waiting = 1 + std::ranges::count_if(hooks, is_sampled) / 16;
+    const Instant deadline = now() + kLongestWait;
+    while (true) {
+      FoundHooks found = co_await ask_all(hooks, ticket);
+      if (found.claimed < worth_waiting || now() < no_waiting_until_) co_return std::move(found.hits);
+      if (now() >= deadline) no_waiting_until_ = now() + kRestAfterVainWait;
+      co_await sleep_for(kPollPause);
+    }
   }
 
   Task<> add(PackId pack, PackHooks hooks) {
-    const std::vector<NodeName> nodes = members();
-    std::vector<AddHooksRequest> requests(nodes.size(), {pack});
+    const Owners owners(directory_, self_);
+    std::vector<AddHooksRequest> requests(owners.size(), {pack});
     for (size_t frame = 0; frame < hooks.size(); ++frame) {
-      for (const Hook hook : hooks[frame]) {
-        requests[(hook >> 10) % nodes.size()].entries.push_back({hook, static_cast<uint8_t>(frame)});
-      }
+      for (const Hook hook : hooks[frame])
+        requests[owners.of(hook)].entries.push_back({hook, static_cast<uint8_t>(frame)});
     }
-    co_await parallel_for(nodes.size(), kParallelCalls, [&](size_t i) -> Task<> {
-      if (!requests[i].entries.empty()) co_await ask(nodes[i], std::move(requests[i]));
+    co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
+      if (!requests[i].entries.empty()) co_await ask(owners.name(i), std::move(requests[i]));
     });
   }
 
  private:
-  std::vector<NodeName> members() const {
-    std::vector<NodeName> nodes;
-    for (const auto& [name, info] : directory_.nodes().all()) nodes.push_back(name);
-    if (nodes.empty()) nodes.push_back(self_);
-    return nodes;
+  Task<FoundHooks> ask_all(std::span<const Hook> hooks, Ticket ticket) {
+    const Owners owners(directory_, self_);
+    std::vector<FindHooksRequest> requests(owners.size(), {.ticket = ticket});
+    for (const Hook hook : hooks) requests[owners.of(hook)].hooks.push_back(hook);
+    FoundHooks all;
+    co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
+      if (requests[i].hooks.empty()) co_return;
+      const FoundHooks some = co_await ask(owners.name(i), std::move(requests[i]));
+      all.hits.insert(all.hits.end(), some.hits.begin(), some.hits.end());
+      all.claimed += some.claimed;
+    });
+    co_return all;
   }
 
   // A shard that fails knows nothing, and is left alone for a while.
   template <class Request>
   Task<typename Request::Reply> ask(NodeName node, Request request) {
-    if (node == self_) co_return co_await serve(std::move(request));
+    if (node == self_) co_return co_await shard_.serve(std::move(request));
     try {
       if (now() >= resting_until_[node]) {
         co_return co_await client_.call(directory_.address_of(node), std::move(request), kPatience);
@@ -73,35 +118,23 @@ class ClusterIndex::Parts {
     co_return typename Request::Reply{};
   }
 
-  Task<std::vector<FrameId>> serve(FindHooksRequest request) {
-    std::vector<FrameId> found;
-    for (const Hook hook : request.hooks) {
-      if (const auto frame = recent_.find(hook)) found.push_back(*frame);
-    }
-    co_return found;
-  }
-
-  Task<Done> serve(AddHooksRequest request) {
-    for (const HookEntry& entry : request.entries) recent_.add(entry.hook, {request.pack, entry.frame});
-    co_return Done{};
-  }
-
   NodeName self_;
   Directory& directory_;
   RpcClient& client_;
-  RecentHooks recent_;
+  Shard shard_;
   std::map<NodeName, Instant> resting_until_;
+  Instant no_waiting_until_;
+  Scope tasks_;
 };
 
 ClusterIndex::ClusterIndex(NodeName self, Directory& directory, RpcClient& client, RpcServer& server,
-                           Disk& /*disk*/, ObjectStore& /*store*/, const Key& /*key*/, size_t memory)
-    : parts_(std::make_unique<Parts>(std::move(self), directory, client, server, memory)) {}
+                           Disk& disk, ObjectStore& store, const Key& key, size_t memory)
+    : parts_(std::make_unique<Parts>(std::move(self), directory, client, server, disk, Bucket{store, key},
+                                     memory)) {}
 
 ClusterIndex::~ClusterIndex() = default;
 
-Task<std::vector<FrameId>> ClusterIndex::find(std::vector<Hook> hooks) {
-  return parts_->find(std::move(hooks));
-}
+Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks) { return parts_->find(std::move(hooks)); }
 Task<> ClusterIndex::add(PackId pack, PackHooks hooks) { return parts_->add(pack, std::move(hooks)); }
 
 }  // namespace varve

@@ -1,4 +1,6 @@
 // A node's part of the index: it serves one shard, and asks the others' shards.
+//
+// If another node is just storing much of the same data, find() waits a few seconds for its pack.
 #pragma once
 
 #include <memory>
@@ -15,12 +17,12 @@ namespace varve {
 class ClusterIndex : public Index {
  public:
   // Registers its handlers. `disk` is a directory of its own. The shard loads in the background, and is
-  // rebuilt from the store if it is lost. `memory` is a limit: the shard takes 40 MB for each TB it knows.
+  // rebuilt from the store if it is lost. `memory` is a limit: the shard takes 35 MB for each TB it knows.
   ClusterIndex(NodeName self, Directory& directory, RpcClient& client, RpcServer& server, Disk& disk,
                ObjectStore& store, const Key& key, size_t memory = 4 * kGiB);
   ~ClusterIndex() override;
 
-  Task<std::vector<FrameId>> find(std::vector<Hook> hooks) override;
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks) override;
   Task<> add(PackId pack, PackHooks hooks) override;
 
  private:

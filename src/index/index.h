@@ -3,17 +3,20 @@
 
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 #include "base/task.h"
 
 namespace varve {
 
-// The key of one anchor in 128, so about one for every 32 KiB.
+// The key of one anchor in 128.
 using Hook = uint64_t;
 constexpr bool is_hook(uint64_t anchor_key) { return anchor_key % 128 == 0; }
+constexpr uint32_t kBytesPerHook = 38 * kKiB;
 
 // One hook in 8 is stored with its pack, and remembered for good. The others are remembered while recent.
 constexpr bool is_sampled(Hook hook) { return hook % 1024 == 0; }
+constexpr uint32_t kBytesPerSampledHook = 8 * kBytesPerHook;
 
 struct FrameId {
   PackId pack;
@@ -21,16 +24,21 @@ struct FrameId {
   auto operator<=>(const FrameId&) const = default;
 };
 
+struct Hit {
+  FrameId frame;
+  uint32_t bytes = 0;  // How much shared data it stands for, on average.
+};
+
 // The hooks of each frame of a pack.
 using PackHooks = std::vector<std::vector<Hook>>;
 
-// No call throws, or waits for long.
+// No call throws, or takes more than a few seconds.
 class Index {
  public:
   virtual ~Index() = default;
 
-  // One frame for each hook that is known, in any order.
-  virtual Task<std::vector<FrameId>> find(std::vector<Hook> hooks) = 0;
+  // A hit for each hook that is known, in any order. The caller is taken to be about to store the rest.
+  virtual Task<std::vector<Hit>> find(std::vector<Hook> hooks) = 0;
 
   virtual Task<> add(PackId pack, PackHooks hooks) = 0;
 };

@@ -130,6 +130,7 @@ Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32
       recent.note(kind - kFirstResume, step);
     }
     frame.steps.push_back(step);
+    frame.add_signposts();
   }
   require(frame.length() == length && literals_used == frame.literals.size());
   return frame;

@@ -38,15 +38,29 @@ struct Frame {
   ByteView literals;
   std::shared_ptr<const void> literals_owner;
 
-  uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
-  size_t memory() const { return literals.size() + steps.capacity() * sizeof(Step); }
+  // The step at every kSignpostGap bytes, which spares a read most of its search. See add_signposts().
+  static constexpr uint32_t kSignpostGap = 4096;
+  std::vector<uint32_t> signposts;
 
-  // Calls `visit` with each step of a range inside the frame, cut to that range, until it returns false.
+  uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
+  size_t memory() const {
+    return literals.size() + steps.capacity() * sizeof(Step) + signposts.capacity() * sizeof(uint32_t);
+  }
+
+  // Call it whenever the last step is new or has grown.
+  void add_signposts() {
+    while (signposts.size() * kSignpostGap < length()) signposts.push_back(steps.size() - 1);
+  }
+
+  // Calls `visit` with each step of a range, cut to that range, until it returns false. The range must
+  // lie inside the frame, and not be empty.
   template <class Visit>
   bool for_each_step(uint32_t offset, uint32_t size, Visit visit) const {
     const uint32_t end = offset + size;
-    for (auto next = std::ranges::upper_bound(steps, offset, {}, &Step::end); offset < end; ++next) {
-      Step step = *next;
+    size_t next = signposts[offset / kSignpostGap];
+    while (steps[next].end() <= offset) ++next;
+    for (; offset < end; ++next) {
+      Step step = steps[next];
       step.from += offset - step.start;
       step.length = std::min(step.end(), end) - offset;
       step.start = offset;

@@ -14,7 +14,8 @@ namespace varve {
 
 constexpr size_t kMaxFramesInPack = 256;
 
-inline std::string pack_key(PackId pack) { return fmt::format("packs/{}", pack); }
+constexpr std::string_view kPackPrefix = "packs/";
+inline std::string pack_key(PackId pack) { return fmt::format("{}{}", kPackPrefix, pack); }
 std::optional<PackId> parse_pack_key(std::string_view key);
 
 struct SealedFrame {

@@ -42,7 +42,8 @@ void Batch::scan(size_t share) {
     part.piece.checksum = piece_checksum(content);
     for (size_t at = 0; at < content.size(); at += kMaxBlock) {
       const ByteView block = content.subspan(at, std::min<size_t>(kMaxBlock, content.size() - at));
-      part.blocks.push_back({volume_key(write), write.offset + part.offset + at, block, find_anchors(block)});
+      part.blocks.push_back({volume_key(write), write.offset + part.offset + at, block, find_anchors(block),
+                             !write.is_refresh});
     }
   }
 }
@@ -52,7 +53,7 @@ std::vector<Hook> Batch::hooks() const {
   for (const Part& part : parts_) {
     for (const Block& block : part.blocks) {
       for (const Anchor& anchor : block.anchors) {
-        if (is_hook(anchor.key)) hooks.push_back(anchor.key);
+        if (is_hook(anchor.key) && block.may_copy) hooks.push_back(anchor.key);
       }
     }
   }

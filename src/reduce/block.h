@@ -15,6 +15,7 @@ struct Block {
   uint64_t address = 0;
   ByteView content;
   std::vector<Anchor> anchors;
+  bool may_copy = true;
 };
 
 }  // namespace varve

@@ -17,8 +17,12 @@ constexpr size_t kParallelFetches = 64;
 constexpr size_t kParallelOpens = 4;
 constexpr size_t kTailMemory = 16 * kMiB;
 
-// A frame is fetched if that moves at most so many bytes down for each that it is likely to save.
-constexpr size_t kMaxFetchedPerShared = 8;
+// For guessing the memory of a frame.
+constexpr size_t kUsualExpansion = 4;
+constexpr size_t kUsualFrame = 4 * kMiB;
+
+// A frame is fetched if it takes at most so many bytes for each that it is likely to save.
+constexpr size_t kMaxFetchedPerShared = 16;
 
 // Only the literals can be read without the bases, so every copy becomes one whose base is gone.
 Borrowed open_literals(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
@@ -45,8 +49,9 @@ class Borrower {
         co_await tails_.get(id.pack, [&] { return fetch_tail(bucket_, id.pack, Urgency::kData); });
     if (id.frame >= tail->directory.frames.size()) co_return;
     const FrameEntry& entry = tail->directory.frames[id.frame];
-    if (spent_ >= budget_ || entry.stored.length > shared * kMaxFetchedPerShared) co_return;
-    const size_t expected = std::min(entry.content.length, 4 * entry.stored.length);
+    const size_t expected =
+        std::min({entry.content.length, kUsualExpansion * entry.stored.length, kUsualFrame});
+    if (spent_ >= budget_ || expected > shared * kMaxFetchedPerShared) co_return;
     spent_ += expected;
     std::optional<Bytes> stored = tail->find(entry.stored);
     if (!stored) stored = co_await fetch_range(bucket_, id.pack, entry.stored, Urgency::kData);
@@ -71,6 +76,23 @@ class Borrower {
 };
 
 }  // namespace
+
+Evidence weigh(std::span<const Hit> hits) {
+  Evidence evidence;
+  Evidence of_old_frames;
+  for (const Hit& hit : hits) {
+    evidence[hit.frame] += hit.bytes;
+    if (hit.bytes > kBytesPerHook) of_old_frames[hit.frame] += hit.bytes;
+  }
+  for (const auto& [id, shared] : of_old_frames) {
+    if (shared < 2 * size_t{kBytesPerSampledHook}) continue;
+    for (const int next : {id.frame - 1, id.frame + 1}) {
+      if (std::in_range<uint8_t>(next))
+        evidence[{id.pack, static_cast<uint8_t>(next)}] += kBytesPerSampledHook;
+    }
+  }
+  return evidence;
+}
 
 Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget) {
   std::vector<std::pair<FrameId, size_t>> ranked(evidence.begin(), evidence.end());

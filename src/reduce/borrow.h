@@ -17,6 +17,9 @@ struct Borrowed {
 // For each frame, about how many bytes a batch shares with it.
 using Evidence = std::map<FrameId, size_t>;
 
+// Old frames have few hooks and some have none, so the neighbours of their hits count too.
+Evidence weigh(std::span<const Hit> hits);
+
 // Fetches the frames that are worth it, best first, up to about `budget` bytes of memory. Leaves out those
 // that are slow, missing or damaged.
 Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxSteps = 256 * 1024;
 constexpr size_t kMaxBases = 16 * 1024;
+constexpr size_t kWorthAMapping = kMiB;
 constexpr size_t kShortestCopy = 12;
 constexpr size_t kShortestZeros = 64;
 constexpr size_t kZeroProbe = 256;
@@ -23,10 +24,13 @@ uint32_t size32(ByteView content) { return static_cast<uint32_t>(content.size())
 }  // namespace
 
 FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, size_t literal_limit)
-    : cache_(cache), matcher_(cache), literal_limit_(literal_limit), literals_(literal_limit + kMaxPiece) {
+    : cache_(cache),
+      matcher_(cache),
+      literal_limit_(literal_limit),
+      literals_(std::make_shared<HugeBuffer>(literal_limit + kMaxPiece)) {
   built_->id = id;
   built_->offset = offset;
-  built_->frame.literals_owner = std::make_shared<Buffer>(literals_);
+  built_->frame.literals_owner = literals_;
   cache_.add(built_);
   sources_[built_.get()] = Step::kSelf;
 }
@@ -48,17 +52,18 @@ void FrameBuilder::append(Step step) {
       last.length += step.length;
       last.trips = std::max(last.trips, step.trips);
       last.copies = std::max(last.copies, step.copies);
-      return;
+      return built_->frame.add_signposts();
     }
   }
   steps.push_back(step);
+  built_->frame.add_signposts();
 }
 
 void FrameBuilder::add_literal(ByteView content) {
   if (content.empty()) return;
   const uint32_t used = size32(built_->frame.literals);
-  std::memcpy(literals_.data() + used, content.data(), content.size());
-  built_->frame.literals = {literals_.data(), used + content.size()};
+  std::memcpy(literals_->data() + used, content.data(), content.size());
+  built_->frame.literals = {literals_->data(), used + content.size()};
   append({.length = size32(content), .from = used});
 }
 
@@ -164,7 +169,9 @@ void FrameBuilder::add(const Block& block) {
 
 BuiltFrame FrameBuilder::finish() {
   Frame& frame = built_->frame;
-  if (frame.literals.size() < literal_limit_) {
+  if (frame.literals.size() >= kWorthAMapping) {
+    literals_->shrink(frame.literals.size());
+  } else {
     const auto tight = std::make_shared<Bytes>(Bytes::copy_of(frame.literals));
     frame.literals = *tight;
     frame.literals_owner = tight;

@@ -37,7 +37,7 @@ class FrameBuilder {
   FrameCache& cache_;
   Matcher matcher_;
   size_t literal_limit_;
-  Buffer literals_;
+  std::shared_ptr<HugeBuffer> literals_;
   std::shared_ptr<CachedFrame> built_ = std::make_shared<CachedFrame>();
   std::vector<PackRange> bases_;
   std::vector<Hook> hooks_;

@@ -18,7 +18,9 @@ const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
 
 }  // namespace
 
-PlaceTable::PlaceTable(size_t memory) : entries_(memory / sizeof(Entry) + 1) {}
+PlaceTable::PlaceTable(size_t memory)
+    : memory_(memory + sizeof(Entry)),
+      entries_(reinterpret_cast<Entry*>(memory_.data()), memory / sizeof(Entry) + 1) {}
 
 void PlaceTable::put(uint64_t key, Place place) {
   entries_[index(key)] = {place.frame->self.slot, check(key), place.offset};

@@ -13,6 +13,7 @@
 #include "index/index.h"
 #include "pack/frame.h"
 #include "pack/pack_range.h"
+#include "reduce/huge_buffer.h"
 
 namespace varve {
 
@@ -64,7 +65,8 @@ class PlaceTable {
   size_t index(uint64_t key) const { return (key >> 32) * entries_.size() >> 32; }
   static uint16_t check(uint64_t key) { return static_cast<uint16_t>(key >> 16) | 1; }
 
-  std::vector<Entry> entries_;
+  HugeBuffer memory_;
+  std::span<Entry> entries_;
 };
 
 class FrameCache {

@@ -1,4 +1,7 @@
-// Finds the chunks of a block that cached frames already hold. Every match has been compared byte by byte.
+// Finds the ranges of a block that cached frames already hold. Every match has been compared byte by byte.
+//
+// Three clues each suggest a way to lay the block over a frame: the last version of its address, the end of
+// the block before, and its anchors. Each such alignment gives runs of equal bytes, and the best are kept.
 #pragma once
 
 #include <array>
@@ -13,6 +16,7 @@ struct Match {
   uint32_t begin = 0;
   uint32_t end = 0;
   Place origin;  // Where the block's first byte would lie, were the match that long.
+  uint32_t size() const { return end - begin; }
 };
 
 class Matcher {
@@ -26,12 +30,29 @@ class Matcher {
   void remember(const Block& block, Place place);
 
  private:
-  bool try_chunk(ByteView content, Match chunk);
+  struct Alignment {
+    Match compared;
+    size_t first_run = 0;
+    size_t last_run = 0;
+    uint32_t worth = 0;
+  };
+
+  void try_previous_versions(const Block& block);
+  void try_anchors(const Block& block);
+  void align(ByteView content, Place origin, uint32_t at, uint32_t hopeful_until);
+  bool compare(ByteView content, Match window, Match& good);
+  void keep_runs(ByteView content, Alignment alignment);
+  void take(ByteView content, const Alignment& alignment);
 
   FrameCache& cache_;
+
+  std::vector<Match> runs_;
+  std::vector<Alignment> alignments_;
+  std::vector<Match> covered_;
   std::vector<Match> chosen_;
+  std::vector<Match> gained_;
   Place carried_;  // Continues the last block's last match.
-  std::array<uint8_t, kMaxBlock> scratch_{};
+  std::array<uint8_t, 4096> scratch_{};
 };
 
 }  // namespace varve

@@ -5,15 +5,17 @@
 #include "pack/pack_file.h"
 #include "reduce/batch.h"
 #include "reduce/borrow.h"
+#include "reduce/effort.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kFrameSize = 256 * kKiB;
-constexpr int kLevel = 3;
+// Frames aim at this size in the store, so that a small read fetches little, and within these of literals.
+constexpr double kStoredFrameSize = 1.25 * kMiB;
+constexpr size_t kSmallestFrame = kMiB;
+constexpr size_t kLargestFrame = 4 * kMiB;
 constexpr size_t kParallelJobs = 8;
 constexpr size_t kMaxAnnouncements = 64;
-constexpr size_t kBytesPerHook = 32 * kKiB;
 
 }  // namespace
 
@@ -21,9 +23,13 @@ constexpr size_t kBytesPerHook = 32 * kKiB;
 class Reducer::Pipeline {
  public:
   Pipeline(Bucket bucket, Index* index, ReducerOptions options)
-      : bucket_(bucket), index_(index), options_(std::move(options)), cache_(options_.cache_size) {}
+      : bucket_(bucket),
+        index_(index),
+        options_(std::move(options)),
+        cache_(options_.cache_size),
+        dial_(options_.effort) {}
 
-  Task<Reduced> reduce(std::vector<HostWrite> writes) {
+  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
     Call call;
     std::vector<std::vector<BuiltFrame>> packs;
     Reduced reduced;
@@ -49,7 +55,9 @@ class Reducer::Pipeline {
     }
     for (const std::vector<BuiltFrame>& frames : packs)
       reduced.packs.push_back({frames.front().cached->id.pack});
-    co_await parallel_for(packs.size(), packs.size() + 1,
+    dial_.begin(now());
+    const Defer end([&] { dial_.end(now(), lag); });
+    co_await parallel_for(packs.size(), packs.size(),
                           [&](size_t i) { return seal(packs[i], reduced.packs[i]); });
     for (const PackId own : std::exchange(call.unreturned, {})) reduced.leans_on.erase(own);
     co_return reduced;
@@ -81,8 +89,7 @@ class Reducer::Pipeline {
   Task<std::vector<Borrowed>> borrow_for(const Batch& batch) {
     if (index_ == nullptr) co_return std::vector<Borrowed>();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
-    Evidence evidence;
-    for (const FrameId frame : co_await index_->find(std::move(hooks))) evidence[frame] += kBytesPerHook;
+    Evidence evidence = weigh(co_await index_->find(std::move(hooks)));
     while (matching_ && !evidence.empty()) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
       return cache_.holds(entry.first) || options_.is_condemned(entry.first.pack);
@@ -105,8 +112,9 @@ class Reducer::Pipeline {
     std::vector<std::vector<BuiltFrame>> packs;
     while (!batch.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
+      const size_t frame_size = frame_size_;
       packs.push_back(co_await offload(
-          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, kFrameSize, reduced.leans_on); }));
+          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, frame_size, reduced.leans_on); }));
     }
     reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
     co_return packs;
@@ -115,18 +123,27 @@ class Reducer::Pipeline {
   Task<> seal(std::vector<BuiltFrame>& frames, NewPack& pack) {
     std::vector<SealedFrame> sealed(frames.size());
     PackHooks hooks(frames.size());
+    size_t literals = 0;
     co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) -> Task<> {
       const auto turn = co_await sealing_.acquire();
+      const int effort = dial_.effort();
+      literals += frames[i].cached->frame.literals.size();
       co_await offload(Pool::kCompute, [&] {
         BuiltFrame built = std::move(frames[i]);
         const PackRange content = built.cached->content();
+        const Frame& frame = built.cached->frame;
         sealed[i] = {content, std::move(built.bases),
-                     seal_frame(bucket_.key, content, built.cached->frame, kLevel)};
+                     seal_frame(bucket_.key, content, frame, level_for(effort, frame.literals))};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
         hooks[i] = std::move(built.hooks);
       });
     });
     pack.content = co_await offload(Pool::kCompute, [&] { return assemble_pack(bucket_.key, sealed); });
+    if (literals >= kSmallestFrame) {
+      const double ratio = static_cast<double>(literals) / static_cast<double>(size_of(pack.content));
+      frame_size_ =
+          std::min(std::max(static_cast<size_t>(ratio * kStoredFrameSize), kSmallestFrame), kLargestFrame);
+    }
     if (index_ != nullptr) unannounced_[pack.id] = std::move(hooks);
   }
 
@@ -134,6 +151,8 @@ class Reducer::Pipeline {
   Index* index_;
   ReducerOptions options_;
   FrameCache cache_;  // The loop may touch it only while no batch is matching.
+  EffortDial dial_;
+  size_t frame_size_ = kLargestFrame;
   bool matching_ = false;
   std::vector<PackId> to_forget_;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
@@ -148,8 +167,8 @@ Reducer::Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOption
 
 Reducer::~Reducer() = default;
 
-Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration /*lag*/) {
-  return pipeline_->reduce(std::move(writes));
+Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag) {
+  return pipeline_->reduce(std::move(writes), lag);
 }
 
 void Reducer::committed(PackId pack) { pipeline_->committed(pack); }

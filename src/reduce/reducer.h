@@ -18,6 +18,7 @@ struct HostWrite {
   VolumeId volume;
   uint64_t offset = 0;
   Bytes content;
+  bool is_refresh = false;  // Stored whole, to let go of the old frames that hold it.
 };
 
 struct NewPack {

@@ -26,10 +26,10 @@ inline HostWrite write_at(uint64_t offset, Content content, uint64_t group = 1) 
 
 class MapIndex : public Index {
  public:
-  Task<std::vector<FrameId>> find(std::vector<Hook> hooks) override {
-    std::vector<FrameId> found;
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks) override {
+    std::vector<Hit> found;
     for (const Hook hook : hooks) {
-      if (entries.contains(hook)) found.push_back(entries[hook]);
+      if (entries.contains(hook)) found.push_back({entries[hook], kBytesPerHook});
     }
     co_return found;
   }

@@ -1,0 +1,37 @@
+// The hooks that one node answers for: all recent ones, a sample of the rest, and those being stored now.
+#pragma once
+
+#include <map>
+
+#include "index/recent_hooks.h"
+#include "index/sampled_hooks.h"
+
+namespace varve {
+
+class Shard {
+ public:
+  Shard(Disk& disk, size_t recent_memory, size_t sampled_memory)
+      : recent_(recent_memory), sampled_(disk, sampled_memory) {}
+
+  SampledHooks& sampled() { return sampled_; }
+
+  Task<FoundHooks> serve(FindHooksRequest request);
+  Task<Done> serve(AddHooksRequest request);
+
+ private:
+  struct Claim {
+    Ticket ticket;
+    Instant lapses;
+  };
+
+  // False if another node's earlier ticket holds the hook.
+  bool claim(Hook hook, Ticket ticket);
+
+  RecentHooks recent_;
+  SampledHooks sampled_;
+  std::map<Hook, Claim> claims_;
+  Instant next_purge_;
+  size_t adding_ = 0;
+};
+
+}  // namespace varve

@@ -1,0 +1,82 @@
+#include "reduce/effort.h"
+
+#include <array>
+
+#include "base/error.h"
+#include "pack/column.h"
+
+namespace varve {
+namespace {
+
+struct Setting {
+  int level;
+  double cost;  // In CPU, beside the first.
+};
+constexpr std::array<Setting, kHighestEffort> kSettings{{{-5, 1}, {1, 1.6}, {3, 2.5}, {6, 6}, {16, 60}}};
+
+const Setting& setting(int effort) { return kSettings.at(effort - kLowestEffort); }
+
+// Above this, a percent saved costs much CPU, which pays only while the uplink has a backlog.
+constexpr int kUsualEffort = 4;
+constexpr Duration kBacklog = 30s;
+
+constexpr Duration kPeriod = 3s;
+
+// Shares of the time in which some batch is being compressed.
+constexpr double kTooBusy = 0.75;
+constexpr double kComfortable = 0.6;
+
+constexpr int kProbeLevel = 1;
+constexpr size_t kSamples = 16;
+constexpr size_t kSampleSize = 4 * kKiB;
+
+}  // namespace
+
+EffortDial::EffortDial(std::optional<int> fixed)
+    : is_fixed_(fixed.has_value()), effort_(fixed.value_or(kUsualEffort)) {
+  if (effort_ < kLowestEffort || effort_ > kHighestEffort) {
+    throw Error(ErrorCode::kUsage, "the effort must be {} to {}, not {}", kLowestEffort, kHighestEffort,
+                effort_);
+  }
+}
+
+void EffortDial::count_busy_time(Instant moment) {
+  if (running_ > 0) busy_ += moment - counted_until_;
+  counted_until_ = moment;
+}
+
+void EffortDial::begin(Instant moment) {
+  count_busy_time(moment);
+  ++running_;
+  if (!period_start_) period_start_ = moment;
+}
+
+void EffortDial::end(Instant moment, Duration lag) {
+  count_busy_time(moment);
+  --running_;
+  const Duration period = moment - period_start_.value_or(moment);
+  if (is_fixed_ || period < kPeriod) return;
+  const double busy = to_seconds(std::exchange(busy_, {})) / to_seconds(period);
+  period_start_ = moment;
+  const int ceiling = lag >= kBacklog ? kHighestEffort : kUsualEffort;
+  if (busy > kTooBusy || effort_ > ceiling) {
+    effort_ = std::max(effort_ - 1, kLowestEffort);
+  } else if (effort_ < ceiling && busy * setting(effort_ + 1).cost / setting(effort_).cost < kComfortable) {
+    ++effort_;
+  }
+}
+
+int level_for(int effort, ByteView literals) {
+  const int level = setting(effort).level;
+  if (level <= kProbeLevel || literals.size() < 2 * kSamples * kSampleSize) return level;
+  Buffer sample(kSamples * kSampleSize);
+  for (size_t i = 0; i < kSamples; ++i) {
+    std::ranges::copy(literals.subspan(literals.size() / kSamples * i, kSampleSize),
+                      &sample.span()[i * kSampleSize]);
+  }
+  const bool compresses =
+      compress_column(sample.share(), kProbeLevel).stored.size() < sample.size() * 97 / 100;
+  return compresses ? level : kProbeLevel;
+}
+
+}  // namespace varve

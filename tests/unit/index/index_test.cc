@@ -1,0 +1,209 @@
+#include "../reduce/estate.h"
+#include "base/defer.h"
+#include "index/cluster_index.h"
+#include "index/sampled_hooks.h"
+#include "world/sim_disk.h"
+#include "world/sim_kv.h"
+#include "world/sim_network.h"
+
+namespace varve {
+namespace {
+
+class SampledHooksTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kPerPack = 1000;
+
+  static std::vector<Hook> hooks_of(uint32_t pack) {
+    std::mt19937_64 random(pack);
+    std::vector<Hook> hooks(kPerPack);
+    for (Hook& hook : hooks) hook = random() << 10;
+    return hooks;
+  }
+
+  static Task<> add_packs(SampledHooks& sampled, uint32_t first, uint32_t last) {
+    for (uint32_t pack = first; pack < last; ++pack) {
+      std::vector<HookEntry> entries;
+      for (const Hook hook : hooks_of(pack)) entries.push_back({hook, static_cast<uint8_t>(entries.size())});
+      co_await sampled.add({7, pack}, entries);
+    }
+  }
+
+  static Task<size_t> count_known(SampledHooks& sampled, uint32_t first, uint32_t last) {
+    size_t known = 0;
+    for (uint32_t pack = first; pack < last; ++pack) {
+      const auto found = co_await sampled.find(hooks_of(pack));
+      for (size_t i = 0; i < found.size(); ++i) {
+        if (!found[i]) continue;
+        EXPECT_EQ(found[i], (FrameId{{7, pack}, static_cast<uint8_t>(i)}));
+        ++known;
+      }
+    }
+    co_return known;
+  }
+
+  sim::World world_;
+  sim::SimDisk disk_{world_};
+};
+
+TEST_F(SampledHooksTest, SurvivesRestartsAndNeverReadsTheDiskToFind) {
+  world_.run([&]() -> Task<> {
+    for (uint32_t life = 1; life <= 3; ++life) {
+      SampledHooks sampled(disk_, kGiB);
+      EXPECT_TRUE(co_await sampled.load());
+      co_await add_packs(sampled, (life - 1) * 30, life * 30);
+      const uint64_t read = disk_.bytes_read();
+      EXPECT_EQ(co_await count_known(sampled, 0, 120), life * 30 * kPerPack);
+      EXPECT_EQ(disk_.bytes_read(), read);
+    }
+  });
+}
+
+TEST_F(SampledHooksTest, DropsTheOldestToStayInItsMemory) {
+  world_.run([&]() -> Task<> {
+    SampledHooks sampled(disk_, 800 * kKiB);
+    co_await sampled.load();
+    co_await add_packs(sampled, 0, 60);
+    EXPECT_LE(sampled.memory(), 800 * kKiB);
+    EXPECT_EQ(co_await count_known(sampled, 0, 10), 0U);
+    EXPECT_EQ(co_await count_known(sampled, 20, 60), 40 * kPerPack);
+    EXPECT_EQ((co_await disk_.list()).size(), 2U);
+  });
+}
+
+TEST_F(SampledHooksTest, ReportsDamageAndGoesOnWithoutADisk) {
+  world_.run([&]() -> Task<> {
+    {
+      SampledHooks sampled(disk_, kGiB);
+      co_await sampled.load();
+      co_await add_packs(sampled, 0, 30);
+    }
+    disk_.power_cut();
+    disk_.flip_bit("hooks-v1-00000000", 50'000);
+    SampledHooks sampled(disk_, kGiB);
+    EXPECT_FALSE(co_await sampled.load());
+    EXPECT_LT(co_await count_known(sampled, 0, 30), 30 * kPerPack);
+    disk_.set_space(0);
+    co_await add_packs(sampled, 30, 60);
+    EXPECT_EQ(co_await count_known(sampled, 30, 60), 30 * kPerPack);
+  });
+}
+
+class ClusterIndexTest : public Estate {
+ protected:
+  static constexpr size_t kNodes = 3;
+  static constexpr size_t kPatch = 12 * kMiB;
+
+  struct Node {
+    std::unique_ptr<Network> network;
+    std::unique_ptr<Kv> kv;
+    Directory directory{*kv};
+    RpcClient client{*network};
+    RpcServer server;
+    std::optional<ClusterIndex> index;
+    std::unique_ptr<Reducer> reducer;
+    ~Node() { server.stop(); }
+  };
+
+  static NodeName name(size_t node) { return fmt::format("node{}", node); }
+
+  Task<> start_all() {
+    const auto kv = etcd_.attach();
+    for (size_t i = 0; i < kNodes; ++i) {
+      nodes_.at(i) = nullptr;
+      co_await replace(*kv, node_key(name(i)), {}, NodeInfo{name(i), name(i) + ":1"});
+    }
+    for (size_t i = 0; i < kNodes; ++i) {
+      nodes_.at(i).reset(new Node{network_.attach({Role::kNode, name(i)}), etcd_.attach()});
+      Node& node = *nodes_.at(i);
+      node.index.emplace(name(i), node.directory, node.client, node.server, disks_.at(i), *store_, key_,
+                         256 * kMiB);
+      node.server.start(node.network->listen(name(i) + ":1"));
+      node.reducer = start_node(&*node.index);
+    }
+    co_await sleep_for(5s);
+  }
+
+  // Returns the bytes uploaded.
+  Task<size_t> send_patch(size_t node, uint64_t seed = 1) {
+    const Shipped shipped =
+        co_await ship(*nodes_.at(node)->reducer, {write_at(0, noise(kPatch, seed), node)});
+    co_await expect_exact(shipped);
+    co_await sleep_for(1s);
+    co_return shipped.uploaded;
+  }
+
+  void run(const std::function<Task<>()>& test) {
+    world_.run([&]() -> Task<> {
+      const Defer stop([&] { nodes_ = {}; });
+      co_await start_all();
+      co_await test();
+    });
+  }
+
+  sim::SimKv etcd_{world_};
+  sim::SimNetwork network_{world_};
+  std::array<sim::SimDisk, kNodes> disks_{sim::SimDisk(world_), sim::SimDisk(world_), sim::SimDisk(world_)};
+  std::array<std::unique_ptr<Node>, kNodes> nodes_;
+};
+
+TEST_F(ClusterIndexTest, APatchThatReachesAllNodesAtOnceIsUploadedOnce) {
+  run([&]() -> Task<> {
+    size_t uploaded = 0;
+    co_await parallel_for(kNodes, kNodes, [&](size_t node) -> Task<> {
+      co_await sleep_for(node * 20ms);
+      const size_t bytes = co_await send_patch(node);
+      uploaded += bytes;
+    });
+    EXPECT_LT(uploaded, kPatch * 101 / 100);
+  });
+}
+
+TEST_F(ClusterIndexTest, ANodeThatNeverStoresWhatItClaimedDelaysOthersOnce) {
+  run([&]() -> Task<> {
+    for (const Duration limit : {11s, 2s}) {
+      co_await nodes_[0]->reducer->reduce({write_at(0, noise(kPatch, limit.count()))});
+      const Instant began = now();
+      EXPECT_GT(co_await send_patch(1, limit.count()), kPatch);
+      EXPECT_LT(now() - began, limit);
+    }
+  });
+}
+
+TEST_F(ClusterIndexTest, ASilentShardCostsLittle) {
+  run([&]() -> Task<> {
+    co_await send_patch(0);
+    network_.cut(name(2), name(1));
+    const Instant began = now();
+    EXPECT_LT(co_await send_patch(1), kPatch / 100);
+    EXPECT_LT(now() - began, 3s);
+  });
+}
+
+TEST_F(ClusterIndexTest, OutlivesARestartWithoutTheStore) {
+  run([&]() -> Task<> {
+    co_await send_patch(0);
+    const sim::StoreCounters before = bucket_.counters();
+    co_await start_all();
+    EXPECT_EQ(bucket_.counters().gets + bucket_.counters().lists, before.gets + before.lists);
+    EXPECT_LT(co_await send_patch(1), kPatch / 100);
+  });
+}
+
+TEST_F(ClusterIndexTest, IsRebuiltFromTheStoreAfterAnOutage) {
+  run([&]() -> Task<> {
+    co_await send_patch(0);
+    nodes_ = {};
+    for (sim::SimDisk& disk : disks_) disk.wipe();
+    bucket_.objects()[pack_key({99, 1})] = Bytes(std::string("not a pack"));
+    bucket_.objects()["packs/not a key"] = {};
+    bucket_.faults().down = true;
+    co_await start_all();
+    co_await sleep_for(1min);
+    bucket_.faults().down = false;
+    co_await sleep_for(1min);
+    EXPECT_LT(co_await send_patch(1), kPatch / 100);
+  });
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,121 @@
+#include "estate.h"
+#include "reduce/effort.h"
+
+namespace varve {
+namespace {
+
+using DeltaTest = Estate;
+
+constexpr size_t kPage = 8192;
+
+TEST_F(DeltaTest, ARewrittenPageCostsAboutWhatChanged) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    Content volume = noise(256 * kPage, 1);
+    co_await ship(*node, {write_at(0, volume)});
+    std::vector<HostWrite> writes;
+    for (size_t at = 0; at < volume.size(); at += kPage) {
+      // So dense that no anchor survives: only the address leads to the last version.
+      for (size_t change = 0; change < kPage; change += 120) ++volume[at + change];
+      writes.insert(writes.begin(), write_at(at, Content(&volume[at], &volume[at] + kPage)));
+    }
+    const Shipped shipped = co_await ship(*node, writes);
+    EXPECT_LT(shipped.uploaded, volume.size() / 50);
+    co_await expect_exact(shipped);
+  });
+}
+
+TEST_F(DeltaTest, AMovedAndEditedPageIsFoundByItsContent) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    const Content volume = noise(256 * kPage, 1);
+    co_await ship(*node, {write_at(0, volume)});
+    Content log;
+    for (size_t page = 0; page < 256; ++page) {
+      const uint8_t* at = &volume[page * 37 % 256 * kPage];
+      log.insert(log.end(), at + 10, at + 3000);
+      log.insert(log.end(), 7, page);
+      log.insert(log.end(), at + 3100, at + kPage);
+    }
+    const Shipped shipped = co_await ship(*node, {write_at(kGiB, log, 2)});
+    EXPECT_LT(shipped.uploaded, log.size() / 100);
+    co_await expect_exact(shipped);
+  });
+}
+
+TEST_F(DeltaTest, APageRewrittenThousandsOfTimesIsReadInFewRequests) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    Content page = noise(kPage, 1);
+    for (size_t batch = 0; batch < 150; ++batch) {
+      std::vector<HostWrite> writes;
+      for (size_t version = 0; version < (batch % 50 == 0 ? 1000 : 1); ++version) {
+        std::ranges::copy(noise(30, world_.random()), &page[world_.below(kPage - 30)]);
+        writes.push_back(write_at(0, page));
+      }
+      writes.push_back(
+          write_at(kGiB, noise(40 * kKiB, batch + 2)));  // So that the tail does not hold the frame.
+      const Shipped shipped = co_await ship(*node, writes);
+      if (writes.size() == 2) EXPECT_LT(shipped.uploaded, 40 * kKiB + kPage / 2);
+
+      bucket_.faults().least = bucket_.faults().most = 300ms;
+      const Instant began = now();
+      const uint64_t gets = bucket_.counters().gets;
+      const Recipe& last = shipped.recipes[writes.size() - 2];
+      EXPECT_TRUE(flatten(co_await PackReader(*store_, key_).read(last)) == Bytes(page));
+      EXPECT_LT(now() - began, (2 + kMaxDepth) * 300ms + 100ms);
+      EXPECT_LT(bucket_.counters().gets - gets, 80U);
+      co_await expect_exact(shipped);
+    }
+  });
+}
+
+TEST_F(DeltaTest, ARefreshLeansOnNothing) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(&index_);
+    HostWrite write = write_at(0, noise(kMiB, 1));
+    co_await ship(*node, {write});
+    write.is_refresh = true;
+    const Shipped shipped = co_await ship(*node, {write});
+    EXPECT_TRUE(shipped.leans_on.empty());
+    co_await expect_exact(shipped);
+  });
+}
+
+// Runs the dial for two minutes of batches, each of which takes `work` at the lowest effort.
+int settled_effort(EffortDial& dial, Instant& moment, Duration work, Duration lag) {
+  constexpr std::array kCosts{2, 3, 5, 12, 120};
+  for (const Instant end = moment + 2min; moment < end;) {
+    const Duration took = work * kCosts.at(dial.effort() - 1) / 2;
+    dial.begin(moment);
+    dial.end(moment + took, lag);
+    moment += std::max<Duration>(took, 1s);
+  }
+  return dial.effort();
+}
+
+TEST(EffortDial, SpendsSpareCpuOnABacklogAndGivesItBack) {
+  EffortDial dial({});
+  Instant moment;
+  EXPECT_EQ(settled_effort(dial, moment, 5ms, 2s), 4);
+  EXPECT_EQ(settled_effort(dial, moment, 5ms, 1min), kHighestEffort);
+  EXPECT_EQ(settled_effort(dial, moment, 50ms, 1min), 4);
+  EXPECT_EQ(settled_effort(dial, moment, 900ms, 1min), kLowestEffort);
+  EXPECT_EQ(settled_effort(dial, moment, 5ms, 2s), 4);
+}
+
+TEST(EffortDial, KeepsAFixedEffortAndRefusesAWrongOne) {
+  EffortDial dial(kHighestEffort);
+  Instant moment;
+  EXPECT_EQ(settled_effort(dial, moment, 1s, 0s), kHighestEffort);
+  EXPECT_THROW(EffortDial(0), Error);
+  EXPECT_THROW(EffortDial(6), Error);
+}
+
+TEST(EffortDial, WastesNoEffortOnNoise) {
+  EXPECT_EQ(level_for(kHighestEffort, noise(kMiB, 1)), 1);
+  EXPECT_GT(level_for(kHighestEffort, Content(kMiB, 'x')), 9);
+}
+
+}  // namespace
+}  // namespace varve
