@@ -1,0 +1,8 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(reducer-bench EXCLUDE_FROM_ALL ${sources})
+target_include_directories(reducer-bench PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(reducer-bench PRIVATE varve_core CLI11::CLI11)
+if(NOT VARVE_SANITIZE)
+  target_sources(reducer-bench PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/allocator.cc)
+  target_link_libraries(reducer-bench PRIVATE PkgConfig::jemalloc)
+endif()

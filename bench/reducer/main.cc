@@ -1,0 +1,149 @@
+// The reducer alone, on captured streams: ratio and CPU, without journals, timelines or a network.
+// Every write is read back and compared.
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <ctime>
+
+#include "base/event_loop.h"
+#include "base/local_disk.h"
+#include "bench/reducer/stand_ins.h"
+#include "bench/reducer/stream.h"
+#include "pack/pack_reader.h"
+
+namespace varve::bench {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::vector<std::string> names{"pg", "pgtext", "pgcalm", "maria", "tree", "batch"};
+  int effort = 4;
+  size_t cache = ReducerOptions{}.cache_size / kMiB;
+  size_t batch = 64;
+  size_t write_size = 32 * kMiB;
+  std::filesystem::path index;
+  bool sampled_only = false;
+  bool restart = false;
+  double fill = 0;
+};
+
+double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+class Run {
+ public:
+  Run(const Options& options, Index* index) : options_(options), index_(index) { restart(); }
+
+  void restart() {
+    reducer_.emplace(store, key_, index_,
+                     ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
+                                    .cache_size = options_.cache * kMiB,
+                                    .effort = options_.effort});
+  }
+
+  // Returns the pieces of all the writes, in order.
+  Task<std::vector<Piece>> ship(std::span<const HostWrite> writes) {
+    std::vector<Piece> pieces;
+    for (auto next = writes.begin(); next != writes.end();) {
+      std::vector<HostWrite> batch;
+      for (size_t size = 0; next != writes.end() && size < options_.batch * kMiB;) {
+        size += batch.emplace_back(*next++).content.size();
+      }
+      const Reduced reduced = co_await reducer_.value().reduce(std::move(batch));
+      for (const NewPack& pack : reduced.packs) {
+        co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
+        reducer_.value().committed(pack.id);
+      }
+      for (const Recipe& recipe : reduced.recipes) pieces.insert(pieces.end(), recipe.begin(), recipe.end());
+    }
+    co_return pieces;
+  }
+
+  Task<> compare(std::span<const HostWrite> writes, std::span<const Piece> pieces) {
+    std::vector<ByteView> expected;
+    for (const HostWrite& write : writes) {
+      for (size_t at = 0; at < write.content.size(); at += expected.back().size()) {
+        expected.push_back(write.content.view().subspan(at, pieces[expected.size()].length));
+      }
+    }
+    PackReader reader(store, key_, 2 * kGiB);
+    co_await reader.stream(pieces, [&](size_t index, Bytes content) -> Task<> {
+      if (content != Bytes(nullptr, expected[index])) throw Error(ErrorCode::kDamaged, "piece {} is wrong", index);
+      co_return;
+    });
+  }
+
+  MemoryStore store;
+
+ private:
+  const Options& options_;
+  Index* index_;
+  Key key_{};
+  uint64_t writer_ = runtime().random();
+  uint32_t serial_ = 0;
+  std::optional<Reducer> reducer_;
+};
+
+// Returns the ratio.
+Task<double> measure(const Options& options, const std::string& name, Index* index) {
+  const Stream stream = load_stream(options.folder, name);
+  const std::vector<HostWrite> writes = split(stream.writes, options.write_size);
+  double megabytes = 0;
+  for (const HostWrite& write : writes) megabytes += static_cast<double>(write.content.size()) / 1e6;
+
+  Run run(options, index);
+  co_await run.ship(stream.base);
+  if (options.restart) run.restart();
+  run.store.uploaded = run.store.downloaded = 0;
+  const double cpu_before = cpu_seconds();
+  const Instant began = now();
+  const std::vector<Piece> pieces = co_await run.ship(writes);
+  const double cpu = cpu_seconds() - cpu_before;
+  const Instant shipped = now();
+  const double ratio = megabytes * 1e6 / static_cast<double>(run.store.uploaded);
+  const double fetched = static_cast<double>(run.store.downloaded) / static_cast<double>(run.store.uploaded);
+  co_await run.compare(writes, pieces);
+  fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f}\n", name, ratio, megabytes / cpu,
+             megabytes / to_seconds(shipped - began), fetched, megabytes / to_seconds(now() - shipped));
+  co_return ratio;
+}
+
+Task<> measure_all(const Options& options) {
+  std::optional<LocalDisk> disk;
+  std::optional<Shard> shard;
+  std::optional<OneShard> index;
+  if (!options.index.empty()) {
+    index.emplace(shard.emplace(disk.emplace(options.index), options.sampled_only ? 0 : 32 * kMiB, 4 * kGiB));
+    const Instant began = now();
+    co_await shard->sampled().load();
+    co_await fill(shard->sampled(), options.fill * 8000);
+    fmt::print("index: {} MB of memory, ready in {:.1f} s\n", shard->sampled().memory() / 1'000'000, to_seconds(now() - began));
+  }
+  fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s\n");
+  double logs = 0;
+  for (const std::string& name : options.names) logs += std::log(co_await measure(options, name, index ? &*index : nullptr));
+  fmt::print("geometric mean {:.2f}\n", std::exp(logs / static_cast<double>(options.names.size())));
+}
+
+}  // namespace
+}  // namespace varve::bench
+
+int main(int argc, char** argv) try {
+  varve::bench::Options options;
+  CLI::App app("Measures the reducer alone on captured streams.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("folder", options.folder, "Where the streams are")->required();
+  app.add_option("names", options.names);
+  app.add_option("--effort", options.effort, "1 to 5");
+  app.add_option("--cache", options.cache, "MiB");
+  app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
+  app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
+  app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
+  auto* index = app.add_option("--index", options.index, "A folder for an index shard, which is kept");
+  app.add_flag("--sampled-only", options.sampled_only, "Treats every pack as old")->needs(index);
+  app.add_option("--fill", options.fill, "First adds a twelfth of so many 8 KB chunks to the index")->needs(index);
+  CLI11_PARSE(app, argc, argv);
+  varve::EventLoop().run([&] { return varve::bench::measure_all(options); });
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}

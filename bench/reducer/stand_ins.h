@@ -1,0 +1,81 @@
+// A store and an index with no network in front of them.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "index/shard.h"
+#include "store/object_store.h"
+
+namespace varve::bench {
+
+class MemoryStore : public ObjectStore {
+ public:
+  uint64_t uploaded = 0;
+  uint64_t downloaded = 0;
+
+  Task<> put(std::string key, Chain content, Urgency /*urgency*/) override {
+    uploaded += (objects_[key] = flatten(content)).size();
+    co_return;
+  }
+  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
+    return get_tail(key, objects_.at(key).size(), urgency);
+  }
+  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency /*urgency*/) override {
+    if (!objects_.contains(key)) co_return std::nullopt;
+    downloaded += range.length;
+    co_return objects_.at(key).slice(range.offset, range.length);
+  }
+  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
+    const uint64_t size = objects_.contains(key) ? objects_.at(key).size() : 0;
+    return get_range(key, {size - std::min(length, size), std::min(length, size)}, urgency);
+  }
+  Task<> remove(std::vector<std::string> keys) override {
+    for (const std::string& key : keys) objects_.erase(key);
+    co_return;
+  }
+  Task<std::vector<ListedObject>> list(std::string prefix) override {
+    std::vector<ListedObject> listed;
+    for (const auto& [key, content] : objects_) {
+      if (key.starts_with(prefix)) listed.push_back({key, content.size()});
+    }
+    co_return listed;
+  }
+
+ private:
+  std::map<std::string, Bytes> objects_;
+};
+
+// One shard that gets all of one node's hooks, which is as many as a shard gets from all the nodes.
+class OneShard : public Index {
+ public:
+  explicit OneShard(Shard& shard) : shard_(shard) {}
+
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks) override {
+    co_return (co_await shard_.serve(FindHooksRequest{std::move(hooks)})).hits;
+  }
+  Task<> add(PackId pack, PackHooks hooks) override {
+    AddHooksRequest request{pack};
+    for (size_t frame = 0; frame < hooks.size(); ++frame) {
+      for (const Hook hook : hooks[frame]) request.entries.push_back({hook, static_cast<uint8_t>(frame)});
+    }
+    co_await shard_.serve(std::move(request));
+  }
+
+ private:
+  Shard& shard_;
+};
+
+// Adds the hooks that one of twelve shards gets when the estate stores `bytes` in packs of 64 MiB.
+inline Task<> fill(SampledHooks& sampled, double bytes) {
+  constexpr size_t kPackSize = 64 * kMiB;
+  std::mt19937_64 random(runtime().random());
+  std::vector<HookEntry> entries(kPackSize / kBytesPerSampledHook / 12 + 1);
+  const auto packs = static_cast<uint64_t>(bytes / kBytesPerSampledHook / 12) / entries.size();
+  for (uint64_t pack = 0; pack < packs; ++pack) {
+    for (HookEntry& entry : entries) entry = {random() << 10, static_cast<uint8_t>(random() % 16)};
+    co_await sampled.add({random(), 1}, entries);
+  }
+}
+
+}  // namespace varve::bench

@@ -1,0 +1,67 @@
+#include "bench/reducer/stream.h"
+
+#include <unistd.h>
+
+#include <boost/endian/conversion.hpp>
+#include <boost/interprocess/file_mapping.hpp>
+#include <boost/interprocess/mapped_region.hpp>
+
+namespace varve::bench {
+namespace {
+
+namespace ipc = boost::interprocess;
+
+constexpr size_t kSector = 512;
+constexpr uint64_t kDiscard = 4;
+
+Bytes map_whole(const ipc::file_mapping& file, int flags) {
+  const auto region = std::make_shared<ipc::mapped_region>(file, ipc::read_only, 0, 0, nullptr, flags);
+  return {region, {static_cast<const uint8_t*>(region->get_address()), region->get_size()}};
+}
+
+void add_base(const std::string& path, VolumeId volume, std::vector<HostWrite>& writes) {
+  const ipc::file_mapping file(path.c_str(), ipc::read_only);
+  const Bytes image = map_whole(file, 0);
+  const int descriptor = file.get_mapping_handle().handle;
+  for (off_t hole = 0, data = 0; (data = lseek(descriptor, hole, SEEK_DATA)) >= 0;) {
+    hole = lseek(descriptor, data, SEEK_HOLE);
+    writes.push_back({{1}, volume, static_cast<uint64_t>(data), image.slice(data, hole - data)});
+  }
+}
+
+void add_log(const std::string& path, VolumeId volume, std::vector<HostWrite>& writes) {
+  const Bytes log = map_whole({path.c_str(), ipc::read_only}, MAP_POPULATE);
+  for (size_t at = kSector; at + kSector <= log.size();) {
+    const auto field = [&](size_t index) { return boost::endian::load_little_u64(log.data() + at + 8 * index); };
+    const size_t size = (field(2) & kDiscard) != 0 ? 0 : field(1) * kSector;
+    if (size > 0) writes.push_back({{1}, volume, field(0) * kSector, log.slice(at + kSector, size)});
+    at += kSector + size;
+  }
+}
+
+}  // namespace
+
+Stream load_stream(const std::filesystem::path& folder, const std::string& name) {
+  const bool is_one = exists(folder / (name + ".log"));
+  Stream stream;
+  VolumeId volume;
+  for (const std::string& each : is_one ? std::vector{name} : std::vector{name + "1", name + "2"}) {
+    add_base(folder / (each + ".base"), ++volume, stream.base);
+    add_log(folder / (each + ".log"), volume, stream.writes);
+  }
+  stream.base = split(stream.base, kMiB);
+  return stream;
+}
+
+std::vector<HostWrite> split(const std::vector<HostWrite>& writes, size_t size) {
+  std::vector<HostWrite> parts;
+  for (const HostWrite& write : writes) {
+    for (size_t at = 0; at < write.content.size(); at += size) {
+      const Bytes part = write.content.slice(at, std::min(size, write.content.size() - at));
+      parts.push_back({write.group, write.volume, write.offset + at, part});
+    }
+  }
+  return parts;
+}
+
+}  // namespace varve::bench

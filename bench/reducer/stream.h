@@ -1,0 +1,21 @@
+// The writes of a captured stream. See bench/streams/README.md.
+#pragma once
+
+#include <filesystem>
+
+#include "reduce/reducer.h"
+
+namespace varve::bench {
+
+struct Stream {
+  std::vector<HostWrite> base;  // As a first copy would send it.
+  std::vector<HostWrite> writes;
+};
+
+// `name` is a volume of `folder`, or else `name`1 and `name`2 are.
+Stream load_stream(const std::filesystem::path& folder, const std::string& name);
+
+// Cuts each write into writes of at most `size` bytes.
+std::vector<HostWrite> split(const std::vector<HostWrite>& writes, size_t size);
+
+}  // namespace varve::bench

@@ -1,0 +1,161 @@
+"""Host bytes per uploaded byte on real write streams, on a running cluster, beside restic and borg.
+
+    /usr/bin/python3 -m bench.streams FOLDER [STREAM...]
+
+FOLDER holds the captures: see README.md here. Each stream gets a new lab of three nodes, on eight cores each.
+Its base is protected and shipped, and then its writes are sent and counted. The middle and the end are
+restored from the store alone, and compared with images that the product never touched.
+"""
+
+import math
+import os
+import shutil
+import statistics
+import sys
+import time
+from argparse import Namespace
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+
+from bench.common import MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.streams.peers import PEERS, stored_bytes
+from bench.streams.replay import VolumeWrite, replay
+from bench.streams.writes import Write, apply, extents, logged_writes
+from lab.harness.estate import Lab
+from lab.harness.programs import MiB, run
+
+STREAMS = ["pg", "pgtext", "pgcalm", "maria", "tree", "batch"]
+STRIPE = MiB
+CORES = 8
+
+
+class Stream:
+    """With several groups, each has a volume of the full size, and gets every so many stripes of it."""
+
+    def __init__(self, folder: Path, name: str, groups: int) -> None:
+        self.groups = [f"g{index}" for index in range(groups)]
+        self.sizes: dict[str, int] = {}
+        self.base: list[VolumeWrite] = []
+        self.writes: list[VolumeWrite] = []
+        for log in sorted(folder.glob(f"{name}.log")) or [folder / f"{name}{n}.log" for n in (1, 2)]:
+            base = log.with_suffix(".base")
+            self.sizes |= {f"{group}/{log.stem}": base.stat().st_size for group in self.groups}
+            self.base += self._spread(log.stem, extents(base))
+            self.writes += self._spread(log.stem, logged_writes(log))
+        self.size = sum(len(data) for _, _, data in self.writes)
+
+    def _spread(self, volume: str, writes: Iterable[Write]) -> Iterator[VolumeWrite]:
+        for offset, data in writes:
+            while data:
+                size = STRIPE - offset % STRIPE if len(self.groups) > 1 else len(data)
+                yield f"{self.groups[offset // STRIPE % len(self.groups)]}/{volume}", offset, data[:size]
+                offset, data = offset + size, data[size:]
+
+    def write_images(self, writes: list[VolumeWrite], path_of: Callable[[str], Path]) -> None:
+        by_volume: dict[str, list[Write]] = {volume: [] for volume in self.sizes}
+        for volume, offset, data in writes:
+            by_volume[volume].append((offset, data))
+        for volume, its_writes in by_volume.items():
+            path = path_of(volume)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.touch()
+            os.truncate(path, self.sizes[volume])
+            apply(its_writes, path)
+
+
+def for_each(groups: list[str], action: Callable[[str], object]) -> None:
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(action, groups))
+
+
+def confine(nodes: list[int]) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    for index, node in enumerate(nodes):
+        for thread in psutil.Process(node).threads():
+            os.sched_setaffinity(thread.id, {cores[(index * CORES + n) % len(cores)] for n in range(CORES)})
+
+
+def compare(lab: Lab, stream: Stream, bookmark: str, writes: list[VolumeWrite]) -> None:
+    expected = lab.dir / "expected"
+    stream.write_images(writes, lambda volume: expected / f"{volume}.img")
+
+    def compare_group(group: str) -> None:
+        restored = lab.restore(f"{group}@{bookmark}", from_store=True)
+        for image in (expected / group).iterdir():
+            run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, restored / image.name)
+        shutil.rmtree(restored)
+
+    for_each(stream.groups, compare_group)
+
+
+def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
+    settings = {"set": f"node.effort={args.effort}"} if args.effort else {}
+    with scratch_lab(args.scratch, journal_size="2GiB", **settings) as lab:
+        nodes = [process["pid"] for process in lab.processes("node")]
+        confine(nodes)
+        for_each(stream.groups, lab.create_group)
+        stream.write_images(stream.base, lab.primary)
+        host = lab.protect(*stream.sizes)
+        uris = {volume: host.uri(volume) for volume in stream.sizes}
+        for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
+
+        def lag() -> float:
+            seconds = lab.group(stream.groups[0])["lag_seconds"]
+            return math.inf if seconds is None else float(seconds)
+
+        def costs() -> tuple[int, float]:
+            return lab.status()["store"]["uploaded_bytes"], sum(map(cpu_seconds, [*nodes, host.pid]))
+
+        middle = len(stream.writes) // 2
+        halves = {"middle": stream.writes[:middle], "end": stream.writes[middle:]}
+        before, seconds = costs(), 0.0
+        with Sampler(lag) as lags:
+            for name, half in halves.items():
+                began = time.monotonic()
+                replay(half, uris, args.rate * MB)
+                seconds += time.monotonic() - began
+                for_each(stream.groups, lambda group: lab.bookmark(group, name))
+            for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
+        uploaded, cpu = (after - earlier for after, earlier in zip(costs(), before))
+        score.add("  host writes", stream.size / seconds / MB, "MB/s")
+        score.add("  CPU of the nodes and the splitter", cpu / stream.size * 1e9, "s/GB")
+        score.add("  highest lag", max(value for _, value in lags.samples), "s", most=30)
+        score.add("  peak memory of a node", max(map(peak_memory, nodes)) / MB, "MB", most=2000)
+        compare(lab, stream, "middle", stream.base + halves["middle"])
+        compare(lab, stream, "end", halves["end"])
+    return stream.size / uploaded
+
+
+def main() -> int:
+    parser = parser_for(__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("streams", nargs="*", default=STREAMS)
+    parser.add_argument("--rate", type=int, default=150, help="the most MB/s to send (150)")
+    parser.add_argument("--groups", type=int, default=1, help="spreads each stream over so many (1)")
+    parser.add_argument("--effort", type=int, help="1 to 5 (the product's default)")
+    args = parser.parse_intermixed_args()
+
+    score = Scorecard()
+    ratios: dict[str, list[float]] = {name: [] for name in (*PEERS, "Varve")}
+    for name in args.streams:
+        print(name, flush=True)
+        stream = Stream(args.folder, name, args.groups)
+        for peer in PEERS:
+            payload = (data for _, _, data in stream.writes)
+            ratios[peer].append(stream.size / stored_bytes(peer, payload, args.scratch))
+            score.add(f"  {peer}", ratios[peer][-1], ": 1")
+        ratios["Varve"].append(measure(stream, args, score))
+        score.add("  Varve", ratios["Varve"][-1], ": 1", least=max(ratios[peer][-1] for peer in PEERS))
+    means = {name: statistics.geometric_mean(values) for name, values in ratios.items()}
+    for name, mean in means.items():
+        score.add(
+            f"geometric mean of {name}", mean, ": 1", least=2 * means["restic"] if name == "Varve" else None
+        )
+    return int(score.missed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,126 @@
+"""Seeded data for the workloads. Row text is real: distinct lines of this machine's changelogs and manuals.
+
+    generate.py corpus OUT | csv CORPUS NIGHT1 NIGHT2 | tar NIGHT1 NIGHT2 DIR
+    generate.py rows CORPUS COUNT | sql CORPUS COUNT CLIENT
+
+SEED in the environment changes all of it.
+"""
+
+import glob
+import gzip
+import io
+import os
+import random
+import re
+import sys
+import tarfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+STATUSES = ["CREATED", "PICKED_UP", "IN_TRANSIT", "AT_DEPOT", "OUT_FOR_DELIVERY", "DELIVERED", "EXCEPTION"]
+SEED = int(os.environ.get("SEED", 1))
+rng = random.Random(SEED)
+below = rng.randrange
+
+
+def stamp(seconds: int) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(1_700_000_000 + seconds))
+
+
+def text_from(corpus_path: str) -> Callable[[int], str]:
+    """Returns a function that gives so many consecutive lines."""
+    lines = Path(corpus_path).read_text().split("\n")
+
+    def text(count: int) -> str:
+        first = below(len(lines) - count)
+        return " ".join(lines[first : first + count])
+
+    return text
+
+
+def corpus(out_path: str) -> None:
+    seen, size = set(), 0
+    with open(out_path, "w") as out:
+        for path in sorted(glob.glob("/usr/share/doc/*/*.gz") + glob.glob("/usr/share/man/man*/*.gz")):
+            if os.path.islink(path) or size > 100e6:
+                continue
+            for line in gzip.open(path).read().decode("ascii", "ignore").split("\n"):
+                if 40 <= len(line) <= 120 and line not in seen:
+                    seen.add(line)
+                    size += out.write(" ".join(re.sub(r"""[\\'"\x00-\x1f]""", " ", line).split()) + "\n")
+
+
+def csv(corpus_path: str, night1: str, night2: str) -> None:
+    """On the second night 0.5% of the rows are changed and 0.5% inserted, evenly scattered."""
+    text = text_from(corpus_path)
+
+    def row(key: int) -> str:
+        return (
+            f"{key},TR{below(10**10):010d},{int(50000 * rng.random() ** 3)},{stamp(key * 7 + below(600))},"
+            f"DEPOT-{below(120):03d},DEPOT-{below(120):03d},{rng.choice(STATUSES)},"
+            f'{below(90000) / 100},{below(500000) / 100},"{text(1)}"\n'
+        )
+
+    with open(night1, "w") as first, open(night2, "w") as second:
+        for key in range(1_400_000):
+            line, chance = row(key), rng.random()
+            first.write(line)
+            second.write(row(key) if chance < 0.005 else line + row(key) if chance < 0.01 else line)
+
+
+def tar(night1: str, night2: str, top: str) -> None:
+    """On the second night 1% of the files have lines inserted in the middle."""
+    with (
+        tarfile.open(night1, "w", format=tarfile.GNU_FORMAT) as first,
+        tarfile.open(night2, "w", format=tarfile.GNU_FORMAT) as second,
+    ):
+        for path in sorted(glob.glob(top + "/**", recursive=True)):
+            if not os.path.isfile(path) or os.path.islink(path):
+                continue
+            info, data = first.gettarinfo(path), Path(path).read_bytes()
+            first.addfile(info, io.BytesIO(data))
+            if rng.random() < 0.01 and info.isreg():
+                middle = len(data) // 2
+                data = data[:middle] + b"revised %d\n" % below(10**9) * rng.randint(1, 60) + data[middle:]
+                info.size, info.mtime = len(data), info.mtime + 86400
+            second.addfile(info, io.BytesIO(data))
+
+
+def rows(corpus_path: str, count: str) -> None:
+    text = text_from(corpus_path)
+    for key in range(1, int(count) + 1):
+        print(
+            key,
+            below(50000),
+            rng.choice(STATUSES),
+            stamp(key * 7),
+            text(1),
+            text(rng.randint(2, 14)),
+            sep="\t",
+        )
+
+
+def sql(corpus_path: str, count: str, client: str) -> None:
+    """Skewed keys, with the hot rows scattered over the table."""
+    text, size = text_from(corpus_path), int(count)
+    rng.seed(int(client) + 1000 * (SEED - 1))
+    for _ in range(2_000_000):
+        key, chance = int(size * rng.random() ** 4) * 7919 % size + 1, rng.random()
+        end = f"updated=NOW() WHERE id={key};"
+        if chance < 0.5:
+            print(f"UPDATE t SET status='{rng.choice(STATUSES)}',{end}")
+        elif chance < 0.8:
+            print(f"UPDATE t SET body=RIGHT(CONCAT(body,' {text(1)}'),2000),{end}")
+        elif chance < 0.9:
+            print(f"UPDATE t SET body='{text(rng.randint(2, 14))}',{end}")
+        else:
+            values = f"NULL,{below(50000)},'CREATED',NOW(),'{text(1)}','{text(rng.randint(2, 14))}'"
+            print(f"INSERT INTO t VALUES({values});")
+
+
+if __name__ == "__main__":
+    commands: dict[str, Callable[..., None]] = dict(corpus=corpus, csv=csv, tar=tar, rows=rows, sql=sql)
+    if len(sys.argv) < 3 or sys.argv[1] not in commands:
+        sys.exit(__doc__)
+    commands[sys.argv[1]](*sys.argv[2:])
