@@ -5,14 +5,6 @@
 namespace varve {
 namespace {
 
-Task<Versioned<Owner>> load_owner(Kv& kv) {
-  while (true) {
-    const auto owner = co_await load<Owner>(kv, std::string(kOwnerKey));
-    if (owner.exists()) co_return owner;
-    co_await replace(kv, std::string(kOwnerKey), {}, Owner{.cluster = runtime().random()});
-  }
-}
-
 // `stored` must have been read before `decided`, or a commit in between would look like this.
 void require_current(const std::optional<Series::Version>& stored, uint64_t decided, std::string_view what) {
   if (stored && stored->sequence > decided) {
@@ -25,8 +17,18 @@ void require_current(const std::optional<Series::Version>& stored, uint64_t deci
 
 }  // namespace
 
+Task<Versioned<Owner>> load_owner(Kv& kv) {
+  while (true) {
+    const auto owner = co_await load<Owner>(kv, std::string(kOwnerKey));
+    if (owner.exists()) co_return owner;
+    co_await replace(kv, std::string(kOwnerKey), {}, Owner{.cluster = runtime().random()});
+  }
+}
+
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   auto [owner, revision] = co_await load_owner(kv);
+  if (owner.adopting)
+    throw Error(ErrorCode::kFailed, "the bucket's adoption has not ended: run `varve adopt` again");
   std::array<std::optional<Label>, 2> labels;
   co_await parallel_for(2, 2, [&](size_t later) -> Task<> {
     labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));

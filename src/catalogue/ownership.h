@@ -12,10 +12,14 @@ struct Owner {
   uint64_t cluster = 0;
   uint32_t era = 0;
   bool labelled = false;  // The bucket has been seen to say so too.
+  bool adopting = false;  // Until that is over, nothing is shipped or collected.
 };
 
 constexpr std::string_view kOwnerKey = "bucket/owner";
 constexpr std::string_view kRosterKey = "bucket/roster";
+
+// Draws the cluster's number, the first time.
+Task<Versioned<Owner>> load_owner(Kv& kv);
 
 // Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's,
 // has been adopted by one, or has lost its label.

@@ -6,6 +6,9 @@
 
 namespace varve {
 
+// It bounds the list of one writer's condemned objects, which is one value in etcd.
+constexpr uint32_t kObjectsOfWriter = 1 << 20;
+
 // 48 bits of `random`, under a 16-bit tag that only this key gives.
 inline uint64_t make_writer_id(const Key& key, uint64_t random) {
   const uint64_t drawn = (random << 16 >> 16) | 1;

@@ -2,6 +2,7 @@
 
 #include "base/offload.h"
 #include "collect/damage.h"
+#include "collect/hollow.h"
 #include "collect/hollower.h"
 #include "collect/mark.h"
 
@@ -65,10 +66,15 @@ Task<CollectReport> Collection::run() {
       roots = co_await load_roots(kv);
       co_await mark(roots);
       std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
+      co_await hollower.leave_notes();
       co_await secure_roots(kv, parts_.bucket, roots);
       doing_ = "sweeping";
       std::vector<std::string> keys;
-      for (const StoredObject& object : garbage) keys.push_back(object.key());
+      for (const StoredObject& object : garbage) {
+        keys.push_back(object.key());
+        if (object.is_pack && condemned_before.contains(object.id))
+          keys.push_back(hollow_note_key(object.id));
+      }
       if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
       doing_ = "hollowing half-dead packs";
       co_await hollower.hollow(needed_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/units.h"
+#include "collect/adoption.h"
 #include "collect/cluster_check.h"
 #include "collect/collection.h"
 #include "collect/damage.h"
@@ -41,6 +42,11 @@ class NodeCollector : public Collector {
             return check_and_heal(parts_, cluster_, request.group, request.read_data, {}, doing);
           });
         });
+    server.handle<AdoptRequest>({Role::kAdmin}, [this](const Identity&, AdoptRequest request) {
+      return adoptions_.follow(request.token, [this, request](std::string& doing) {
+        return adopt_bucket(parts_, request.dry_run, doing);
+      });
+    });
     server.handle<CollectorStatusRequest>(
         {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
         [this](const Identity&, CollectorStatusRequest) { return load_collector_status(parts_.kv); });
@@ -175,6 +181,7 @@ class NodeCollector : public Collector {
   Instant last_seen_ = now();
   Jobs<CollectReport> collections_;
   Jobs<CheckReport> checks_;
+  Jobs<AdoptReport> adoptions_;
   Scope tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include "collect/messages.h"
 #include "control/directory.h"
 #include "format/bucket.h"
+#include "log/log_service.h"
 
 namespace varve {
 
@@ -21,6 +22,7 @@ class Collector {
     NodeName self;
     Kv& kv;
     Directory& directory;
+    LogService& logs;
     Bucket bucket;
     RpcClient& rpc;
     RpcServer& server;  // Stop it before destroying the collector.

@@ -10,6 +10,10 @@
 
 namespace varve {
 
+// An empty object, stored before the pack is hollowed. It tells a cluster that adopts the bucket, and so
+// lacks the condemned list, not to lean on the pack.
+inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{}", pack); }
+
 class HollowPack {
  public:
   // Fetches the pack. Throws PackError if it is missing or damaged.

@@ -85,6 +85,12 @@ ObjectSet Hollower::chosen() const {
   return packs;
 }
 
+Task<> Hollower::leave_notes() const {
+  co_await parallel_for(chosen_.size(), 4 * kPacksAtOnce, [&](size_t index) {
+    return parts_.bucket.store.put(hollow_note_key(chosen_[index].pack), {}, Urgency::kBackground);
+  });
+}
+
 Task<> Hollower::hollow(const Marks& needed) {
   co_await parallel_for(chosen_.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
     try {

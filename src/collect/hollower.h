@@ -21,7 +21,9 @@ class Hollower {
   Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
   ObjectSet chosen() const;
 
-  // The chosen packs must be condemned, and `needed` marked since then.
+  Task<> leave_notes() const;
+
+  // The chosen packs must be condemned and noted, and `needed` marked since then.
   Task<> hollow(const Marks& needed);
 
   // For a dry run, in place of hollow().

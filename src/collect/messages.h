@@ -1,4 +1,4 @@
-// Collections and checks. Any node runs them.
+// Collections, checks and adoption. Any node runs them.
 #pragma once
 
 #include "collect/marks.h"
@@ -65,6 +65,24 @@ struct CheckRequest {
   uint64_t token = 0;
   std::string group;  // All, if empty.
   bool read_data = false;
+};
+
+struct AdoptedGroup {
+  std::string name;
+  std::optional<Timestamp> newest_point;
+  std::map<std::string, std::string> hosts;  // By volume.
+};
+
+struct AdoptReport {
+  bool was_ours = false;  // So nothing was done.
+  std::vector<AdoptedGroup> groups;
+};
+
+struct AdoptRequest {
+  static constexpr std::string_view kMethod = "collect.adopt";
+  using Reply = JobState<AdoptReport>;
+  uint64_t token = 0;
+  bool dry_run = false;
 };
 
 // What the last collection did, and the damage that checks and scrubs have found and that is still needed.

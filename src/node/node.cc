@@ -41,7 +41,8 @@ class WiredNode : public Node {
             server_),
         orders_(*logs_, server_),
         schedule_(*logs_, cluster_),
-        collector_(Collector::start({name_, kv_, *directory_, parts.bucket, rpc_, server_, parts.collect})),
+        collector_(
+            Collector::start({name_, kv_, *directory_, *logs_, parts.bucket, rpc_, server_, parts.collect})),
 
         credentials_(kv_, server_),
         audit_(name_, kv_, server_),

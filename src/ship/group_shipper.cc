@@ -155,12 +155,12 @@ Task<> GroupShipper::commit_windows(size_t count) {
                             queue_.windows().begin() + static_cast<ptrdiff_t>(count));
   const Catalogue last = catalogue_.published().value();
   Catalogue next = last;
+  next.state = windows.back()->state;
   std::vector<Record> records;
   std::vector<Recipe> recipes;
   std::set<PackId> packs;
   co_await offload(Pool::kCompute, [&] {
     for (const auto& window : windows) {
-      for (const Record& record : window->records) next.state.apply(record);
       records.insert(records.end(), window->records.begin(), window->records.end());
       recipes.insert(recipes.end(), window->recipes.begin(), window->recipes.end());
       if (window->batch) packs.insert(window->batch->needs.begin(), window->batch->needs.end());

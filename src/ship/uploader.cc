@@ -8,9 +8,6 @@
 namespace varve {
 namespace {
 
-// It bounds the list of one writer's condemned packs, which is one value in etcd.
-constexpr uint32_t kPacksOfWriter = 1 << 20;
-
 // More than this on its way only makes journals free their space later, and in larger lumps.
 constexpr double kSecondsPending = 4;
 
@@ -26,7 +23,7 @@ Uploader::Uploader(Bucket bucket, uint64_t max_bytes, std::function<void(PackId)
 
 PackId Uploader::next_id() {
   const PackId id = next_;
-  if (++next_.serial > kPacksOfWriter) next_ = first_of_new_writer(bucket_.key);
+  if (++next_.serial > kObjectsOfWriter) next_ = first_of_new_writer(bucket_.key);
   return id;
 }
 

@@ -1,7 +1,7 @@
 // The units that move through the shipper.
 #pragma once
 
-#include "format/record.h"
+#include "format/group_state.h"
 #include "ship/uploader.h"
 
 namespace varve {
@@ -18,12 +18,13 @@ struct Shipment {
 struct Window {
   GroupId group;
   Position after;
-  Position last;
-  Timestamp since;  // No change in it is older.
+  GroupState state;  // After its last record.
+  Timestamp since;   // No change in it is older.
   std::optional<Timestamp> first_change;
   std::optional<Timestamp> last_change;
   uint64_t write_bytes = 0;
   std::vector<Record> records;
+  std::set<Position> refreshes;  // Copies from a volume that is protected already, made to store them anew.
 
   // Set once it is reduced, if it has writes.
   std::vector<Recipe> recipes;

@@ -7,25 +7,40 @@ namespace {
 
 constexpr uint64_t kReadSize = 4 * kMiB;
 
+void append(Window& window, Record record) {
+  window.state.apply(record);
+  if (record.changes_content()) {
+    if (!window.first_change) window.first_change = record.time;
+    window.last_change = record.time;
+  }
+  if (record.kind == RecordKind::kWrite) {
+    window.write_bytes += record.length;
+    if (record.is_copy && window.state.volumes.at(record.volume).phase == VolumePhase::kProtected)
+      window.refreshes.insert(record.position);
+  } else {
+    record.payload = Bytes::copy_of(record.payload);  // Or it would keep a whole read alive.
+  }
+  window.records.push_back(std::move(record));
+}
+
 }  // namespace
 
 void WindowQueue::continue_from(const GroupState& shipped) {
-  while (!windows_.empty() && windows_.front()->last <= shipped.position) windows_.pop_front();
-  const Position next = windows_.empty() ? taken_ : windows_.front()->after;
+  while (!windows_.empty() && windows_.front()->state.position <= shipped.position) windows_.pop_front();
+  const Position next = windows_.empty() ? taken() : windows_.front()->after;
   if (!started_ || next != shipped.position) rewind(shipped);
 }
 
 void WindowQueue::rewind(const GroupState& shipped) {
   const bool knows_age =
-      started_ && (windows_.empty() ? taken_ : windows_.front()->after) <= shipped.position;
+      started_ && (windows_.empty() ? taken() : windows_.front()->after) <= shipped.position;
   if (!knows_age) {
     untaken_since_ = shipped.time;
   } else if (!windows_.empty()) {
     untaken_since_ = windows_.front()->since;
   }
   windows_.clear();
-  taken_ = shipped.position;
-  taken_bytes_ = shipped.bytes;
+  taken_ = shipped;
   started_ = true;
   ++rewinds_;
 }
@@ -35,44 +50,29 @@ void WindowQueue::observe(Timestamp cluster_time) {
 }
 
 uint64_t WindowQueue::untaken_bytes() const {
-  return std::max(log_.committed().bytes, taken_bytes_) - taken_bytes_;
+  return std::max(log_.committed().bytes, taken_.bytes) - taken_.bytes;
 }
 
 Task<std::shared_ptr<Window>> WindowQueue::take(uint64_t max_bytes, Position until) {
   taking_ = true;
   const Defer done([this] { taking_ = false; });
   const uint64_t rewinds = rewinds_;
-  auto window = std::make_shared<Window>(Window{.group = log_.group().id, .after = taken_, .last = taken_});
-  uint64_t log_bytes = taken_bytes_;
-  for (uint64_t size = 0; size < max_bytes && window->last < until;) {
-    std::vector<Record> records = co_await log_.read(window->last + 1, std::min(kReadSize, max_bytes - size));
+  auto window = std::make_shared<Window>(Window{.group = log_.group().id, .after = taken(), .state = taken_});
+  for (uint64_t size = 0; size < max_bytes && window->state.position < until;) {
+    std::vector<Record> records =
+        co_await log_.read(window->state.position + 1, std::min(kReadSize, max_bytes - size));
+    std::erase_if(records, [&](const Record& record) { return record.position > until; });
     if (records.empty()) break;
     for (Record& record : records) {
-      if (record.position > until) {
-        until = window->last;
-        break;
-      }
-      if (record.changes_content()) {
-        if (!window->first_change) window->first_change = record.time;
-        window->last_change = record.time;
-      }
-      if (record.kind == RecordKind::kWrite) {
-        window->write_bytes += record.length;
-        log_bytes += record.length;
-      } else {
-        if (record.kind == RecordKind::kSnapshot) log_bytes = decode<GroupState>(record.payload).bytes;
-        record.payload = Bytes::copy_of(record.payload);  // Or it would keep a whole read alive.
-      }
       size += record.payload.size() + kRecordMemory;
-      window->last = record.position;
-      window->records.push_back(std::move(record));
+      append(*window, std::move(record));
     }
+    co_await yield();
   }
   if (rewinds != rewinds_ || window->records.empty()) co_return nullptr;
-  window->since = window->first_change.value_or(window->records.back().time);
-  untaken_since_ = window->records.back().time;
-  taken_ = window->last;
-  taken_bytes_ = log_bytes;
+  window->since = window->first_change.value_or(window->state.time);
+  untaken_since_ = window->state.time;
+  taken_ = window->state;
   windows_.push_back(window);
   co_return window;
 }

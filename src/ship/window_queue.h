@@ -26,10 +26,10 @@ class WindowQueue {
   // Reads the next window, of about `max_bytes` at most and not past `until`. Null if there is nothing.
   Task<std::shared_ptr<Window>> take(uint64_t max_bytes, Position until);
 
-  Position taken() const { return taken_; }
-  bool has_untaken_news() const { return log_.committed().last_news > taken_; }
+  Position taken() const { return taken_.position; }
+  bool has_untaken_news() const { return log_.committed().last_news > taken(); }
   uint64_t untaken_bytes() const;
-  uint64_t untaken_records() const { return std::max(log_.committed().position, taken_) - taken_; }
+  uint64_t untaken_records() const { return std::max(log_.committed().position, taken()) - taken(); }
   Timestamp untaken_since() const { return untaken_since_; }
 
   // No change that is not shipped is older than this. Not set if there is none.
@@ -43,8 +43,7 @@ class WindowQueue {
   bool started_ = false;
   bool taking_ = false;
   uint64_t rewinds_ = 0;
-  Position taken_;
-  uint64_t taken_bytes_ = 0;  // As GroupState::bytes.
+  GroupState taken_;
   Timestamp untaken_since_;
   std::deque<std::shared_ptr<Window>> windows_;
 };

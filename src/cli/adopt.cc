@@ -1,0 +1,54 @@
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/steps.h"
+#include "collect/jobs.h"
+
+namespace varve::cli {
+namespace {
+
+struct Options {
+  bool yes = false;
+};
+
+std::string describe(const AdoptReport& report) {
+  Table table = {{"GROUP", "NEWEST POINT", "VOLUMES (HOSTS)"}};
+  for (const AdoptedGroup& group : report.groups) {
+    std::string volumes;
+    for (const auto& [volume, host] : group.hosts)
+      volumes += fmt::format("{}{} ({})", volumes.empty() ? "" : ", ", volume, host);
+    table.push_back({group.name, group.newest_point ? format_time(*group.newest_point) : "none", volumes});
+  }
+  return format_table(table);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  AdoptReport report = co_await await_job(invocation.cluster(), AdoptRequest{.dry_run = true}, kPatience);
+  if (report.was_ours) {
+    invocation.print({{"adopted", false}, {"groups", Json::array()}}, "The bucket is this cluster's already.");
+    co_return;
+  }
+  confirm(fmt::format("{}\nThe cluster that wrote this will never ship again, and what it has not shipped is left "
+                      "out of the history.",
+                      describe(report)),
+          options.yes);
+  report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
+  Json groups = Json::array();
+  for (const AdoptedGroup& group : report.groups) {
+    groups.push_back({{"name", group.name},
+                      {"newest_point", group.newest_point ? Json(format_time(*group.newest_point)) : Json()},
+                      {"hosts", group.hosts}});
+  }
+  invocation.print({{"adopted", true}, {"groups", groups}},
+                   fmt::format("{}\nAdopted. Each group is in a gap until `varve protect` has copied its volumes again.",
+                               describe(report)));
+}
+
+const Registration kAdopt([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "adopt", "Take over a lost cluster's bucket, with all its history", run);
+  command.add_flag("--yes", options.yes, "Do not ask");
+  add_examples(command, {"varve cluster create ... --kit recovery-kit.toml", "varve adopt"});
+});
+
+}  // namespace
+}  // namespace varve::cli
