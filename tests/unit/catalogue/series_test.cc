@@ -1,0 +1,90 @@
+#include "catalogue/series.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "catalogue/layout.h"
+#include "catalogue/catalogue.h"
+#include "world/sim_store.h"
+
+namespace varve {
+namespace {
+
+class SeriesTest : public testing::Test {
+ protected:
+  Task<> publish(uint64_t sequence) { co_await series_.publish(sequence, encode(sequence)); }
+  Task<uint64_t> newest() { co_return decode<uint64_t>((co_await series_.newest()).value().content); }
+
+  void prune(uint64_t newest) {
+    std::erase_if(store_.objects(), [&](const auto& object) { return series_.is_superseded(object.first, newest); });
+  }
+
+  sim::World world_;
+  sim::SimStore store_{world_};
+  std::unique_ptr<ObjectStore> client_ = store_.attach();
+  Bucket bucket_{*client_, {1}};
+  Series series_{bucket_, "s/"};
+};
+
+TEST_F(SeriesTest, FindsTheNewestInTwoRoundTripsWithNoListing) {
+  store_.faults().least = store_.faults().most = 300ms;
+  world_.run([&]() -> Task<> {
+    EXPECT_FALSE(co_await series_.newest());
+    for (uint64_t sequence = 1; sequence < 1100; ++sequence) {
+      co_await publish(sequence);
+      prune(sequence);
+      const Instant began = now();
+      EXPECT_EQ(co_await newest(), sequence);
+      EXPECT_LT(now() - began, 700ms);
+      EXPECT_LT(store_.objects().size(), 100U);
+    }
+    EXPECT_EQ(store_.counters().lists, 0U);
+  });
+}
+
+TEST_F(SeriesTest, OldVersionsAndHintsThatLandLateHideNothing) {
+  world_.run([&]() -> Task<> {
+    for (uint64_t sequence = 1; sequence < 2200; ++sequence) {
+      co_await publish(sequence);
+      prune(sequence);
+      if (!world_.chance(0.2)) continue;
+      co_await publish(1 + world_.below(sequence));
+      if (world_.chance(0.5)) prune(sequence);
+      if (world_.chance(0.1)) store_.objects().erase("s/hint");
+      if (world_.chance(0.1) && store_.objects().contains("s/hint")) store_.damage("s/hint");
+      EXPECT_EQ(co_await newest(), sequence);
+    }
+  });
+}
+
+TEST_F(SeriesTest, ALaterEraWinsWhateverAnEarlierOneGoesOnWriting) {
+  world_.run([&]() -> Task<> {
+    uint64_t old = 0;
+    for (uint64_t sequence = 0, round = 0; round < 100; ++round) {
+      co_await publish(sequence = next_sequence(sequence, 3));
+      co_await publish(old = next_sequence(old, round < 50 ? 0 : 1));
+      prune(sequence);
+      EXPECT_EQ(co_await newest(), sequence);
+    }
+  });
+}
+
+TEST_F(SeriesTest, AWrongKeyOrBucketIsNotTakenForAnUnknownGroup) {
+  const auto complaint = [&](Key key) -> Task<std::string> {
+    try {
+      co_await find_catalogue({*client_, key}, "g");
+    } catch (const Error& error) {
+      co_return error.what();
+    }
+    co_return "";
+  };
+  world_.run([&]() -> Task<> {
+    EXPECT_NE((co_await complaint({1})).find("no Varve history"), std::string::npos);
+    co_await write_label(bucket_, 0, {7});
+    EXPECT_NE((co_await complaint({2})).find("key is wrong"), std::string::npos);
+    EXPECT_NE((co_await complaint({1})).find("no group g"), std::string::npos);
+  });
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,156 @@
+// The bucket against a second cluster, an old etcd, and a cluster that adopts it.
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+const GroupPolicy kShort{.keep_all = 2s, .keep = {}};
+
+Task<AdoptReport> adopt(Site& site) { return await_job(site.admin, AdoptRequest{}, kPatience); }
+
+void power_off(Site& site) {
+  for (const auto& [name, machine] : site.machines) site.kill(name);
+}
+
+TEST(Ownership, ASecondClusterChangesNothingWithTheSameKeyOrAnother) {
+  for (const Key key : {Key{1}, Key{2}}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await site.create("g");
+      co_await site.fill("g", 1);
+      power_off(site);
+      co_await sleep_for(1s);
+      const auto before = store.objects();
+      Site second(world, store, key);
+      co_await second.create("g");
+      co_await second.write("g", 0, "x");
+      co_await sleep_for(1min);
+      EXPECT_NE((co_await second.status("g")).trouble.find("another cluster"), std::string::npos);
+      EXPECT_EQ((co_await second.status("g")).lag, std::nullopt);
+      EXPECT_EQ(co_await failure_of(second.collect()), ErrorCode::kFailed);
+      EXPECT_EQ(co_await failure_of(adopt(second)), ErrorCode::kFailed);
+      EXPECT_TRUE(store.objects() == before);
+    });
+  }
+}
+
+TEST(Ownership, AClusterOnAnOldEtcdCollectsAndOverwritesNothing) {
+  for (const bool knows_the_group : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create(knows_the_group ? "g" : "earlier");
+      co_await site.fill(knows_the_group ? "g" : "earlier", 1);
+      const auto backup = site.kv.snapshot();
+      if (!knows_the_group) co_await site.create("g");
+      const KnownPoint later = co_await site.fill("g", 2);
+      power_off(site);
+      co_await sleep_for(1s);
+      const auto before = store.objects();
+      site.kv.roll_back(backup);
+      for (const auto& [name, machine] : site.machines) site.start(name);
+      co_await sleep_for(1min);
+      EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kFailed);
+      for (const auto& [key, content] : before) EXPECT_TRUE(store.objects()[key] == content) << key;
+      co_await site.expect_exact(later);
+    });
+  }
+}
+
+TEST(Adoption, KeepsAllHistoryFencesTheOldClusterAndUploadsLittle) {
+  simulate([](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    std::vector<KnownPoint> points = {co_await old.fill("g", 1)};
+    co_await old.admin.call_leader("g", CreateBookmarkRequest{.name = "b", .pinned = true}, kPatience);
+    points.push_back(co_await old.fill("g", 2));
+
+    Site site(world, store);
+    EXPECT_EQ((co_await adopt(site)).groups.at(0).name, "g");
+    EXPECT_TRUE((co_await adopt(site)).was_ours);
+    const KnownPoint unknown = co_await old.fill("g", 3);
+    co_await sleep_for(30s);
+    co_await old.write("g", 0, "x");
+    co_await sleep_for(30s);
+    EXPECT_NE((co_await old.status("g")).trouble.find("adopted"), std::string::npos);
+    EXPECT_EQ(co_await failure_of(old.collect()), ErrorCode::kFailed);
+    EXPECT_EQ((co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size(), 1U);
+
+    co_await site.collect();
+    const uint64_t before = bytes_under(store, "packs/");
+    co_await site.attach("g");
+    co_await site.write("g", 0, points.back().image);
+    co_await site.save("g", make_record(RecordKind::kSynced));
+    points.push_back(co_await site.ship("g"));
+    EXPECT_LT(bytes_under(store, "packs/"), before + kVolumeSize / 2);
+    co_await site.create("new");
+    points.push_back(co_await site.fill("new", 4));
+    EXPECT_EQ(co_await failure_of(site.expect_exact(unknown)), ErrorCode::kInGap);
+
+    Site third(world, store);
+    EXPECT_EQ((co_await adopt(third)).groups.size(), 2U);
+    co_await third.create("newest");
+    points.push_back(co_await third.fill("newest", 5));
+    co_await third.collect();
+    for (const KnownPoint& point : points) co_await third.expect_exact(point);
+    EXPECT_TRUE((co_await third.check()).damage.empty());
+  });
+}
+
+TEST(Adoption, IsFinishedAfterACrashAtAnyStep) {
+  int step = 0;
+  for (bool reached = true; reached; ++step) {
+    Gate gate;
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      const KnownPoint point = co_await old.fill("g", 1);
+      power_off(old);
+      Site site(world, store);
+      co_await sleep_for(1s);
+      int left = step;
+      site.hook = gate.hook([&](const Request&) { return left-- == 0; });
+      Scope adopter;
+      adopter.spawn([&]() -> Task<> { co_await failure_of(adopt(site)); });
+      co_await sleep_for(3s);
+      site.hook = {};
+      reached = gate.held.has_value() && adopter.size() > 0;
+      adopter.cancel();
+      if (!gate.held) co_return;
+      site.kill(gate.held->node);
+      co_await failure_of(site.collect());
+      co_await site.expect_exact(point);
+      co_await adopt(site);
+      co_await site.collect();
+      co_await site.expect_exact(point);
+      reached = step < 24;
+    });
+  }
+  EXPECT_GE(step, 12);
+}
+
+TEST(Adoption, NeverLeansOnWhatTheOldCollectorStillDeletesOrHollows) {
+  for (const uint64_t garbage_from : {uint64_t{0}, 64 * kKiB}) {
+    Gate gate;
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g", kShort);
+      const KnownPoint first = co_await old.fill("g", 1);
+      co_await old.write("g", garbage_from, noise(kVolumeSize - garbage_from, 2));
+      co_await old.ship("g");
+      co_await sleep_for(3s);
+      old.hook = gate.before(garbage_from == 0 ? "remove packs/" : "put packs/");
+      Scope collector;
+      collector.spawn([&]() -> Task<> { co_await failure_of(old.collect()); });
+      co_await gate.reached();
+
+      Site site(world, store);
+      co_await adopt(site);
+      co_await sleep_for(1min);
+      co_await site.attach("g");
+      co_await site.write("g", 0, first.image);
+      co_await site.save("g", make_record(RecordKind::kSynced));
+      const KnownPoint again = co_await site.ship("g");
+      gate.open();
+      co_await collector.join();
+      co_await site.expect_exact(again);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace varve::rig

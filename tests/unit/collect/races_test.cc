@@ -1,0 +1,263 @@
+// Collection against everything else that touches the bucket.
+#include "catalogue/records.h"
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+const GroupPolicy kShort{.keep_all = 2s, .keep = {}};
+
+// Leaves the data of seed 1 in the store, with nothing that needs it.
+Task<> make_garbage(Site& site) {
+  co_await site.create("g", kShort);
+  co_await site.fill("g", 1);
+  co_await site.fill("g", 2);
+  co_await sleep_for(3s);
+}
+
+Task<> expect_whole(Site& site) {
+  co_await site.expect_exact(co_await site.ship("g"));
+  const CheckReport report = co_await site.check();
+  EXPECT_TRUE(report.damage.empty()) << report.damage[0].what;
+}
+
+bool is_collecting(const Request& request) {
+  return request.what.starts_with("commit collection/generation") || request.what.starts_with("list ") ||
+         request.what.starts_with("remove ") || request.what.starts_with("put hollowed/");
+}
+
+// `garbage_from` is where the dead data begins: from zero a pack is deleted, and otherwise it is hollowed.
+void dedup_hit_at_every_step(uint64_t garbage_from, bool collector_dies) {
+  int step = 0;
+  for (bool reached = true; reached; ++step) {
+    Gate gate;
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      store.faults().duplicates = 0.5;
+      co_await site.create("g", kShort);
+      co_await site.fill("g", 1);
+      co_await site.write("g", garbage_from, noise(kVolumeSize - garbage_from, 2));
+      co_await site.ship("g");
+      co_await sleep_for(3s);
+      int left = step;
+      site.hook = gate.hook([&](const Request& request) { return is_collecting(request) && left-- == 0; });
+      Scope collector;
+      collector.spawn([&]() -> Task<> { co_await failure_of(site.collect()); });
+      co_await sleep_for(3s);
+      site.hook = {};
+      reached = gate.held.has_value();
+      if (!reached) co_return;
+      SCOPED_TRACE(gate.held->what + (gate.held->is_done ? ", after" : ", before"));
+      co_await site.fill("g", 1);
+      if (collector_dies) site.kill(gate.held->node);
+      gate.open();
+      co_await collector.join();
+      co_await sleep_for(70s);
+      co_await expect_whole(site);
+      co_await site.collect();
+      co_await expect_whole(site);
+      EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 14 / 10);
+    });
+  }
+  EXPECT_GE(step, 8);
+}
+
+TEST(Collection, ADedupHitOnADoomedPackSurvivesAtEveryStep) { dedup_hit_at_every_step(0, false); }
+TEST(Collection, ADedupHitOnTheDeadPartOfAPackSurvivesAtEveryStep) { dedup_hit_at_every_step(64 * kKiB, false); }
+TEST(Collection, ACollectorMayDieAtEveryStep) { dedup_hit_at_every_step(64 * kKiB, true); }
+
+TEST(Collection, ACommitThatWasCheckedBeforeTheSweepFailsAndItsDataIsStoredAgain) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await make_garbage(site);
+    co_await site.create("other");
+    const std::string leader = co_await site.leader("g");
+    const LogStatus log = co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience);
+    co_await site.admin.call_leader("other", MoveLogRequest{.copies = log.copies}, kPatience);
+    co_await site.ship("other");
+    co_await site.write("other", 0, noise(kVolumeSize, 1));
+    site.hook = gate.before("commit catalogues/other");
+    Scope waiter;
+    waiter.spawn([&]() -> Task<> { co_await site.ship("other"); });
+    co_await gate.reached();
+    EXPECT_LT(bytes_under(store, "packs/"), 2 * kVolumeSize + 64 * kKiB) << "it should have been a dedup hit";
+    EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
+    gate.open();
+    co_await waiter.join();
+    co_await site.expect_exact(co_await site.ship("other"));
+  });
+}
+
+TEST(Collection, APausedWriterCannotCommitItsSweptPacks) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.ship("g");
+    co_await site.write("g", 0, noise(kVolumeSize, 1));
+    site.hook = gate.before("put timelines/");
+    co_await gate.reached();
+    site.machines.at(gate.held->node).process.pause();
+    co_await site.ship("g");
+    co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 11 / 10);
+    gate.open();
+    site.machines.at(gate.held->node).process.resume();
+    co_await sleep_for(10s);
+    co_await expect_whole(site);
+  });
+}
+
+TEST(Collection, KeepsTheBasesOfDeltasAndLittleElse) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    std::string image = noise(kVolumeSize, 1);
+    for (size_t version = 0; version < 12; ++version) {
+      for (size_t at = version * 40; at < image.size(); at += 4 * kKiB) image.replace(at, 20, noise(20, at + version));
+      co_await site.write("g", 0, image);
+      co_await site.ship("g");
+      EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 5 / 2);
+      if (version == 1) EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 5 / 4) << "it should be a delta";
+      co_await sleep_for(3s);
+      co_await site.collect();
+      co_await expect_whole(site);
+    }
+    co_await site.write("g", 16 * kKiB, std::string(kVolumeSize - 16 * kKiB, '\0'));
+    co_await site.ship("g");
+    co_await sleep_for(3s);
+    co_await site.collect();
+    co_await expect_whole(site);
+    EXPECT_LT(bytes_under(store, "packs/"), 100 * kKiB);
+  });
+}
+
+TEST(Collection, TrustsNoListing) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    store.faults().list_delay = 10min;
+    co_await make_garbage(site);
+    site.hook = [](Request request) -> Task<> {
+      if (request.what.starts_with("list ")) throw Error(ErrorCode::kUnavailable, "no listing");
+      co_return;
+    };
+    EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kUnavailable);
+    EXPECT_GT(bytes_under(store, "packs/"), 2 * kVolumeSize);
+    site.hook = {};
+    EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
+    EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 11 / 10);
+    co_await expect_whole(site);
+  });
+}
+
+TEST(Collection, PublishesACommittedCatalogueBeforeItSweeps) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await make_garbage(site);
+    const KnownPoint last = co_await site.point("g");
+    const std::string leader = co_await site.leader("g");
+    // The leader commits its thinning, and cannot publish it.
+    site.hook = [&](Request request) -> Task<> {
+      if (!gate.held && request.what.starts_with("put catalogues/") && bytes_under(store, "timelines/") > 0 &&
+          request.node == leader)
+        throw Error(ErrorCode::kUnavailable, "cut off");
+      co_return;
+    };
+    co_await failure_of(site.collect());
+    const auto direct = store.attach();
+    const auto etcd = site.kv.attach();
+    const Catalogue stored = co_await find_catalogue({*direct, site.key}, "g");
+    const bool swept = bytes_under(store, "packs/") < 2 * kVolumeSize;
+    const auto committed = (co_await load<CatalogueRecord>(*etcd, catalogue_key("g"))).value.catalogue;
+    EXPECT_TRUE(!swept || stored.timeline.all_since == committed.timeline.all_since);
+    site.hook = {};
+    co_await expect_whole(site);
+  });
+}
+
+TEST(Collection, APinHoldsHistoryUntilItIsReleasedOrNoLongerRenewed) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    const KnownPoint held = co_await site.fill("g", 1);
+    co_await site.admin.call_any(CatalogueRequest{"g", PinId{1}, held.time}, kPatience);
+    co_await site.fill("g", 2);
+    co_await site.admin.call_any(CatalogueRequest{"g", PinId{2}}, kPatience);
+    co_await site.fill("g", 3);
+    for (int i = 0; i < 10; ++i) {
+      co_await sleep_for(1min);
+      for (const PinId pin : {PinId{1}, PinId{2}}) co_await site.admin.call_any(RenewPinRequest{pin}, kPatience);
+      co_await site.collect();
+    }
+    co_await site.expect_exact(held);
+    EXPECT_GT(bytes_under(store, "packs/"), 3 * kVolumeSize);
+    co_await site.admin.call_any(ReleasePinRequest{PinId{2}}, kPatience);
+    co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), 3 * kVolumeSize);
+    co_await site.expect_exact(held);
+    co_await sleep_for(2 * kPinLifetime);
+    co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), 2 * kVolumeSize);
+    EXPECT_EQ(co_await failure_of(site.expect_exact(held)), ErrorCode::kNotRetained);
+  });
+}
+
+TEST(Collection, ABookmarkPinnedDuringThinningIsKeptOrRefused) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    KnownPoint point = co_await site.fill("g", 1);
+    point.time = (co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "b"}, kPatience)).time;
+    co_await site.fill("g", 2);
+    co_await sleep_for(3s);
+    site.hook = gate.before("commit catalogues/g");
+    Scope collector;
+    collector.spawn([&]() -> Task<> { co_await site.collect(); });
+    co_await gate.reached();
+    co_await site.admin.call_leader("g", PinBookmarkRequest{.name = "b"}, kPatience);
+    gate.open();
+    co_await collector.join();
+    co_await site.expect_exact(point);
+  });
+}
+
+TEST(Collection, AClockThatJumpsForwardExpiresNothing) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g", {.keep_all = 5min, .keep = {}});
+    const KnownPoint old = co_await site.fill("g", 1);
+    co_await site.fill("g", 2);
+    for (auto& [name, machine] : site.machines) {
+      machine.process.shift_wall_clock(24h * 400);
+      site.kill(name);
+    }
+    for (auto& [name, machine] : site.machines) site.start(name);
+    const KnownPoint jumped = co_await site.fill("g", 3);
+    EXPECT_GT(jumped.time - old.time, 24h);
+    co_await site.fill("g", 4);
+    co_await sleep_for(3min);
+    co_await site.collect();
+    co_await site.expect_exact(old);
+    co_await site.expect_exact(jumped);
+    co_await sleep_for(10min);
+    co_await site.collect();
+    EXPECT_EQ(co_await failure_of(site.expect_exact(old)), ErrorCode::kNotRetained);
+    EXPECT_EQ(co_await failure_of(site.expect_exact(jumped)), ErrorCode::kNotRetained);
+  });
+}
+
+TEST(Collection, TheScrubFindsDamageAndDedupStopsChoosingIt) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    site.collects_by_itself = true;
+    for (auto& [name, machine] : site.machines) {
+      site.kill(name);
+      site.start(name);
+    }
+    co_await site.create("g", {.keep_all = 60s});
+    co_await site.fill("g", 1);
+    const std::string key = store.objects().lower_bound("packs/")->first;
+    store.damage(key, 100);
+    co_await sleep_for(2min);
+    const CollectorStatus status = co_await site.admin.call_any(CollectorStatusRequest{}, kPatience);
+    EXPECT_EQ(status.damage.at(0).key, key);
+    EXPECT_EQ(status.damage.at(0).spoils.at(0).volumes, std::vector<std::string>{"v"});
+    co_await site.expect_exact(co_await site.fill("g", 1));
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig

@@ -1,0 +1,47 @@
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+TEST(Bookmarks, EveryRequestIsSafeToRepeat) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto ask = [&](auto request) { return site.admin.call_leader("g", request, kPatience); };
+    const CreateBookmarkRequest create{.name = "b", .pinned = true, .token = 7};
+    const Bookmark made = co_await ask(create);
+    site.kill(co_await site.leader("g"));
+    EXPECT_EQ(co_await ask(create), made);
+    EXPECT_EQ(co_await failure_of(ask(CreateBookmarkRequest{.name = "b", .token = 8})), ErrorCode::kExists);
+    for (const char* name : {"latest", "a/b", "..", ""})
+      EXPECT_EQ(co_await failure_of(ask(CreateBookmarkRequest{.name = name})), ErrorCode::kUsage);
+
+    const DeleteBookmarkRequest remove{.name = "b", .token = 9};
+    EXPECT_EQ(co_await failure_of(ask(remove)), ErrorCode::kFailed);
+    for (int i = 0; i < 2; ++i) EXPECT_FALSE((co_await ask(PinBookmarkRequest{.name = "b", .pinned = false})).pinned);
+    co_await ask(remove);
+    co_await ask(CreateBookmarkRequest{.name = "b", .token = 10});
+    co_await ask(remove);
+    EXPECT_EQ((co_await ask(ListBookmarksRequest{})).size(), 1U);
+    EXPECT_EQ(co_await failure_of(ask(DeleteBookmarkRequest{.name = "c", .token = 11})), ErrorCode::kNotFound);
+  });
+}
+
+TEST(Bookmarks, NeedNoUplinkAndReachTheStoreSoon) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    const auto direct = store.attach();
+    co_await site.write("g", 0, "x");
+    const Bookmark first = co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "first"}, 5s);
+    co_await sleep_for(3s);
+    const Catalogue stored = co_await find_catalogue({*direct, site.key}, "g");
+    EXPECT_EQ(stored.bookmarks, std::vector{first});
+    EXPECT_GE(stored.state.time, first.time);
+    store.faults().down = true;
+    co_await sleep_for(1min);
+    co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "second", .pinned = true}, 1s);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig

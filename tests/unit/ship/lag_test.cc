@@ -1,0 +1,109 @@
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+Task<double> lag(Site& site, std::string group = "g") {
+  co_return to_seconds((co_await site.status(group)).lag.value());
+}
+
+TEST(Lag, IsTheAgeOfTheOldestUnshippedWriteThroughAnOutage) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    co_await sleep_for(100s);
+    EXPECT_EQ(co_await lag(site), 0);
+    store.faults().down = true;
+    co_await sleep_for(30s);
+    EXPECT_EQ(co_await lag(site), 0);
+    co_await site.write("g", 0, "x");
+    const Instant saved = now();
+    for (int i = 0; i < 20; ++i) {
+      co_await sleep_for(4s);
+      const double least = to_seconds(now() - saved);
+      const double reported = co_await lag(site);
+      EXPECT_GE(reported, least);
+      EXPECT_LE(reported, least + 1);
+    }
+    EXPECT_FALSE((co_await site.status("g")).trouble.empty());
+    EXPECT_EQ((co_await site.status("g")).backlog_bytes, 1U);
+    store.faults().down = false;
+    co_await sleep_for(15s);
+    EXPECT_EQ(co_await lag(site), 0);
+  });
+}
+
+TEST(Lag, IsUnknownToANewLeaderThatCannotReachTheStore) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    store.faults().down = true;
+    site.kill(co_await site.leader("g"));
+    EXPECT_EQ((co_await site.status("g")).lag, std::nullopt);
+  });
+}
+
+TEST(Lag, CountsShippedWritesThatAGapHidesAndTheStoreSoonKnowsTheGap) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    co_await site.save("g", make_record(RecordKind::kLapse));
+    co_await site.write("g", 0, "x");
+    const KnownPoint inside = co_await site.point("g");
+    co_await sleep_for(2s);
+    EXPECT_EQ(co_await failure_of(site.expect_exact(inside)), ErrorCode::kInGap);
+    co_await sleep_for(58s);
+    EXPECT_GE(co_await lag(site), 60);
+    EXPECT_EQ(co_await failure_of(site.admin.call_leader("g", CreateBookmarkRequest{.name = "b"}, 30s)),
+              ErrorCode::kInGap);
+    co_await site.save("g", make_record(RecordKind::kSynced));
+    co_await sleep_for(2s);
+    EXPECT_EQ(co_await lag(site), 0);
+  });
+}
+
+TEST(Lag, StaysUnderThirtySecondsInFewBatches) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    store.faults().most = 300ms;
+    co_await site.create("g");
+    for (uint64_t second = 0; second < 120; ++second) {
+      co_await site.write("g", 0, noise(8 * kKiB, second));
+      co_await sleep_for(1s);
+      EXPECT_LT(co_await lag(site), 30);
+    }
+    EXPECT_LE(std::ranges::count_if(store.objects(), [](auto& object) { return object.first.starts_with("packs/"); }), 9);
+  });
+}
+
+TEST(Shipping, OneStuckGroupDoesNotHoldUpTheOthers) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    const std::vector<std::string> groups = {"stuck", "a", "b", "c", "d", "e"};
+    for (const std::string& group : groups) co_await site.create(group);
+    co_await site.ship("stuck");
+    site.hook = gate.before("commit catalogues/stuck");
+    for (uint64_t round = 0; round < 3; ++round) {
+      for (const std::string& group : groups) co_await site.write(group, 0, noise(64 * kKiB, round));
+      co_await sleep_for(20s);
+      for (const std::string& group : groups) EXPECT_EQ(co_await lag(site, group) > 0, group == "stuck");
+    }
+    gate.open();
+    co_await site.expect_exact(co_await site.ship("stuck"));
+  });
+}
+
+TEST(Shipping, ManyIdleGroupsUploadLittleAndStillMoveOn) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    for (int i = 0; i < 60; ++i) co_await site.create(fmt::format("g{}", i));
+    const KnownPoint idle = co_await site.point("g0");
+    const sim::StoreCounters before = std::exchange(store.counters(), {});
+    EXPECT_GT(before.puts, 0U);
+    co_await sleep_for(60s);
+    constexpr uint64_t kHeaders = 700;
+    EXPECT_LT((store.counters().uploaded_bytes + store.counters().puts * kHeaders) / 60, 10'000U);
+    co_await site.expect_exact(idle);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
