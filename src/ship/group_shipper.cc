@@ -123,6 +123,8 @@ Task<> GroupShipper::ship() {
       const auto alone = co_await committing_.acquire();
       if (!claimed_) {
         co_await catalogue_.claim();
+        queue_.continue_from(catalogue_.published().value().state);
+        co_await queue_.date_untaken();
         claimed_ = true;
         co_await after_publishing();
       }

@@ -44,7 +44,7 @@ std::optional<Duration> GroupShipper::lag() const {
 
 Task<> GroupShipper::wait_for_claim() {
   const Instant deadline = now() + kClaimPatience;
-  while (!catalogue_.published() && trouble_.empty() && !stopped_ && now() < deadline)
+  while (!claimed_ && trouble_.empty() && !stopped_ && now() < deadline)
     co_await changed_.wait_for(deadline - now());
 }
 

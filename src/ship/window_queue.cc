@@ -45,6 +45,15 @@ void WindowQueue::rewind(const GroupState& shipped) {
   ++rewinds_;
 }
 
+Task<> WindowQueue::date_untaken() {
+  if (!has_untaken_news()) co_return;
+  const Position from = taken() + 1;
+  const std::vector<Record> records = co_await log_.read(from, kReadSize / 16);
+  if (records.empty() || from != taken() + 1) co_return;
+  const auto change = std::ranges::find_if(records, &Record::changes_content);
+  untaken_since_ = change == records.end() ? records.back().time : change->time;
+}
+
 void WindowQueue::observe(Timestamp cluster_time) {
   if (started_ && !has_untaken_news()) untaken_since_ = cluster_time;
 }

@@ -18,6 +18,9 @@ class WindowQueue {
   // Drops every window, so that its records are taken again.
   void rewind(const GroupState& shipped);
 
+  // Finds out how old the first untaken change is, which a new leader cannot have observed.
+  Task<> date_untaken();
+
   // Call it often: it is how the age of untaken records is known without reading them.
   void observe(Timestamp cluster_time);
 

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "catalogue/layout.h"
 #include "catalogue/catalogue.h"
+#include "catalogue/layout.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -16,7 +16,8 @@ class SeriesTest : public testing::Test {
   Task<uint64_t> newest() { co_return decode<uint64_t>((co_await series_.newest()).value().content); }
 
   void prune(uint64_t newest) {
-    std::erase_if(store_.objects(), [&](const auto& object) { return series_.is_superseded(object.first, newest); });
+    std::erase_if(store_.objects(),
+                  [&](const auto& object) { return series_.is_superseded(object.first, newest); });
   }
 
   sim::World world_;

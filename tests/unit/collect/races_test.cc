@@ -62,7 +62,9 @@ void dedup_hit_at_every_step(uint64_t garbage_from, bool collector_dies) {
 }
 
 TEST(Collection, ADedupHitOnADoomedPackSurvivesAtEveryStep) { dedup_hit_at_every_step(0, false); }
-TEST(Collection, ADedupHitOnTheDeadPartOfAPackSurvivesAtEveryStep) { dedup_hit_at_every_step(64 * kKiB, false); }
+TEST(Collection, ADedupHitOnTheDeadPartOfAPackSurvivesAtEveryStep) {
+  dedup_hit_at_every_step(64 * kKiB, false);
+}
 TEST(Collection, ACollectorMayDieAtEveryStep) { dedup_hit_at_every_step(64 * kKiB, true); }
 
 TEST(Collection, ACommitThatWasCheckedBeforeTheSweepFailsAndItsDataIsStoredAgain) {
@@ -111,11 +113,13 @@ TEST(Collection, KeepsTheBasesOfDeltasAndLittleElse) {
     co_await site.create("g", kShort);
     std::string image = noise(kVolumeSize, 1);
     for (size_t version = 0; version < 12; ++version) {
-      for (size_t at = version * 40; at < image.size(); at += 4 * kKiB) image.replace(at, 20, noise(20, at + version));
+      for (size_t at = version * 40; at < image.size(); at += 4 * kKiB)
+        image.replace(at, 20, noise(20, at + version));
       co_await site.write("g", 0, image);
       co_await site.ship("g");
       EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 5 / 2);
-      if (version == 1) EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 5 / 4) << "it should be a delta";
+      if (version == 1)
+        EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 5 / 4) << "it should be a delta";
       co_await sleep_for(3s);
       co_await site.collect();
       co_await expect_whole(site);
@@ -181,7 +185,8 @@ TEST(Collection, APinHoldsHistoryUntilItIsReleasedOrNoLongerRenewed) {
     co_await site.fill("g", 3);
     for (int i = 0; i < 10; ++i) {
       co_await sleep_for(1min);
-      for (const PinId pin : {PinId{1}, PinId{2}}) co_await site.admin.call_any(RenewPinRequest{pin}, kPatience);
+      for (const PinId pin : {PinId{1}, PinId{2}})
+        co_await site.admin.call_any(RenewPinRequest{pin}, kPatience);
       co_await site.collect();
     }
     co_await site.expect_exact(held);

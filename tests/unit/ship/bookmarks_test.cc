@@ -17,12 +17,14 @@ TEST(Bookmarks, EveryRequestIsSafeToRepeat) {
 
     const DeleteBookmarkRequest remove{.name = "b", .token = 9};
     EXPECT_EQ(co_await failure_of(ask(remove)), ErrorCode::kFailed);
-    for (int i = 0; i < 2; ++i) EXPECT_FALSE((co_await ask(PinBookmarkRequest{.name = "b", .pinned = false})).pinned);
+    for (int i = 0; i < 2; ++i)
+      EXPECT_FALSE((co_await ask(PinBookmarkRequest{.name = "b", .pinned = false})).pinned);
     co_await ask(remove);
     co_await ask(CreateBookmarkRequest{.name = "b", .token = 10});
     co_await ask(remove);
     EXPECT_EQ((co_await ask(ListBookmarksRequest{})).size(), 1U);
-    EXPECT_EQ(co_await failure_of(ask(DeleteBookmarkRequest{.name = "c", .token = 11})), ErrorCode::kNotFound);
+    EXPECT_EQ(co_await failure_of(ask(DeleteBookmarkRequest{.name = "c", .token = 11})),
+              ErrorCode::kNotFound);
   });
 }
 

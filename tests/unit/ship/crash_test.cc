@@ -23,7 +23,8 @@ bool at_step(int step, const std::function<Task<>(Site&, sim::SimStore&, std::st
         points.push_back(co_await site.point("g"));
         const std::string leader = co_await site.leader("g");
         int left = step;
-        site.hook = gate.hook([&](const Request& at) { return at.node == leader && is_shipping(at) && left-- == 0; });
+        site.hook =
+            gate.hook([&](const Request& at) { return at.node == leader && is_shipping(at) && left-- == 0; });
         Scope waiter;
         waiter.spawn([&]() -> Task<> { co_await failure_of(site.ship("g")); });
         co_await sleep_for(2s);

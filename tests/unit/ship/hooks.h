@@ -27,7 +27,8 @@ class Gate {
     };
   }
   Interceptor before(std::string start) {
-    return hook([start](const Request& request) { return !request.is_done && request.what.starts_with(start); });
+    return hook(
+        [start](const Request& request) { return !request.is_done && request.what.starts_with(start); });
   }
 
   Task<> reached() {
@@ -71,9 +72,12 @@ class HookedKv : public Kv, Hooked {
   Task<std::optional<KvEntry>> get(std::string key) override { return kv_->get(key); }
   Task<KvListing> list(std::string prefix) override { return kv_->list(prefix); }
   Task<std::optional<Revision>> commit(KvTransaction transaction) override {
-    return around("commit " + (transaction.changes.empty() ? "" : transaction.changes[0].key), kv_->commit(transaction));
+    return around("commit " + (transaction.changes.empty() ? "" : transaction.changes[0].key),
+                  kv_->commit(transaction));
   }
-  std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override { return kv_->watch(prefix, after); }
+  std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override {
+    return kv_->watch(prefix, after);
+  }
 
  private:
   std::unique_ptr<Kv> kv_;
@@ -87,14 +91,18 @@ class HookedStore : public ObjectStore, Hooked {
   Task<> put(std::string key, Chain content, Urgency urgency) override {
     return around("put " + key, store_->put(key, content, urgency));
   }
-  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override { return store_->get(key, urgency); }
+  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
+    return store_->get(key, urgency);
+  }
   Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override {
     return store_->get_range(key, range, urgency);
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
     return store_->get_tail(key, length, urgency);
   }
-  Task<> remove(std::vector<std::string> keys) override { return around("remove " + keys.at(0), store_->remove(keys)); }
+  Task<> remove(std::vector<std::string> keys) override {
+    return around("remove " + keys.at(0), store_->remove(keys));
+  }
   Task<std::vector<ListedObject>> list(std::string prefix) override {
     return around("list " + prefix, store_->list(prefix));
   }

@@ -71,7 +71,9 @@ TEST(Lag, StaysUnderThirtySecondsInFewBatches) {
       co_await sleep_for(1s);
       EXPECT_LT(co_await lag(site), 30);
     }
-    EXPECT_LE(std::ranges::count_if(store.objects(), [](auto& object) { return object.first.starts_with("packs/"); }), 9);
+    EXPECT_LE(std::ranges::count_if(store.objects(),
+                                    [](auto& object) { return object.first.starts_with("packs/"); }),
+              9);
   });
 }
 

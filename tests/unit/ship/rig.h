@@ -69,7 +69,8 @@ class Site {
 
   void start(const std::string& name) {
     Machine& machine = machines.at(name);
-    machine.process.enter([&] { machine.life.spawn(repeat("starting", 1s, [this, name] { return live(name); })); });
+    machine.process.enter(
+        [&] { machine.life.spawn(repeat("starting", 1s, [this, name] { return live(name); })); });
   }
 
   void kill(const std::string& name) {
@@ -122,7 +123,9 @@ class Site {
   Task<std::string> leader(std::string group) {
     co_return (co_await admin.call_leader(group, LogStatusRequest{}, kPatience)).leader;
   }
-  Task<ShipStatus> status(std::string group) { return admin.call_leader(group, ShipStatusRequest{}, kPatience); }
+  Task<ShipStatus> status(std::string group) {
+    return admin.call_leader(group, ShipStatusRequest{}, kPatience);
+  }
   Task<CollectReport> collect() { return await_job(admin, CollectRequest{}, kPatience); }
   Task<CheckReport> check() { return await_job(admin, CheckRequest{.read_data = true}, kPatience); }
 
@@ -163,7 +166,7 @@ class Site {
          .index_disk = machine.index,
          .journal_size = 16 * kMiB,
          .index_memory = kMiB,
-         .ship = {.cache_size = 8 * kMiB, .effort = 1, .span_segments = 3, .block_entries = 16},
+         .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
          .collect = {.automatic = collects_by_itself, .mark_memory = kMiB, .read_memory = 8 * kMiB}});
     co_await node->wait_until_removed();
   }
@@ -187,7 +190,8 @@ inline uint64_t bytes_under(sim::SimStore& store, std::string_view prefix) {
   return bytes;
 }
 
-inline void simulate(const std::function<Task<>(Site&, sim::SimStore&, sim::World&)>& test, uint64_t seed = 1) {
+inline void simulate(const std::function<Task<>(Site&, sim::SimStore&, sim::World&)>& test,
+                     uint64_t seed = 1) {
   sim::World world(seed);
   sim::SimStore store(world);
   world.run([&]() -> Task<> {
