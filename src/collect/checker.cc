@@ -2,6 +2,7 @@
 
 #include "base/offload.h"
 #include "base/units.h"
+#include "collect/hollow.h"
 #include "collect/mark.h"
 #include "collect/trace.h"
 #include "history/moment.h"
@@ -46,8 +47,7 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
     unreadable_.insert(pack);
     unreadable.add(pack);
     // A base that no needed byte copies from is rightly gone. Only reading can tell.
-    if (named.packs().contains(pack) ||
-        co_await archive_.bucket.store.get_tail(pack_key(pack), 1, Urgency::kBackground))
+    if (named.packs().contains(pack) || !co_await is_pack_absent(archive_.bucket, pack))
       note_damage(pack, why);
   }
   readable -= unreadable;

@@ -61,20 +61,22 @@ Task<CollectReport> Collection::run() {
     ObjectSet condemning = doomed;
     condemning += hollower.chosen();
     co_await condemned_.add(std::move(condemning));
-    if (!garbage.empty() || hollower.chosen().size() > 0) {
+    if (!garbage.empty() || !stock.superseded_versions().empty() || hollower.chosen().size() > 0) {
       // From here on no commit can begin to need any of those. Some may have begun since the first mark.
       roots = co_await load_roots(kv);
       co_await mark(roots);
       std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
-      co_await hollower.leave_notes();
+      co_await hollower.prepare(doomed);
       co_await secure_roots(kv, parts_.bucket, roots);
       doing_ = "sweeping";
-      std::vector<std::string> keys;
+      std::vector<std::string> keys = stock.superseded_versions();
+      std::vector<std::string> notes;
       for (const StoredObject& object : garbage) {
         keys.push_back(object.key());
         if (object.is_pack && condemned_before.contains(object.id))
-          keys.push_back(hollow_note_key(object.id));
+          notes.push_back(hollow_note_key(object.id));
       }
+      keys.insert(keys.end(), notes.begin(), notes.end());
       if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
       doing_ = "hollowing half-dead packs";
       co_await hollower.hollow(needed_);
@@ -204,13 +206,18 @@ Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
   if (trace.unreadable.empty()) co_return;
   co_await condemned_.refresh();
   const auto damaged = co_await load_damage(parts_.kv);
-  for (const auto& [pack, why] : trace.unreadable) {
-    unreadable_.add(pack);
-    if (damaged.contains(pack)) continue;
+  ObjectSet unreadable;
+  for (const auto& [pack, why] : trace.unreadable) unreadable.add(pack);
+  unreadable -= unreadable_;
+  co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
+    if (damaged.contains(pack)) co_return;
     const bool was_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack) &&
-                           !co_await parts_.bucket.store.get_tail(pack_key(pack), 1, Urgency::kBackground);
-    if (!was_swept) throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`", why);
-  }
+                           co_await is_pack_absent(parts_.bucket, pack);
+    if (!was_swept)
+      throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`",
+                  trace.unreadable.at(pack));
+  });
+  unreadable_ += unreadable;
 }
 
 }  // namespace varve

@@ -62,12 +62,21 @@ void require_same(const FrameEntry& entry, const Frame& old, const Frame& made, 
 
 }  // namespace
 
+// Versions only rise, and each is stored before the one below is deleted, so asking in order misses none.
+Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
+  for (uint32_t version = 0; version <= kMaxPackVersion; ++version) {
+    if (co_await bucket.store.get_tail(pack_key(pack, version), 1, Urgency::kBackground)) co_return false;
+    if (version == 0 && !co_await bucket.store.get(hollow_note_key(pack), Urgency::kBackground)) break;
+  }
+  co_return true;
+}
+
 Task<HollowPack> HollowPack::fetch(Bucket bucket, PackId pack) {
   PackTail tail = co_await fetch_tail(bucket, pack, Urgency::kBackground);
   const ByteRange whole{0, tail.directory.stored_size};
   std::optional<Bytes> stored = tail.find(whole);
-  if (!stored) stored = co_await fetch_range(bucket, pack, whole, Urgency::kBackground);
-  co_return HollowPack(bucket.key, pack, std::move(tail.directory), *std::move(stored));
+  if (!stored) stored = co_await fetch_range(bucket, pack, whole, Urgency::kBackground, tail.version);
+  co_return HollowPack(bucket.key, pack, std::move(tail), *std::move(stored));
 }
 
 Task<uint64_t> HollowPack::estimate(const Marks& needed) const {

@@ -2,7 +2,7 @@
 //
 // A piece names its place in a pack's content, not in its stored bytes. So a pack can be stored again with
 // zeros for what nothing needs, and no timeline or delta has to change. The pack is condemned first, so
-// what is needed of it only shrinks: whichever version lands last, however late, has all of that.
+// what is needed of it only shrinks: every version, however late it lands, has all of that.
 #pragma once
 
 #include "collect/marks.h"
@@ -14,11 +14,15 @@ namespace varve {
 // lacks the condemned list, not to lean on the pack.
 inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{}", pack); }
 
+// Whether no version of the pack is in the store, even while another collector hollows it.
+Task<bool> is_pack_absent(Bucket bucket, PackId pack);
+
 class HollowPack {
  public:
   // Fetches the pack. Throws PackError if it is missing or damaged.
   static Task<HollowPack> fetch(Bucket bucket, PackId pack);
 
+  uint32_t version() const { return version_; }
   uint64_t size() const { return stored_.size(); }
 
   // About what hollow() would take, without the work of compressing it.
@@ -27,8 +31,12 @@ class HollowPack {
   Task<Chain> hollow(const Marks& needed) const;
 
  private:
-  HollowPack(const Key& key, PackId pack, PackDirectory directory, Bytes stored)
-      : key_(key), pack_(pack), directory_(std::move(directory)), stored_(std::move(stored)) {}
+  HollowPack(const Key& key, PackId pack, PackTail tail, Bytes stored)
+      : key_(key),
+        pack_(pack),
+        version_(tail.version),
+        directory_(std::move(tail.directory)),
+        stored_(std::move(stored)) {}
 
   Bytes stored_frame(const FrameEntry& entry) const {
     return stored_.slice(entry.stored.offset, entry.stored.length);
@@ -36,6 +44,7 @@ class HollowPack {
 
   Key key_;
   PackId pack_;
+  uint32_t version_;
   PackDirectory directory_;
   Bytes stored_;
 };

@@ -6,8 +6,9 @@
 namespace varve {
 namespace {
 
-// A pack is stored again once at most this share of it is needed, so no pack takes over a third too much.
-constexpr double kWorthHollowing = 0.75;
+// A pack is stored again once at most this share of it is needed. It has few versions, so the last ones wait
+// for more to gain.
+constexpr std::array<double, kMaxPackVersion> kWorthHollowing = {0.75, 0.75, 0.7, 0.65, 0.6, 0.5, 0.25};
 constexpr uint64_t kLeastGain = 16 * kKiB;
 
 constexpr double kShareOfUplink = 0.08;
@@ -19,9 +20,16 @@ constexpr size_t kPacksAtOnce = 16;
 // Past this, a request's time is taken to be the link's, whose speed may not be known.
 constexpr Duration kUsualLatency = 600ms;
 
-bool pays(uint64_t before, uint64_t after) {
-  return static_cast<double>(after) <= kWorthHollowing * static_cast<double>(before) &&
-         after + kLeastGain <= before;
+// No key is written twice. A collector takes the version after the highest that is stored or listed here,
+// where those stay that may yet land.
+constexpr std::string_view kAllottedKey = "collection/versions";
+using Allotted = std::map<PackId, uint32_t>;
+constexpr size_t kMaxAllotted = 20'000;
+constexpr size_t kMaxChosen = 2'000;
+
+bool pays(const HollowPack& pack, uint64_t after) {
+  return pack.version() < kMaxPackVersion && after + kLeastGain <= pack.size() &&
+         static_cast<double>(after) <= kWorthHollowing.at(pack.version()) * static_cast<double>(pack.size());
 }
 
 }  // namespace
@@ -32,8 +40,9 @@ double collection_rate(const CollectOptions& options) {
 
 bool Hollower::is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory) {
   const Cells* cells = marks.cells(pack);
-  return cells != nullptr && static_cast<double>(cells->bytes()) <=
-                                 kWorthHollowing * static_cast<double>(directory.frames.back().content.end());
+  return cells != nullptr &&
+         static_cast<double>(cells->bytes()) <=
+             kWorthHollowing[0] * static_cast<double>(directory.frames.back().content.end());
 }
 
 Task<bool> Hollower::uplink_is_full() const {
@@ -55,12 +64,13 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
     try {
       const auto tail = co_await frames.tail(pack);
       const uint64_t size = tail->directory.stored_size;
-      if (size <= kLeastGain || !is_sparse(needed, pack, tail->directory)) co_return;
+      if (size <= kLeastGain || tail->version == kMaxPackVersion || !is_sparse(needed, pack, tail->directory))
+        co_return;
       examined += size;
       const auto room = co_await memory_.acquire(size);
       const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
       const uint64_t estimate = co_await fetched.estimate(needed);
-      if (pays(size, estimate)) chosen_.push_back({pack, size, estimate});
+      if (pays(fetched, estimate)) chosen_.push_back({pack, size, estimate});
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is gone, or is the scrub's business.
     }
   });
@@ -75,7 +85,8 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
   });
   double left = collection_rate(parts_.options) * kSecondsOfUploads;
   size_t count = 0;
-  for (; count < chosen_.size() && left > 0; ++count) left -= static_cast<double>(chosen_[count].estimate);
+  for (; count < std::min(chosen_.size(), kMaxChosen) && left > 0; ++count)
+    left -= static_cast<double>(chosen_[count].estimate);
   chosen_.resize(count);
 }
 
@@ -85,38 +96,78 @@ ObjectSet Hollower::chosen() const {
   return packs;
 }
 
-Task<> Hollower::leave_notes() const {
-  co_await parallel_for(chosen_.size(), 4 * kPacksAtOnce, [&](size_t index) {
-    return parts_.bucket.store.put(hollow_note_key(chosen_[index].pack), {}, Urgency::kBackground);
-  });
+Task<> Hollower::prepare(const ObjectSet& doomed) {
+  while (!chosen_.empty()) {
+    auto [allotted, revision] = co_await load<Allotted>(parts_.kv, std::string(kAllottedKey));
+    std::erase_if(allotted, [&](const auto& entry) { return doomed.contains(entry.first); });
+    co_await parallel_for(chosen_.size(), 4 * kPacksAtOnce, [&](size_t index) -> Task<> {
+      Choice& choice = chosen_[index];
+      choice.allotted_before = allotted.contains(choice.pack) ? allotted.at(choice.pack) : 0;
+      try {
+        const uint32_t stored =
+            (co_await fetch_tail(parts_.bucket, choice.pack, Urgency::kBackground)).version;
+        choice.version = std::max(stored, choice.allotted_before) + 1;
+        if (stored == 0)
+          co_await parts_.bucket.store.put(hollow_note_key(choice.pack), {}, Urgency::kBackground);
+      } catch (const PackError&) {
+        choice.version = kMaxPackVersion + 1;
+      }
+    });
+    std::erase_if(chosen_, [&](const Choice& choice) {
+      if (choice.version > kMaxPackVersion || allotted.size() >= kMaxAllotted) return true;
+      allotted[choice.pack] = choice.version;
+      return false;
+    });
+    if (co_await replace(parts_.kv, std::string(kAllottedKey), revision, allotted)) co_return;
+  }
+}
+
+Task<> Hollower::return_versions() {
+  while (!chosen_.empty()) {
+    auto [allotted, revision] = co_await load<Allotted>(parts_.kv, std::string(kAllottedKey));
+    for (const Choice& choice : chosen_) {
+      const auto entry = allotted.find(choice.pack);
+      if (entry == allotted.end() || entry->second != choice.version) continue;
+      if (!choice.is_sent) entry->second = choice.allotted_before;
+      if (choice.is_stored || entry->second == 0) allotted.erase(entry);
+    }
+    if (co_await replace(parts_.kv, std::string(kAllottedKey), revision, allotted)) co_return;
+  }
 }
 
 Task<> Hollower::hollow(const Marks& needed) {
   co_await parallel_for(chosen_.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
     try {
       co_await hollow_one(chosen_[index], needed);
-    } catch (const PackError& error) {
-      report_.problems.emplace_back(error.what());
+    } catch (const Error& error) {
+      report_.problems.push_back(fmt::format("{} was not hollowed: {}", chosen_[index].pack, error.what()));
     }
   });
+  co_await return_versions();
 }
 
-Task<> Hollower::hollow_one(const Choice& choice, const Marks& needed) {
+Task<> Hollower::hollow_one(Choice& choice, const Marks& needed) {
   const auto room = co_await memory_.acquire(choice.size);
   const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, choice.pack);
   report_.downloaded_bytes += fetched.size();
   const Chain hollowed = co_await fetched.hollow(needed);
   const uint64_t size = size_of(hollowed);
-  if (size + kLeastGain > fetched.size()) co_return;
+  if (size + kLeastGain > fetched.size() || fetched.version() >= choice.version) co_return;
 
   while (now() < next_upload_) co_await sleep_until(next_upload_);
   next_upload_ = now() + from_seconds(static_cast<double>(size) / collection_rate(parts_.options));
   if (co_await uplink_is_full()) co_return;
   const Instant began = now();
-  co_await parts_.bucket.store.put(pack_key(choice.pack), hollowed, Urgency::kBackground);
+  choice.is_sent = true;
+  co_await parts_.bucket.store.put(pack_key(choice.pack, choice.version), hollowed, Urgency::kBackground);
+  choice.is_stored = true;
   if (parts_.options.uplink == 0 && size >= kMiB)
     next_upload_ = std::max(next_upload_,
                             began + from_seconds(to_seconds(now() - began - kUsualLatency) / kShareOfUplink));
+  std::vector<std::string> older;
+  for (uint32_t version = 0; version < choice.version; ++version)
+    older.push_back(pack_key(choice.pack, version));
+  co_await parts_.bucket.store.remove(std::move(older));
   ++report_.hollowed_packs;
   report_.hollowed_bytes += fetched.size() - size;
   report_.uploaded_bytes += size;

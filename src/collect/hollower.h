@@ -21,9 +21,10 @@ class Hollower {
   Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
   ObjectSet chosen() const;
 
-  Task<> leave_notes() const;
+  // Leaves their notes, and allots their new versions. `doomed` packs will need no more of those.
+  Task<> prepare(const ObjectSet& doomed);
 
-  // The chosen packs must be condemned and noted, and `needed` marked since then.
+  // The chosen packs must be condemned and prepared, and `needed` marked since then.
   Task<> hollow(const Marks& needed);
 
   // For a dry run, in place of hollow().
@@ -34,10 +35,15 @@ class Hollower {
     PackId pack;
     uint64_t size = 0;
     uint64_t estimate = 0;
+    uint32_t version = 0;          // The one to store.
+    uint32_t allotted_before = 0;  // What etcd said until then.
+    bool is_sent = false;
+    bool is_stored = false;
   };
 
   Task<bool> uplink_is_full() const;
-  Task<> hollow_one(const Choice& choice, const Marks& needed);
+  Task<> hollow_one(Choice& choice, const Marks& needed);
+  Task<> return_versions();
 
   const Collector::Parts& parts_;
   const std::vector<Address>& nodes_;

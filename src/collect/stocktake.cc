@@ -1,6 +1,7 @@
 #include "collect/stocktake.h"
 
 #include "catalogue/writer_id.h"
+#include "collect/hollow.h"
 #include "collect/mark.h"
 #include "pack/pack_file.h"
 
@@ -15,6 +16,18 @@ constexpr uint64_t kObjectsInListing = 200'000;
 // What is past these is left for the next collection.
 constexpr size_t kMaxGarbage = 1'000'000;
 constexpr size_t kMaxProbes = 5'000;
+
+std::optional<StoredObject> parse_object(const ListedObject& listed) {
+  const std::string_view key = listed.key;
+  const std::string_view name = key.substr(key.find('/') + 1);
+  const auto id = parse_pack_key(fmt::format("{}{}", kPacksFolder, name.substr(0, name.find('.'))));
+  if (!id) return std::nullopt;
+  StoredObject object{*id, key.starts_with(kPacksFolder), listed.size};
+  for (; object.version <= kMaxPackVersion; ++object.version) {
+    if (object.key() == key) return object;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -32,17 +45,22 @@ Task<> Stocktake::list(const Marks& needed) {
 }
 
 Task<> Stocktake::list_prefix(std::string prefix, const Marks& needed) {
-  const bool is_pack = prefix.starts_with(kPacksFolder);
+  StoredObject previous;
   size_t count = 0;
-  for (const ListedObject& object : co_await bucket_.store.list(prefix)) {
+  for (const ListedObject& listed : co_await bucket_.store.list(prefix)) {
     if (++count % 256 == 0) co_await yield();
-    const auto id = parse_pack_key(
-        is_pack ? object.key : fmt::format("{}{}", kPacksFolder, object.key.substr(kTimelinesFolder.size())));
-    if (!id) continue;
-    if (!is_ours_.contains(id->writer)) is_ours_[id->writer] = is_our_writer(bucket_.key, id->writer);
-    if (!is_ours_[id->writer]) continue;
-    stored_bytes_ += object.size;
-    if (!needed.contains(*id) && unmarked_.size() < kMaxGarbage) unmarked_[*id] = {*id, is_pack, object.size};
+    const std::optional<StoredObject> object = parse_object(listed);
+    if (!object) continue;
+    const uint64_t writer = object->id.writer;
+    if (!is_ours_.contains(writer)) is_ours_[writer] = is_our_writer(bucket_.key, writer);
+    if (!is_ours_[writer]) continue;
+    stored_bytes_ += object->size;
+    if (previous.id == object->id && previous.version < object->version) {
+      superseded_.push_back(previous.key());
+      stored_bytes_ -= previous.size;
+    }
+    previous = *object;
+    if (!needed.contains(object->id) && unmarked_.size() < kMaxGarbage) unmarked_[object->id] = *object;
   }
 }
 
@@ -68,15 +86,17 @@ ObjectSet Stocktake::unneeded(const Marks& needed, const std::vector<OpenObjects
 }
 
 Task<std::optional<StoredObject>> Stocktake::probe(PackId id) const {
-  if (const auto listed = unmarked_.find(id); listed != unmarked_.end()) {
-    const bool exists =
-        (co_await bucket_.store.get_tail(listed->second.key(), 1, Urgency::kBackground)).has_value();
-    co_return exists ? std::optional(listed->second) : std::nullopt;
-  }
+  const auto listed = unmarked_.find(id);
+  if (listed != unmarked_.end() &&
+      co_await bucket_.store.get_tail(listed->second.key(), 1, Urgency::kBackground))
+    co_return listed->second;
   try {
-    co_return StoredObject{id, true,
-                           (co_await fetch_tail(bucket_, id, Urgency::kBackground)).directory.stored_size};
-  } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): no pack has this id.
+    if (!co_await is_pack_absent(bucket_, id)) {
+      const PackTail tail = co_await fetch_tail(bucket_, id, Urgency::kBackground);
+      co_return StoredObject{id, true, tail.directory.stored_size, tail.version};
+    }
+  } catch (const PackError&) {
+    co_return std::nullopt;  // A later listing will show it.
   }
   const auto object = co_await bucket_.store.get(timeline_key(id), Urgency::kBackground);
   co_return object ? std::optional(StoredObject{id, false, object->size()}) : std::nullopt;
@@ -106,6 +126,6 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
   co_return found;
 }
 
-std::string StoredObject::key() const { return is_pack ? pack_key(id) : timeline_key(id); }
+std::string StoredObject::key() const { return is_pack ? pack_key(id, version) : timeline_key(id); }
 
 }  // namespace varve

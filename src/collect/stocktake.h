@@ -12,6 +12,7 @@ struct StoredObject {
   PackId id;
   bool is_pack = false;
   uint64_t size = 0;
+  uint32_t version = 0;  // Of a pack.
 
   std::string key() const;
 };
@@ -30,6 +31,9 @@ class Stocktake {
   // those that are not listed, and those that `swept_before` may have deleted.
   Task<std::vector<StoredObject>> find(const ObjectSet& ids, const ObjectSet& swept_before) const;
 
+  // Versions of packs of which a higher one has been seen.
+  const std::vector<std::string>& superseded_versions() const { return superseded_; }
+
   uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
@@ -38,6 +42,7 @@ class Stocktake {
 
   Bucket bucket_;
   std::map<PackId, StoredObject> unmarked_;
+  std::vector<std::string> superseded_;
   std::map<uint64_t, bool> is_ours_;
   uint64_t stored_bytes_ = 0;
 };

@@ -57,7 +57,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
       room = co_await bytes_in_flight_.acquire(entry.stored.length);
       stored = *co_await stored_.get({range.pack, entry.stored}, [&]() -> Task<Bytes> {
         const auto request = co_await requests_.acquire();
-        co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_);
+        co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_, pack->version);
       });
     }
     in_use = co_await frames_in_use_.acquire();

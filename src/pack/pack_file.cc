@@ -55,6 +55,22 @@ PackTail open_tail(const Key& key, PackId pack, Bytes tail) {
   return {std::move(directory), std::move(tail)};
 }
 
+// The tail of version 0, or else of the highest. One can replace another while they are asked for.
+Task<std::pair<uint32_t, Bytes>> find_tail(Bucket bucket, PackId pack, Urgency urgency) {
+  if (const auto tail = co_await bucket.store.get_tail(pack_key(pack), kUsualTail, urgency))
+    co_return std::pair(0, *tail);
+  std::optional<std::pair<uint32_t, Bytes>> found;
+  for (int round = 0; round < 2 && !found; ++round) {
+    co_await parallel_for(kMaxPackVersion, kMaxPackVersion, [&](size_t index) -> Task<> {
+      const auto version = static_cast<uint32_t>(index + 1);
+      const auto tail = co_await bucket.store.get_tail(pack_key(pack, version), kUsualTail, urgency);
+      if (tail && (!found || found->first < version)) found.emplace(version, *tail);
+    });
+  }
+  if (!found) throw PackError(pack, "it is missing from the store");
+  co_return *std::move(found);
+}
+
 Hooks open_hooks(const Key& key, PackId pack, ByteView stored) {
   return blaming(pack, [&] { return decode<Hooks>(decrypt(key, place_of(pack, "hooks"), stored)); });
 }
@@ -111,15 +127,21 @@ std::optional<Bytes> PackTail::find(ByteRange range) const {
 }
 
 Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency) {
-  Bytes tail = co_await present(pack, bucket.store.get_tail(pack_key(pack), kUsualTail, urgency));
-  if (const size_t needed = directory_size(pack, tail) + kTrailerSize; needed > tail.size()) {
-    tail = co_await present(pack, bucket.store.get_tail(pack_key(pack), needed, urgency));
+  while (true) {
+    auto [version, bytes] = co_await find_tail(bucket, pack, urgency);
+    if (const size_t needed = directory_size(pack, bytes) + kTrailerSize; needed > bytes.size()) {
+      const auto longer = co_await bucket.store.get_tail(pack_key(pack, version), needed, urgency);
+      if (!longer) continue;
+      bytes = *longer;
+    }
+    PackTail tail = open_tail(bucket.key, pack, std::move(bytes));
+    tail.version = version;
+    co_return tail;
   }
-  co_return open_tail(bucket.key, pack, std::move(tail));
 }
 
-Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency) {
-  Bytes bytes = co_await present(pack, bucket.store.get_range(pack_key(pack), range, urgency));
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency, uint32_t version) {
+  Bytes bytes = co_await present(pack, bucket.store.get_range(pack_key(pack, version), range, urgency));
   if (bytes.size() != range.length) throw PackError(pack, "it is cut short");
   co_return bytes;
 }
@@ -127,13 +149,15 @@ Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urg
 Task<Hooks> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency) {
   const PackTail tail = co_await fetch_tail(bucket, pack, urgency);
   std::optional<Bytes> stored = tail.find(tail.directory.hooks);
-  if (!stored) stored = co_await fetch_range(bucket, pack, tail.directory.hooks, urgency);
+  if (!stored) stored = co_await fetch_range(bucket, pack, tail.directory.hooks, urgency, tail.version);
   co_return open_hooks(bucket.key, pack, *stored);
 }
 
 Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
-  const PackTail whole =
-      open_tail(bucket.key, pack, co_await present(pack, bucket.store.get(pack_key(pack), urgency)));
+  std::optional<Bytes> object = co_await bucket.store.get(pack_key(pack), urgency);
+  while (!object)
+    object = co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency)).first), urgency);
+  const PackTail whole = open_tail(bucket.key, pack, *std::move(object));
   const PackDirectory& directory = whole.directory;
   if (whole.bytes.size() != directory.stored_size)
     throw PackError(pack, "it is shorter than its directory says");

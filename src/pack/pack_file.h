@@ -18,6 +18,13 @@ constexpr std::string_view kPackPrefix = "packs/";
 inline std::string pack_key(PackId pack) { return fmt::format("{}{}", kPackPrefix, pack); }
 std::optional<PackId> parse_pack_key(std::string_view key);
 
+// The collector may store a pack again without its dead bytes, as a higher version, and then delete the
+// lower one. Any version holds all that is still needed.
+constexpr uint32_t kMaxPackVersion = 7;
+inline std::string pack_key(PackId pack, uint32_t version) {
+  return version == 0 ? pack_key(pack) : fmt::format("{}.{}", pack_key(pack), version);
+}
+
 struct SealedFrame {
   PackRange content;
   std::vector<PackRange> bases;
@@ -36,12 +43,13 @@ Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames);
 struct PackTail {
   PackDirectory directory;
   Bytes bytes;
+  uint32_t version = 0;
 
   std::optional<Bytes> find(ByteRange range) const;
 };
 
 Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency);
-Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency);
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency, uint32_t version = 0);
 
 // Those of each frame.
 Task<std::vector<std::vector<uint64_t>>> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency);

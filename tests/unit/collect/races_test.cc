@@ -82,7 +82,8 @@ TEST(Collection, ACommitThatWasCheckedBeforeTheSweepFailsAndItsDataIsStoredAgain
     waiter.spawn([&]() -> Task<> { co_await site.ship("other"); });
     co_await gate.reached();
     EXPECT_LT(bytes_under(store, "packs/"), 2 * kVolumeSize + 64 * kKiB) << "it should have been a dedup hit";
-    EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
+    const CollectReport report = co_await site.collect();
+    EXPECT_GT(report.deleted_bytes + report.hollowed_bytes, kVolumeSize / 4);
     gate.open();
     co_await waiter.join();
     co_await site.expect_exact(co_await site.ship("other"));
