@@ -1,6 +1,7 @@
 #include "node/audited_calls.h"
 
 #include "base/units.h"
+#include "collect/messages.h"
 #include "config/pki.h"
 #include "history/messages.h"
 #include "hosts/messages.h"
@@ -50,6 +51,10 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
   });
   record<DeleteGroupRequest>(server, audit,
                              [](auto& request, auto&) { return Deed{"delete-group", request.group.name}; });
+  record<AdoptRequest>(server, audit, [](auto& request, auto& reply) {
+    if (request.dry_run || !reply.report || reply.report->was_ours) return Deed{};
+    return Deed{"adopt-bucket", fmt::format("{} groups", reply.report->groups.size())};
+  });
   record<MoveLogRequest>(server, audit, [=](auto& request, auto&) {
     return Deed{"move-group", fmt::format("{} to {}", group(request), fmt::join(request.copies, ", "))};
   });

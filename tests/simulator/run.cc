@@ -155,7 +155,7 @@ void forbid_reused_keys(SimStore& store) {
                                                            const std::optional<Bytes>& content) mutable {
     if (content) spdlog::debug("the store gets {}", key);
     if (!content) spdlog::debug("the store drops {}", key);
-    if (!content || (!key.starts_with("timelines/"))) return;
+    if (!content || !(key.starts_with("timelines/") || key.starts_with("packs/"))) return;
     const uint64_t digest = checksum(*content);
     require(seen.try_emplace(key, digest).first->second == digest, "{} was written twice, differently", key);
   });
