@@ -40,6 +40,8 @@ Task<> Nemesis::run() {
   if (plan.overload)
     estate_.store.faults().bytes_per_second = static_cast<double>(spread(world_, 100'000, 2'000'000));
 
+  estate_.store.faults().stragglers = world_.chance(0.5) ? 0.03 : 0;
+
   const Duration longest_calm = spread(world_, 400ms, plan.storm / 3);
   for (const Instant end = now() + plan.storm; now() < end;) {
     co_await sleep_for(world_.chance(0.3) ? spread(world_, 100us, 100ms) : world_.between({}, longest_calm));
@@ -50,6 +52,7 @@ Task<> Nemesis::run() {
   }
   co_await faults.join();
   estate_.store.faults().bytes_per_second = 400e6;
+  estate_.store.faults().stragglers = 0;
 }
 
 Machine& Nemesis::any_machine() {

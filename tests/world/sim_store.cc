@@ -13,7 +13,10 @@ struct SimStore::Server {
 
   explicit Server(World& in) : world(in), process(in.add_process("store")) {}
 
-  Duration latency() { return world.between(faults.least, faults.most); }
+  Duration latency() {
+    const bool straggles = faults.stragglers > 0 && world.chance(faults.stragglers);
+    return world.between(faults.least, faults.most + (straggles ? 3s : 0s));
+  }
 
   // How long until `bytes` have passed a link that is busy until `free_at`.
   Duration occupy(Instant& free_at, uint64_t bytes) const {

@@ -12,6 +12,7 @@ namespace varve::sim {
 struct StoreFaults {
   Duration least = 5ms;  // Latency of a request.
   Duration most = 30ms;
+  double stragglers = 0;            // The share of requests that take up to 3 s longer.
   double bytes_per_second = 400e6;  // Each way, shared by all clients.
   bool down = false;                // Calls wait for `patience`, then throw.
   Duration patience = 10s;
