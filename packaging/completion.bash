@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Completes varve and varve-lab from their own help, and group names from the cluster.
 
-_varve_commands() { sed -n '/^Subcommands:/,/^$/s/^  \([a-z][a-z0-9-]*\) .*/\1/p' <<<"$1"; }
+_varve_commands() { sed -n '/^\(Subc\|C\)ommands.*:$/,/^$/s/^  \([a-z][a-z0-9-]*\) .*/\1/p' <<<"$1"; }
 
 _varve() {
   local current=${COMP_WORDS[COMP_CWORD]} command=("$1") top help word words=""

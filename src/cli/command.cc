@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "base/units.h"
+#include "cli/help.h"
 #include "config/settings.h"
 #include "config/text.h"
 
@@ -42,7 +43,9 @@ CLI::Option* add_quantity(CLI::App& command, const std::string& name, Value& val
 void add_global_options(CLI::App& varve) {
   GlobalOptions& options = program().options;
   varve.set_version_flag("--version", "varve " VARVE_VERSION);
-  varve.add_option("--config", options.config_file, "The TOML file with addresses and credentials")
+  varve
+      .add_option("--config", options.config_file,
+                  "The TOML file with addresses and credentials [$VARVE_CONFIG]")
       ->type_name("FILE")
       ->envname("VARVE_CONFIG");
   varve.add_option("--set", program().assignments, "Override one setting of the config")
@@ -53,7 +56,7 @@ void add_global_options(CLI::App& varve) {
   // Each command inherits these, so the options above may also come after its name.
   varve.fallthrough();
   varve.require_subcommand(0, 1);
-  varve.get_formatter()->column_width(32);
+  use_plain_help(varve);
 }
 
 const CLI::App& innermost(const CLI::App& command) {
@@ -168,6 +171,7 @@ int run_program(int argc, char** argv) {
   try {
     add_global_options(varve);
     for (const auto add : program().registrations) add(varve);
+    sort_into_sections(varve);
     if (!parse(varve, argc, argv)) return 0;
     if (program().verbose) spdlog::set_level(spdlog::level::debug);
     options.summary = summarise(innermost(varve));

@@ -50,9 +50,10 @@ Task<> serve(Invocation& invocation) {
       settings.certificate = {config.credentials.certificate, config.credentials.key};
     web.emplace(settings, std::bind_front(&Site::answer, &site));
   }
+  // A renewal counts only after a restart, since the etcd client keeps the certificate that it began with.
   Scope chores;
-  chores.spawn(repeat("listing this node's certificate", 10s, [&] {
-    return node->credentials().record_certificate(config.credentials.certificate);
+  chores.spawn(repeat("listing this node's certificate", 10s, [&, first = config.credentials.certificate] {
+    return node->credentials().record_certificate(first);
   }));
   spdlog::info("{} is ready at {}", self.name, config.node.address);
   co_await race(invocation.wait_for_stop(), node->wait_until_removed());

@@ -6,15 +6,10 @@
 #include <array>
 
 #include "base/error.h"
+#include "net/role.h"
 
 namespace varve {
 namespace {
-
-constexpr std::array<std::pair<std::string_view, Role>, 5> kRoles{{{"node", Role::kNode},
-                                                                   {"admin", Role::kAdmin},
-                                                                   {"operator", Role::kOperator},
-                                                                   {"viewer", Role::kViewer},
-                                                                   {"host", Role::kHost}}};
 
 template <class T, class Result>
 auto own(T* object, Result (*free)(T*)) {
@@ -42,11 +37,9 @@ std::optional<Peer> holder_of(const X509& certificate) {
   const ByteView serial(ASN1_STRING_get0_data(number), ASN1_STRING_length(number));
   const std::string name = subject_field(certificate, NID_commonName);
   const std::string unit = subject_field(certificate, NID_organizationalUnitName);
-  for (const auto& [word, role] : kRoles) {
-    if (unit == word && !name.empty())
-      return Peer{{role, name}, fmt::format("{:02X}", fmt::join(serial, ""))};
-  }
-  return std::nullopt;
+  const auto role = parse_role(unit);
+  if (!role || name.empty()) return std::nullopt;
+  return Peer{{*role, name}, fmt::format("{:02X}", fmt::join(serial, ""))};
 }
 
 void require(bool holds, std::string_view problem) {

@@ -38,7 +38,7 @@ std::string name_of(Directory& directory, GroupId id) {
 
 void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
   const auto group = [&directory](const auto& request) { return name_of(directory, request.group); };
-  // Nobody reads history through the cluster without this call.
+  // Every command that reads history through the cluster begins with this call.
   record<BucketKeyRequest>(server, audit,
                            [](auto& request, auto&) { return Deed{"read-history", request.purpose}; });
 

@@ -36,7 +36,11 @@ Task<> ask_node(RpcClient& rpc, NodeReport& node) {
 
 Task<> ask_leader(ClusterClient& cluster, GroupReport& report) {
   report.log = co_await cluster.call_leader(report.group.name, LogStatusRequest{}, kGroupPatience);
-  report.ship = co_await cluster.call_leader(report.group.name, ShipStatusRequest{}, kGroupPatience);
+}
+
+Task<> ask_shipper(ClusterClient& cluster, GroupReport& report) {
+  if (report.log)
+    report.ship = co_await cluster.call_leader(report.group.name, ShipStatusRequest{}, kGroupPatience);
 }
 
 Task<> ask_history(ClusterClient& cluster, GroupReport& report) {
@@ -201,6 +205,10 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   co_await parallel_for(report.nodes.size(), kCallsAtOnce, [&](size_t index) {
     return unless_unavailable(ask_node(cluster.rpc(), report.nodes[index]),
                               report.nodes[index].shipped.trouble);
+  });
+  // Last, so that no wait for a silent node makes the lag older than it says.
+  co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) {
+    return unless_unavailable(ask_shipper(cluster, report.groups[index]), report.groups[index].ship.trouble);
   });
   co_return report;
 }

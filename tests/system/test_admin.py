@@ -1,5 +1,7 @@
 """The administrator's commands: groups, bookmarks, nodes, the uplink's cap and the doctor."""
 
+import os
+import signal
 import time
 
 from lab.harness.programs import wait_until
@@ -111,3 +113,16 @@ def test_status_and_doctor_tell_what_is_down(lab):
     assert {each["subject"] for each in findings if each["severity"] == "problem"} == {"etcd", "g", *dead}
     group = lab.group("g")
     assert (group["state"], group["leader"], group["lag_seconds"]) == ("unavailable", None, None)
+
+
+def test_nodes_restart_one_at_a_time_under_load(lab):
+    lab.create_group("g")
+    load = lab.load(lab.protect("g/v"), rate="1MB/s", duration="10m")
+    for node in lab.processes("node"):
+        os.kill(node["pid"], signal.SIGTERM)
+        lab.start(node["name"])
+        wait_until(lambda: lab.group("g")["state"] == "protected", "both copies")
+    point = lab.bookmark("g", "upgraded")
+    load.finish()
+    lab.assert_exact(point)
+    assert lab.group("g")["gaps"] == []

@@ -3,7 +3,7 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from lab.harness.programs import wait_until
+from lab.harness.programs import VARVE, Background, wait_until
 
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
@@ -68,3 +68,23 @@ def test_a_second_copy_of_a_running_member_changes_nothing(lab):
     assert "in use" in lab.varve("etcd", config=config, expect=1).stderr
     lab.kill("etcd2")
     lab.create_group("g")
+
+
+def test_the_last_disk_recovers_alone_and_the_others_rejoin(lab):
+    lab.create_group("g")
+    lab.kill(*MEMBERS)
+    swap_disk(lab, "etcd2")
+    swap_disk(lab, "etcd3")
+    config = lab.process("etcd1")["config"]
+    lab.varve("etcd", "--recover-alone", config=config, expect=2)
+    with Background(
+        VARVE, "etcd", "--config", config, "--recover-alone", "--yes", log=lab.dir / "alone.log"
+    ) as alone:
+        assert groups_in_etcd(lab) == ["g"]
+        alone.stop()
+    start_together(lab, *MEMBERS)
+    wait_until(
+        lambda: lab.varve("doctor", config=lab.root / "cluster.toml", expect=None).returncode == 0, "health"
+    )
+    lab.kill("etcd1")
+    assert groups_in_etcd(lab) == ["g"]
