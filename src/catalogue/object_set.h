@@ -17,6 +17,7 @@ class ObjectSet {
  public:
   // Returns whether it is new.
   bool add(PackId id) { return serials_[id.writer].addChecked(id.serial); }
+  void remove(PackId id) { serials_[id.writer].remove(id.serial); }
   bool contains(PackId id) const;
   uint64_t size() const;
 

@@ -14,6 +14,10 @@ constexpr Duration kThinPatience = 2min;
 constexpr Duration kLeaderPatience = 5s;
 constexpr uint64_t kMaxOpenedBytes = 32 * kGiB;
 
+// Packs that are condemned but still stored, and that the listing does not show yet.
+constexpr std::string_view kUnlistedKey = "collection/unlisted";
+constexpr size_t kMaxUnlisted = 2000;
+
 }  // namespace
 
 Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Settings settings,
@@ -54,7 +58,10 @@ Task<CollectReport> Collection::run() {
   ObjectSet doomed = stock.unneeded(needed_, open_);
   Hollower hollower(parts_, live_nodes_, report_);
   if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
-  std::vector<StoredObject> garbage = co_await stock.find(doomed, condemned_before);
+  ObjectSet swept_before = condemned_before;
+  for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
+    swept_before.remove(pack);
+  std::vector<StoredObject> garbage = co_await stock.find(doomed, swept_before);
 
   if (!settings_.dry_run) {
     doing_ = "condemning";
@@ -81,6 +88,7 @@ Task<CollectReport> Collection::run() {
       doing_ = "hollowing half-dead packs";
       co_await hollower.hollow(needed_);
     }
+    co_await note_unlisted(stock);
     co_await prune_catalogues(kv, parts_.bucket, roots);
     for (const auto& [pack, damage] : co_await load_damage(kv)) {
       if (doomed.contains(pack) && !needed_.contains(pack)) co_await clear_damage(kv, pack);
@@ -99,6 +107,18 @@ ObjectSet Collection::needed_packs() const {
   ObjectSet packs = needed_.packs();
   packs -= unreadable_;
   return packs;
+}
+
+Task<> Collection::note_unlisted(const Stocktake& stock) {
+  ObjectSet packs = needed_packs();
+  packs -= stock.listed();
+  std::vector<PackId> unlisted;
+  for (const uint64_t writer : packs.writers()) {
+    for (const PackId pack : packs.of_writer(writer)) {
+      if (condemned_.objects().contains(pack) && unlisted.size() < kMaxUnlisted) unlisted.push_back(pack);
+    }
+  }
+  co_await parts_.kv.commit({.changes = {{std::string(kUnlistedKey), encode(unlisted)}}});
 }
 
 Task<> Collection::ask_open_objects() {

@@ -29,6 +29,7 @@ class Collection {
 
  private:
   Task<> ask_open_objects();
+  Task<> note_unlisted(const Stocktake& stock);
   Task<std::map<GroupId, Timeline>> thin();
   Task<> mark(const Roots& roots);
   Task<EncodedMarks> mark_elsewhere(MarkRequest request, size_t turn);

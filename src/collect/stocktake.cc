@@ -54,6 +54,7 @@ Task<> Stocktake::list_prefix(std::string prefix, const Marks& needed) {
     const uint64_t writer = object->id.writer;
     if (!is_ours_.contains(writer)) is_ours_[writer] = is_our_writer(bucket_.key, writer);
     if (!is_ours_[writer]) continue;
+    listed_.add(object->id);
     stored_bytes_ += object->size;
     if (previous.id == object->id && previous.version < object->version) {
       superseded_.push_back(previous.key());
@@ -106,11 +107,9 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
   std::vector<StoredObject> found;
   ObjectSet unlisted = ids;
   unlisted -= swept_before;
-  ObjectSet listed;
   ObjectSet doubtful;
   size_t doubts = 0;
   for (const auto& [id, object] : unmarked_) {
-    listed.add(id);
     if (!ids.contains(id)) continue;
     if (swept_before.contains(id) && ++doubts <= kMaxProbes) {
       doubtful.add(id);
@@ -118,7 +117,7 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
       found.push_back(object);
     }
   }
-  unlisted -= listed;
+  unlisted -= listed_;
   if (unlisted.size() <= kMaxProbes) doubtful += unlisted;
   co_await for_each_object(doubtful, 64, [&](PackId id) -> Task<> {
     if (const auto object = co_await probe(id)) found.push_back(*object);

@@ -34,6 +34,7 @@ class Stocktake {
   // Versions of packs of which a higher one has been seen.
   const std::vector<std::string>& superseded_versions() const { return superseded_; }
 
+  const ObjectSet& listed() const { return listed_; }
   uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
@@ -42,6 +43,7 @@ class Stocktake {
 
   Bucket bucket_;
   std::map<PackId, StoredObject> unmarked_;
+  ObjectSet listed_;
   std::vector<std::string> superseded_;
   std::map<uint64_t, bool> is_ours_;
   uint64_t stored_bytes_ = 0;

@@ -103,7 +103,7 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
     for (const auto& window : windows) {
       for (Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
-        writes.push_back({window->group, record.volume, record.offset, record.payload});
+        writes.push_back({window->group, record.volume, record.offset, record.payload, window->refreshes.contains(record.position)});
         record = slim(std::move(record));
       }
     }
