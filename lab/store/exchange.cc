@@ -72,18 +72,24 @@ void Exchange::receive(const std::function<void(std::string_view)>& sink) {
 void Exchange::read_body(const std::function<void(std::string_view)>& sink) {
   const std::string claimed_sha256 = headers()["x-amz-content-sha256"];
   const std::string claimed_md5 = headers()["content-md5"];
-  if (claimed_sha256.starts_with("STREAMING-")) {
-    throw S3Error(501, "NotImplemented", "This store does not take aws-chunked bodies.");
-  }
+  const bool is_chunked = claimed_sha256.starts_with("STREAMING-");
   std::optional<Digest> sha256;
   std::optional<Digest> md5;
-  if (claimed_sha256 != "UNSIGNED-PAYLOAD") sha256.emplace(EVP_sha256());
+  if (!is_chunked && claimed_sha256 != "UNSIGNED-PAYLOAD") sha256.emplace(EVP_sha256());
   if (!claimed_md5.empty()) md5.emplace(EVP_md5());
-  receive([&](std::string_view piece) {
+  const auto take = [&](std::string_view piece) {
     if (sha256) sha256->add(piece);
     if (md5) md5->add(piece);
     sink(piece);
-  });
+  };
+  if (is_chunked) {
+    ChunkDecoder chunks(
+        claimed_sha256.starts_with("STREAMING-UNSIGNED") ? std::nullopt : std::optional(signer_), take);
+    receive([&](std::string_view piece) { chunks.add(piece); });
+    chunks.finish();
+  } else {
+    receive(take);
+  }
   if (sha256 && to_hex(sha256->finish()) != claimed_sha256) {
     throw S3Error(400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256.");
   }

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "lab/store/link.h"
+#include "lab/store/signed_chunks.h"
 
 namespace varve::lab {
 
@@ -38,6 +39,8 @@ class Exchange {
   const std::map<std::string, std::string>& query() const { return query_; }
   std::string parameter(const std::string& name) const;
   const boost::beast::http::fields& headers() const { return parser_.get().base(); }
+
+  void set_signer(Signer signer) { signer_ = std::move(signer); }
 
   // Hands the body over piece by piece, then throws S3Error if it does not match the digests in the header.
   void read_body(const std::function<void(std::string_view)>& sink);
@@ -68,6 +71,7 @@ class Exchange {
   std::string bucket_;
   std::string key_;
   std::map<std::string, std::string> query_;
+  Signer signer_;
   bool continued_ = false;
   bool closing_ = false;
   bool cut_short_ = false;

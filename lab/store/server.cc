@@ -80,7 +80,7 @@ class Server {
   void answer(Exchange& exchange) {
     ++dials_->requests;
     try {
-      check_signature(exchange, key_);
+      exchange.set_signer(check_signature(exchange, key_));
       perform_badly({exchange, shelf_, index_, *dials_}, *dials_);
     } catch (const S3Error& error) {
       refuse(exchange, error);

@@ -52,7 +52,7 @@ std::string canonical_headers(const Exchange& request, const std::string& signed
 
 }  // namespace
 
-void check_signature(const Exchange& request, const AccessKey& key) {
+Signer check_signature(const Exchange& request, const AccessKey& key) {
   static const std::regex kPattern(
       R"(AWS4-HMAC-SHA256 Credential=([^/]+)/((\d{8})/([^/]*)/s3/aws4_request), ?)"
       R"(SignedHeaders=([^,]+), ?Signature=([0-9a-f]{64}))");
@@ -76,15 +76,17 @@ void check_signature(const Exchange& request, const AccessKey& key) {
                   match.str(kSignedHeaders), payload_hash);
   const std::string to_sign = fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", stamp, match.str(kScope),
                                           to_hex(Digest(EVP_sha256()).add(canonical).finish()));
-  std::string mac = "AWS4" + key.secret;
+  Signer signer{"AWS4" + key.secret, stamp, match[kScope], match[kSignature]};
   for (const std::string& part :
-       std::vector<std::string>{match[kDay], match[kRegion], "s3", "aws4_request", to_sign}) {
-    mac = hmac_sha256(mac, part);
+       std::vector<std::string>{match[kDay], match[kRegion], "s3", "aws4_request"}) {
+    signer.key = hmac_sha256(signer.key, part);
   }
-  if (CRYPTO_memcmp(to_hex(mac).data(), match.str(kSignature).data(), 2 * mac.size()) != 0) {
+  const std::string expected = to_hex(hmac_sha256(signer.key, to_sign));
+  if (CRYPTO_memcmp(expected.data(), signer.signature.data(), expected.size()) != 0) {
     throw S3Error(403, "SignatureDoesNotMatch",
                   "The signature does not match the request and the secret key.");
   }
+  return signer;
 }
 
 }  // namespace varve::lab

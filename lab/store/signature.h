@@ -13,6 +13,6 @@ struct AccessKey {
 
 // Checks the request's AWS Signature Version 4, and throws S3Error if it is missing, wrong or stale.
 // The signature covers the hash claimed for the body, which Exchange checks as the body arrives.
-void check_signature(const Exchange& request, const AccessKey& key);
+Signer check_signature(const Exchange& request, const AccessKey& key);
 
 }  // namespace varve::lab

@@ -104,6 +104,16 @@ def test_multipart_upload(store):
     assert "Uploads" not in s3.list_multipart_uploads(Bucket="varve")
 
 
+def test_restic_which_signs_its_bodies_chunk_by_chunk(store):
+    data = os.urandom(3_000_000)
+    restic = ("restic", "--no-cache", "--repo", f"s3:{store()().meta.endpoint_url}/varve")
+    keys = {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret", "RESTIC_PASSWORD": "test"}
+    options = {"env": {"PATH": os.environ["PATH"]} | keys, "check": True, "capture_output": True}
+    subprocess.run([*restic, "init"], **options)
+    subprocess.run([*restic, "backup", "--stdin"], input=data, **options)
+    assert subprocess.run([*restic, "dump", "latest", "stdin"], **options).stdout == data
+
+
 def test_listings_lag_and_reads_do_not(store):
     store()().put_object(Bucket="varve", Key="old", Body=b"")
     s3 = store(list_delay="1h")()
