@@ -74,13 +74,14 @@ class Lab(Cluster):
         port: int = 0,
         config: Path | None = None,
         wait: bool = True,
+        state: Path | None = None,
     ) -> NbdServer:
         """Starts a host's splitter. A volume that has no primary yet gets an empty one."""
         for path in map(self.primary, volumes):
             if not path.exists():
                 path.touch()
                 os.truncate(path, size)
-        state = self.fresh_path("host")
+        state = state or self.fresh_path("host")
         pairs = [f"{volume}={self.primary(volume)}" for volume in volumes]
         command = ("protect", "--state", state, *pairs)
         host = self._export(state, command, volumes, config or self.host_config, port)
