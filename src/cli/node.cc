@@ -39,7 +39,8 @@ Task<> serve(Invocation& invocation) {
        .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
                   std::bind_front(&S3Store::queued_bytes, &store)},
        .collect = {.uplink = config.store.uplink},
-       .trend_period = 10s});
+       .trend_period = 10s,
+       .refresh = {.every = config.node.refresh_every}});
   network.refuse_revoked([&](const std::string& serial) { return node->credentials().is_revoked(serial); });
   const Defer refuse_all([&] { network.refuse_revoked([](const std::string&) { return true; }); });
 

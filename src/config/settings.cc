@@ -47,6 +47,11 @@ struct Rate {
   }
 };
 
+struct Period {
+  static Duration parse(const std::string& text, const Path& /*base*/) { return parse_duration(text); }
+  static std::string format(Duration value) { return format_duration(value); }
+};
+
 struct Switch {
   static bool parse(const std::string& text, const Path& /*base*/) {
     if (text != "true" && text != "false") throw Error(ErrorCode::kUsage, "it must be true or false");
@@ -146,6 +151,8 @@ const std::vector<Setting>& all_settings() {
       setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
       setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
       setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),
+      setting<Period, kNode, &NodeConfig::refresh_every>("node.refresh_every",
+                                                         "How often aged volumes are refreshed; 0 is never"),
       setting<Effort, kNode, &NodeConfig::effort>("node.effort", "Of compression: 1 to 5, or auto"),
       setting<OneAddress, &Config::web, &WebConfig::listen>(
           "web.listen", "HOST:PORT of the console, the API and the metrics"),

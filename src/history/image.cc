@@ -54,6 +54,10 @@ void Image::write(std::span<const Filled> parts, bool is_blank) const {
     append(spot.offset + kept, content.slice(kept));
   }
   if (!run.empty()) file_.write(start, run);
+  // The disk begins on long runs now, so that the sync at the end finds little left.
+  if (end - start >= kMiB)
+    ::sync_file_range(file_.number(), static_cast<off_t>(start), static_cast<off_t>(end - start),
+                      SYNC_FILE_RANGE_WRITE);
 }
 
 // A device zeroes only whole sectors, and some file systems nothing at all.

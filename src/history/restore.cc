@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kSaveEvery = 5s;
 constexpr size_t kVolumesInFlight = 4;
 
+// Frames are smaller before they are opened, so more batches wait for the link than fit in memory unpacked.
+constexpr size_t kBatchesAhead = 6;
+
 class Restore {
  public:
   Restore(Moment& moment, RestoreTarget& target, File& scratch, RestoreOptions options)
@@ -24,7 +27,7 @@ class Restore {
     const std::vector<VolumeId> volumes(options_.volumes.begin(), options_.volumes.end());
     co_await parallel_for(volumes.size(), kVolumesInFlight, [&](size_t i) { return list(volumes[i]); });
     target_.expect(total_ - done_);
-    const size_t copiers = options_.batches_in_flight;
+    const size_t copiers = kBatchesAhead * options_.batches_in_flight;
     co_await parallel_for(copiers, copiers, [&](size_t) { return copy(); });
     co_return total_;
   }
@@ -70,8 +73,18 @@ class Restore {
       if (extents.empty()) co_return;
       Batch& batch = unsaved_.emplace_back(Batch{extents.back().piece});
       uint64_t bytes = 0;
-      for (const Extent& extent : extents) bytes += extent.length;
-      co_await target_.write(co_await moment_.fetch(std::move(extents)));
+      std::vector<Piece> shipped;
+      for (const Extent& extent : extents) {
+        bytes += extent.length;
+        if (extent.piece.pack != kJournalPack) shipped.push_back(extent.piece);
+      }
+      auto fetched = co_await moment_.source().archive().packs.prefetch(shipped);
+      {
+        const auto turn = co_await unpacking_.acquire();
+        std::vector<Filled> parts = co_await moment_.fetch(std::move(extents));
+        fetched = {};
+        co_await target_.write(std::move(parts));
+      }
       batch.is_written = true;
       done_ += bytes;
       if (options_.progress) options_.progress(done_, total_);
@@ -116,6 +129,7 @@ class Restore {
   RestoreOptions options_;
   ExtentSorter sorter_;
   Semaphore sorting_{1};
+  Semaphore unpacking_{options_.batches_in_flight};
   Extents sorted_;
   size_t next_ = 0;
   std::deque<Batch> unsaved_;  // In order.

@@ -41,6 +41,7 @@ class WiredNode : public Node {
             server_),
         orders_(*logs_, server_),
         schedule_(*logs_, cluster_),
+        refresher_(*logs_, *shipper_, cluster_, parts.bucket, parts.refresh),
         collector_(
             Collector::start({name_, kv_, *directory_, *logs_, parts.bucket, rpc_, server_, parts.collect})),
 
@@ -83,6 +84,7 @@ class WiredNode : public Node {
   UplinkShare uplink_;
   OrderDesk orders_;
   BookmarkSchedule schedule_;
+  Refresher refresher_;
   std::unique_ptr<Collector> collector_;
   CredentialList credentials_;
   AuditLog audit_;

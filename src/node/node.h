@@ -8,6 +8,7 @@
 #include "control/directory.h"
 #include "format/bucket.h"
 #include "log/cluster_client.h"
+#include "node/refresher.h"
 #include "node/uplink_share.h"
 #include "ship/shipper.h"
 
@@ -29,6 +30,7 @@ class Node {
     UplinkCap uplink;
     CollectOptions collect;
     Duration trend_period{};  // Zero to keep no trend.
+    RefreshOptions refresh;
   };
 
   // Returns once it is listening, which waits for etcd.

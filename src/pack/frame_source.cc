@@ -1,6 +1,9 @@
 #include "pack/frame_source.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/offload.h"
+#include "base/scope.h"
 
 namespace varve {
 namespace {
@@ -27,7 +30,8 @@ FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency)
       open_(memory / 4, [](const Frame& frame) { return frame.memory() + kEntryOverhead; }),
       requests_(kMaxRequests),
       bytes_in_flight_(std::min(memory / 4, kMaxInFlight)),
-      frames_in_use_(std::clamp<size_t>(memory / (48 * kMiB), 2, 32)) {}
+      frames_in_use_(std::clamp<size_t>(memory / (48 * kMiB), 2, 32)),
+      most_ahead_(memory / 6) {}
 
 Task<std::shared_ptr<const PackTail>> FrameSource::tail(PackId pack) {
   return tails_.get(pack, [this, pack]() -> Task<PackTail> {
@@ -55,10 +59,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     std::optional<Bytes> stored = pack->find(entry.stored);
     if (!frame && !stored) {
       room = co_await bytes_in_flight_.acquire(entry.stored.length);
-      stored = *co_await stored_.get({range.pack, entry.stored}, [&]() -> Task<Bytes> {
-        const auto request = co_await requests_.acquire();
-        co_return co_await fetch_range(bucket_, range.pack, entry.stored, urgency_, pack->version);
-      });
+      stored = co_await fetch_stored(*pack, entry);
     }
     in_use = co_await frames_in_use_.acquire();
     if (!frame) {
@@ -74,6 +75,44 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
   }
   co_await use(entry, *frame);
   co_return true;
+}
+
+Task<Bytes> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {
+  co_return *co_await stored_.get({entry.content.pack, entry.stored}, [&]() -> Task<Bytes> {
+    const auto request = co_await requests_.acquire();
+    co_return co_await fetch_range(bucket_, entry.content.pack, entry.stored, urgency_, pack.version);
+  });
+}
+
+Task<Semaphore::Permit> FrameSource::prefetch(std::span<const Piece> pieces) {
+  std::vector<std::pair<PackId, std::shared_ptr<const PackTail>>> packs;
+  for (const Piece& piece : pieces) {
+    if (packs.empty() || packs.back().first != piece.pack) packs.emplace_back(piece.pack, nullptr);
+  }
+  Semaphore::Permit permit;
+  try {
+    co_await parallel_for(packs.size(), kMaxRequests,
+                          [&](size_t i) -> Task<> { packs[i].second = co_await tail(packs[i].first); });
+    std::vector<std::pair<const PackTail*, const FrameEntry*>> frames;
+    uint64_t bytes = 0;
+    auto pack = packs.begin();
+    for (auto piece = pieces.begin(); piece != pieces.end() && bytes < most_ahead_ / 2; ++piece) {
+      if (pack->first != piece->pack) ++pack;
+      const PackTail& known = *pack->second;
+      const FrameEntry& entry =
+          known.directory.frames_of({piece->pack, piece->offset, piece->length}).front();
+      if ((!frames.empty() && frames.back().second == &entry) || known.find(entry.stored)) continue;
+      frames.emplace_back(&known, &entry);
+      bytes += entry.stored.length;
+    }
+    permit = co_await bytes_ahead_.acquire(bytes);
+    co_await parallel_for(frames.size(), kMaxRequests, [&](size_t i) -> Task<> {
+      co_await fetch_stored(*frames[i].first, *frames[i].second);
+    });
+  } catch (const PackError& error) {
+    spdlog::debug("left to the read that follows: {}", error.what());
+  }
+  co_return permit;
 }
 
 Task<> FrameSource::verify(PackId pack) { return verify_pack(bucket_, pack, urgency_); }

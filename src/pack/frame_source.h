@@ -1,6 +1,7 @@
 // Fetches and opens frames for a PackReader, within its memory.
 #pragma once
 
+#include "format/recipe.h"
 #include "pack/pack_file.h"
 #include "pack/shared_cache.h"
 
@@ -17,11 +18,15 @@ class FrameSource {
   // Calls `use` once the frame that holds `range` is open. Only a bounded number of frames are in use.
   Task<> with_frame(PackRange range, Use use);
 
+  // As PackReader::prefetch().
+  Task<Semaphore::Permit> prefetch(std::span<const Piece> pieces);
+
   Task<> verify(PackId pack);
 
  private:
   // False if the frame does not open, and `may_retry`.
   Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);
+  Task<Bytes> fetch_stored(const PackTail& pack, const FrameEntry& entry);
 
   Bucket bucket_;
   Urgency urgency_;
@@ -33,6 +38,8 @@ class FrameSource {
   Semaphore requests_;
   Semaphore bytes_in_flight_;
   Semaphore frames_in_use_;
+  size_t most_ahead_;
+  Semaphore bytes_ahead_{most_ahead_};
 };
 
 }  // namespace varve

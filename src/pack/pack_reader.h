@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "base/sync.h"
 #include "format/cipher.h"
 #include "format/recipe.h"
 #include "pack/pack_file.h"
@@ -28,6 +29,10 @@ class PackReader {
 
   // The same for any amount: in pack order, with the link kept full. Calls to `deliver` may overlap.
   Task<> stream(std::span<const Piece> pieces, std::function<Task<>(size_t index, Bytes content)> deliver);
+
+  // Fetches the frames of sorted pieces, none of them zeros, without opening them. They stay in memory until
+  // the result is dropped, and calls wait their turn for that memory.
+  Task<Semaphore::Permit> prefetch(std::span<const Piece> pieces);
 
   // For the collector: frames_of(range) gives the frames under a piece, and each names its bases. All
   // that a piece needs lies within kMaxDepth such levels. Bases further down may be gone, rightly.

@@ -1,0 +1,79 @@
+#include "node/refresher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "history/point.h"
+#include "hosts/orders.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kUploadsForOneRefreshed = 12;  // Its own uploads are among them.
+constexpr uint64_t kLooksInTurnover = 8;
+constexpr size_t kRangesInOrder = 2048;
+constexpr size_t kMemory = 96 * kMiB;
+
+}  // namespace
+
+Refresher::Refresher(LedLogs& logs, const Shipper& shipper, ClusterClient& cluster, Bucket bucket,
+                     RefreshOptions options)
+    : logs_(logs), shipper_(shipper), cluster_(cluster), bucket_(bucket), options_(options) {
+  if (options.every == 0s) return;
+  tasks_.spawn([this]() -> Task<> {
+    co_await sleep_for(options_.every);
+    co_await repeat("refreshing", options_.every, [this] { return look_at_groups(); });
+  });
+}
+
+// The group that has waited longest, by its own measure, has first call on the budget.
+Task<> Refresher::look_at_groups() {
+  std::multimap<uint64_t, std::shared_ptr<GroupLog>, std::greater<>> due;
+  std::map<GroupId, uint64_t> still_led;
+  for (const auto& log : logs_.all()) {
+    const auto known = due_at_.find(log->group().id);
+    const uint64_t at = still_led[log->group().id] =
+        known == due_at_.end() ? options_.least_fetch : known->second;
+    if (log->committed().bytes >= at) due.emplace(log->committed().bytes - at, log);
+  }
+  due_at_ = std::move(still_led);
+  for (const auto& [overdue, log] : due) {
+    if (log->deposed() || !log->committed().is_protected() || budget() == 0) continue;
+    try {
+      co_await refresh(*log);
+    } catch (const Error& error) {
+      spdlog::info("{} is not refreshed this time: {}", log->group().name, error.what());
+    }
+  }
+}
+
+Task<> Refresher::refresh(GroupLog& log) {
+  const GroupInfo group = log.group();
+  const GroupState state = log.committed();
+  Archive archive(bucket_, kMemory);
+  Source source(archive, group.name, &cluster_);
+  const auto moment = co_await Moment::open(source, {state.time});
+  const RefreshPlan plan =
+      co_await plan_refresh(*moment, {.budget = budget(), .least_fetch = options_.least_fetch});
+  due_at_[group.id] = state.bytes + std::max(plan.live, options_.least_fetch) / kLooksInTurnover;
+  spent_ += plan.cost;
+  if (plan.cost > 0) spdlog::info("refreshing about {} of {}", format_size(plan.cost), group.name);
+  for (const auto& [volume, all] : plan.ranges) {
+    if (!state.volumes.at(volume).attached) continue;
+    for (std::span rest(all); !rest.empty() && !shipper_.counters().uplink_is_full;) {
+      const auto some = rest.first(std::min(rest.size(), kRangesInOrder));
+      rest = rest.subspan(some.size());
+      Order order{.kind = OrderKind::kRecopy, .ranges = {some.begin(), some.end()}};
+      co_await give_order(cluster_, group.name, state.volumes.at(volume).name, std::move(order));
+    }
+  }
+}
+
+// New writes come first: there is nothing to spend while they wait for the uplink.
+uint64_t Refresher::budget() const {
+  const ShipCounters counters = shipper_.counters();
+  const uint64_t earned = counters.pack_bytes / kUploadsForOneRefreshed;
+  return counters.uplink_is_full || !counters.trouble.empty() ? 0 : earned - std::min(earned, spent_);
+}
+
+}  // namespace varve

@@ -1,0 +1,36 @@
+// Keeps restores of aged volumes short. Now and then it has the splitters of the groups led here send the
+// last live bytes of nearly dead frames again, for under a tenth of what the node uploads.
+#pragma once
+
+#include "history/refresh.h"
+#include "log/group_log.h"
+#include "ship/shipper.h"
+
+namespace varve {
+
+struct RefreshOptions {
+  Duration every = 10min;  // Zero turns it off.
+  uint64_t least_fetch = RefreshLimits{}.least_fetch;
+};
+
+class Refresher {
+ public:
+  Refresher(LedLogs& logs, const Shipper& shipper, ClusterClient& cluster, Bucket bucket,
+            RefreshOptions options);
+
+ private:
+  Task<> look_at_groups();
+  Task<> refresh(GroupLog& log);
+  uint64_t budget() const;
+
+  LedLogs& logs_;
+  const Shipper& shipper_;
+  ClusterClient& cluster_;
+  Bucket bucket_;
+  RefreshOptions options_;
+  std::map<GroupId, uint64_t> due_at_;  // The bytes that a group must have been given to be looked at again.
+  uint64_t spent_ = 0;
+  Scope tasks_;
+};
+
+}  // namespace varve

@@ -1,0 +1,45 @@
+#include "history/refresh.h"
+
+#include "reader.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kPage = 4 * kKiB;
+constexpr uint64_t kVolume = 256 * kPage;
+
+Task<uint64_t> fetched_by_a_restore(Estate& estate, const TestHost& host) {
+  co_await estate.ship();
+  const uint64_t before = estate.store.counters().downloaded_bytes;
+  TestReader reader(estate, false);
+  const auto moment = co_await reader.open(Latest{});
+  EXPECT_TRUE(co_await read_whole(*moment) == host.primary->content());
+  co_return estate.store.counters().downloaded_bytes - before;
+}
+
+TEST(Refresh, ShortensTheRestoreOfAnAgedVolumeWithinItsBudget) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, kVolume);
+    co_await host.protect();
+    for (int round = 0; round < 16; ++round) {
+      for (int i = 0; i < 128; ++i)
+        co_await host.make(make_write(estate.world.below(256) * kPage, estate.noise(kPage)));
+      co_await estate.ship();
+    }
+    EXPECT_GT(co_await fetched_by_a_restore(estate, host), 4 * kVolume);
+
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    EXPECT_TRUE((co_await plan_refresh(*moment, {.budget = kVolume})).ranges.empty());
+    EXPECT_LE((co_await plan_refresh(*moment, {.budget = 3 * kPage, .least_fetch = 0})).cost, 3 * kPage);
+    const RefreshPlan plan = co_await plan_refresh(*moment, {.budget = kVolume, .least_fetch = 0});
+    EXPECT_LT(plan.cost, kVolume / 4);
+    Order order{.kind = OrderKind::kRecopy, .ranges = plan.ranges.begin()->second};
+    co_await estate.order(std::move(order));
+    EXPECT_LT(co_await fetched_by_a_restore(estate, host), 3 * kVolume);
+  };
+  simulate(body, {}, 2);
+}
+
+}  // namespace
+}  // namespace varve
