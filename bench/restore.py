@@ -115,13 +115,14 @@ def main() -> int:
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
     parser.add_argument("--aged-size", type=int, default=1024, help="MiB (1024)")
     parser.add_argument("--turnovers", type=int, default=8, help="(8)")
+    parser.add_argument("--refresh", default="1s", help="a turnover takes seconds here, not days; 0 is never (1s)")
     args = parser.parse_args()
     score = Scorecard()
     if args.part != "aged":
         with scratch_lab(args.scratch, journal_size="512MiB") as lab:
             fresh(lab, score, args.size * MiB, args.link, args.data)
     if args.part != "fresh":
-        with scratch_lab(args.scratch, journal_size="512MiB") as lab:
+        with scratch_lab(args.scratch, journal_size="512MiB", set=f"node.refresh_every={args.refresh}") as lab:
             aged(lab, score, args.aged_size * MiB, args.turnovers)
     return int(score.missed)
 
