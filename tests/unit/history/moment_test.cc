@@ -139,7 +139,7 @@ TEST(ReadAhead, ReadsInOrderWithoutARoundTripForEach) {
         for (uint64_t at = 0; at < 24 * kMiB; at += 64 * kKiB)
           EXPECT_TRUE(co_await ahead.read(moment->volumes().begin()->first, at, 64 * kKiB) ==
                       expected.slice(at, 64 * kKiB));
-        EXPECT_LT(now() - began, 24 * 300ms);
+        EXPECT_LT(now() - began, 12 * 300ms);
       },
       {}, 1);
 }

@@ -14,7 +14,7 @@ using splitter::TestHost;
 // A command's view of the group g.
 struct TestReader {
   explicit TestReader(Estate& estate, bool through_cluster = true)
-      : archive({*estate.admin_store, {}}, 8 * kMiB),
+      : archive({*estate.admin_store, {}}, 256 * kMiB),
         source(archive, "g", through_cluster ? &estate.admin : nullptr) {}
 
   Task<std::unique_ptr<Moment>> open(Point point) {

@@ -82,11 +82,9 @@ TEST(Restore, FetchesNothingTwice) {
     co_await host.stop();
     estate.machines.clear();
     const uint64_t before = estate.store.counters().downloaded_bytes;
-    Archive archive({*estate.admin_store, {}}, 256 * kMiB);
-    Source source(archive, "g");
+    TestReader reader(estate, false);
     MemoryTarget target(splitter::kSize);
-    co_await restore_in_small_steps(
-        estate, *co_await Moment::open(source, {co_await resolve_point(source, Latest{})}), target);
+    co_await restore_in_small_steps(estate, *co_await reader.open(Latest{}), target);
     EXPECT_TRUE(Bytes(target.image) == host.primary->content());
     EXPECT_LT(estate.store.counters().downloaded_bytes - before, estate.store.stored_bytes() * 5 / 4);
   });
