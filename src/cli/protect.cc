@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include "base/child.h"
 #include "base/local_disk.h"
@@ -52,6 +53,10 @@ Task<> serve(Invocation& invocation, const Options& options, splitter::Splitter&
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
+  // With the kernel's NBD client on this host, freeing memory waits for our writes, so they must not wait
+  // for it.
+  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) != 0 && ::access("/dev/nbd0", F_OK) == 0)
+    spdlog::warn("without CAP_SYS_RESOURCE, a volume on this host's /dev/nbd* can hang when memory is short");
   const auto paths = parse_volumes(options.volumes);
   nbd::Server::check(options.server);
   splitter::SplitterOptions settings{

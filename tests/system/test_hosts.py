@@ -245,7 +245,8 @@ def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, fo
         config = lab.root / f"hooks-{name}.toml"
         config.write_text(
             f"{lab.host_config.read_text()}\n[hooks.app]\n"
-            f'freeze = "echo freeze >> {trace}; test ! -e {folder}/fail-{name}"\nthaw = "echo thaw >> {trace}"\n'
+            f'freeze = "echo freeze >> {trace}; test ! -e {folder}/fail-{name}"\n'
+            f'thaw = "echo thaw >> {trace}"\n'
         )
         lab.protect(f"app/{name}1", f"app/{name}2", config=config)
     lab.bookmark("app", "good", "--freeze")

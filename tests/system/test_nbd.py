@@ -42,7 +42,9 @@ def test_what_it_offers(host):
     client.opt_info()
     assert (names, contexts, client.get_size()) == (["g/a", "g/b"], ["base:allocation"], SIZE)
     assert [client.get_block_size(which) for which in range(3)] == [1, 4 * KiB, 32 * MiB]
-    assert all(getattr(client, f"can_{what}")() for what in ("flush", "fua", "trim", "zero", "multi_conn", "df"))
+    assert all(
+        getattr(client, f"can_{what}")() for what in ("flush", "fua", "trim", "zero", "multi_conn", "df")
+    )
     client.opt_abort()
 
 
@@ -123,7 +125,9 @@ def test_block_status_and_allocation(shared_lab, host):
 def test_writes_sent_before_a_disconnect_are_carried_out(host):
     client = connect(host.uri("g/a"))
     data = random.randbytes(64 * KiB)
-    cookies = [client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), i * len(data)) for i in range(64)]
+    cookies = [
+        client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), i * len(data)) for i in range(64)
+    ]
     client.shutdown()
     assert all(map(client.aio_command_completed, cookies))
     assert connect(host.uri("g/a")).pread(64 * len(data), 0) == 64 * data
@@ -145,19 +149,31 @@ def test_memory_stays_bounded_under_the_largest_requests(host):
 
 def protect_at(lab, volume, listen, *more):
     lab.primary(volume).write_bytes(bytes(MiB))
-    return ("protect", "--state", lab.fresh_path("state"), "--listen", listen, *more, f"{volume}={lab.primary(volume)}")
+    return (
+        "protect",
+        "--state",
+        lab.fresh_path("state"),
+        "--listen",
+        listen,
+        *more,
+        f"{volume}={lab.primary(volume)}",
+    )
 
 
 def test_the_socket_is_private_and_never_taken_from_anyone(shared_lab, host, folder):
     assert stat.S_IMODE(os.stat(host.address).st_mode) == 0o600
     (folder / "file").write_text("precious")
     for path in (host.address, folder / "file"):
-        shared_lab.varve(*protect_at(shared_lab, "g/c", f"unix:{path}"), config=shared_lab.host_config, expect=1)
+        shared_lab.varve(
+            *protect_at(shared_lab, "g/c", f"unix:{path}"), config=shared_lab.host_config, expect=1
+        )
     assert (folder / "file").read_text() == "precious"
     connect(host.uri("g/a")).flush()
 
 
-@pytest.mark.parametrize("listen", ["0.0.0.0:10809", "unix:", "10809", "127.0.0.1:99999", "unix:/" + "x" * 200])
+@pytest.mark.parametrize(
+    "listen", ["0.0.0.0:10809", "unix:", "10809", "127.0.0.1:99999", "unix:/" + "x" * 200]
+)
 def test_an_address_that_is_unsafe_or_malformed(shared_lab, host, listen):
     shared_lab.varve(*protect_at(shared_lab, "g/c", listen), config=shared_lab.host_config, expect=2)
 
