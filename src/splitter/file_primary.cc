@@ -111,7 +111,10 @@ class FilePrimary : public Primary {
 
   Task<> sync(bool with_stamp) override {
     return offload(Pool::kBlocking, [this, with_stamp] {
-      if ((with_stamp ? ::fsync(file_.number()) : ::fdatasync(file_.number())) != 0) fail("sync");
+      // The kernel reports lost pages only once, and that call may have been cancelled.
+      if (sync_errno_ == 0 && (with_stamp ? ::fsync : ::fdatasync)(file_.number()) != 0) sync_errno_ = errno;
+      errno = sync_errno_;
+      if (errno != 0) fail("sync");
     });
   }
 
@@ -205,6 +208,7 @@ class FilePrimary : public Primary {
   bool is_device_ = false;
   std::string identity_;
   std::atomic<uint64_t> size_ = 0;
+  std::atomic<int> sync_errno_ = 0;
   Instant off_loop_until_;
 };
 

@@ -4,7 +4,7 @@
 
 #include "base/defer.h"
 #include "base/units.h"
-#include "hosts/orders.h"
+#include "splitter/stall_watch.h"
 
 namespace varve::splitter {
 namespace {
@@ -14,9 +14,7 @@ constexpr Duration kVouchEvery = 400ms;
 constexpr Duration kCheckpointEvery = kNoteLasts / 3;
 constexpr Duration kReportEvery = 10s;
 constexpr Duration kPatience = 15s;
-constexpr Duration kStallInsideGap = 200ms;
 constexpr Duration kStopPatience = 3s;
-constexpr size_t kSessionsKept = 16;
 
 // With journals fuller than this, a volume that came back from a gap would only stall again.
 constexpr double kTooFullToReturn = 0.65;
@@ -79,10 +77,10 @@ Task<> Protection::live() {
 
 Task<> Protection::join() {
   WritePath& path = replica_.path;
-  const VolumeView view = co_await attach();
+  const VolumeView view = co_await claim_.attach(knows_last_write_, patience());
   co_await replica_.reconcile(view, serving_ || !note_.max_stall ? 4 * kPatience : patience());
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
-  next_session_ = {};
+  claim_.spend();
   const bool lapsed = admit_differences(view);
   co_await vouch();
   if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
@@ -98,51 +96,6 @@ Task<> Protection::join() {
   co_await path.settle();
   co_await replica_.checkpoint();
   co_await begin_serving();
-}
-
-Task<VolumeView> Protection::attach() {
-  ClusterClient& cluster = replica_.host.cluster;
-  const VolumeName& name = replica_.name;
-  if (session_ != Session{})
-    co_await cluster.locate(name.group, patience(), {{volume_, session_, note_.acknowledged}});
-  VolumeView view =
-      co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience());
-  const Session last = view.state.session;
-  if (session_ != Session{} && last != Session{} && !note_.is_ours(last))
-    throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
-  if (view.state.attached && !note_.is_ours(last)) co_await refuse_to_fence_a_live_splitter();
-  if (const Objection objection = object_to_log(note_, view, knows_last_write_))
-    replica_.distrust(*objection);
-
-  if (next_session_ == Session{}) {
-    next_session_ = Session{runtime().random() | 1};
-    if (note_.sessions.size() >= kSessionsKept)
-      note_.sessions.erase(note_.sessions.begin() + (note_.sessions.front() == last ? 1 : 0));
-    note_.sessions.push_back(next_session_);
-  }
-  co_await replica_.ledger.save();
-  const AttachRequest request{
-      .volume = name.volume, .size = replica_.primary.size(), .session = next_session_, .replaces = last};
-  view = co_await cluster.call_leader(name.group, request, patience());
-
-  // The log may have been through a recovery in between.
-  if (const Objection objection = object_to_log(note_, view, knows_last_write_))
-    replica_.distrust(*objection);
-  volume_ = view.id;
-  session_ = next_session_;
-  co_return view;
-}
-
-// A second start by mistake must not take a running application's volume away.
-Task<> Protection::refuse_to_fence_a_live_splitter() {
-  try {
-    co_await give_order(replica_.host.cluster, replica_.name.group, replica_.name.volume, {},
-                        kOrderPollLasts);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) throw;
-    co_return;
-  }
-  throw Error(ErrorCode::kDenied, "another splitter is serving it: stop that one first");
 }
 
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
@@ -194,7 +147,6 @@ Task<> Protection::vouch() {
 Task<> Protection::keep_copying() {
   Ledger& ledger = replica_.ledger;
   const std::string name = replica_.name.text();
-
   co_await repeat("copying " + name, 1s, [&]() -> Task<> {
     while (true) {
       while (!replica_.path.spell_in_log() || (!log_awaits_copy_ && admitted_ == ledger.generation()))
@@ -250,34 +202,13 @@ Task<> Protection::wait_until_mirrored() {
   }
 }
 
-Task<> Protection::watch_for_stalls() {
-  for (std::optional<Instant> synced_for;; co_await sleep_for(kGlance)) {
-    Instant& group_alone = replica_.host.last_alone[replica_.name.group];
-    if (replica_.path.is_alone()) group_alone = now();
-    const std::optional<Instant> since = note_.max_stall ? replica_.path.waiting_since() : std::nullopt;
-    if (!since || !note_.max_stall || replica_.path.failure()) continue;
-    // Once the group is inside a gap, a second stall would buy nothing.
-    const Duration limit =
-        std::min(*note_.max_stall, now() - group_alone < 1s ? kStallInsideGap : Duration::max());
-    // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
-    if (now() - *since >= limit / 2 && std::exchange(synced_for, since) != since)
-      chores_.spawn(deliver(replica_.checkpoint(), Promise<>()));
-    if (now() - *since < limit) continue;
-    spdlog::warn("{}: a write has waited {}: going on alone, inside a gap", replica_.name.text(),
-                 format_duration(limit));
-    note_acknowledged();
-    replica_.path.go_alone();
-    changed_.notify();
-  }
-}
-
 Task<> Protection::begin_serving() {
   if (serving_) co_return;
   note_.stopped = false;
   if (replica_.is_reconciled()) note_.resizing_to.reset();
   co_await replica_.ledger.save();
   serving_ = true;
-  chores_.spawn(watch_for_stalls());
+  chores_.spawn(go_alone_on_stalls(replica_, changed_));
   chores_.spawn([this]() -> Task<> {
     co_await sleep_for(kCheckpointEvery);
     co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery,

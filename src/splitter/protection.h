@@ -1,13 +1,13 @@
 // Keeps one volume attached to its group's log, and its history equal to its primary.
 #pragma once
 
-#include "splitter/replica.h"
+#include "splitter/claim.h"
 
 namespace varve::splitter {
 
 class Protection {
  public:
-  explicit Protection(Replica& replica) : replica_(replica), note_(replica.ledger.note()) {}
+  explicit Protection(Replica& replica) : replica_(replica), note_(replica.ledger.note()), claim_(replica) {}
   Protection(const Protection&) = delete;
   Protection& operator=(const Protection&) = delete;
   ~Protection();
@@ -33,19 +33,16 @@ class Protection {
   // Whether writes are logged, and history holds all of the primary.
   bool is_mirrored() const { return replica_.path.spell_in_log() && !replica_.ledger.dirty().any(); }
 
-  VolumeId volume() const { return volume_; }
-  Session session() const { return session_; }
+  VolumeId volume() const { return claim_.volume(); }
+  Session session() const { return claim_.session(); }
 
  private:
   Task<> live();
   Task<> join();
-  Task<VolumeView> attach();
-  Task<> refuse_to_fence_a_live_splitter();
   bool admit_differences(const VolumeView& view);
   Task<> stay();
   Task<> vouch();
   Task<> keep_copying();
-  Task<> watch_for_stalls();
   Task<> begin_serving();
   void leave();
   void fail(const Error& reason);
@@ -54,9 +51,7 @@ class Protection {
 
   Replica& replica_;
   Note& note_;
-  VolumeId volume_;
-  Session session_;       // The last that this process has attached.
-  Session next_session_;  // Noted, and perhaps attached without our knowing.
+  Claim claim_;
   std::unique_ptr<Attachment> log_;
   bool knows_last_write_ = false;
   bool serving_ = false;

@@ -1,0 +1,60 @@
+#include "splitter/claim.h"
+
+#include "hosts/orders.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr size_t kSessionsKept = 16;
+
+}  // namespace
+
+Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
+  ClusterClient& cluster = replica_.host.cluster;
+  const VolumeName& name = replica_.name;
+  const auto judge = [&](const VolumeView& view) {
+    if (const Objection objection = object_to_log(note_, view, knows_last_write))
+      replica_.distrust(*objection);
+  };
+  const bool returns = session_ != Session{};
+  if (returns) co_await cluster.locate(name.group, patience, {{volume_, session_, note_.acknowledged}});
+  VolumeView view =
+      co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience);
+  const Session current = view.state.session;
+  if (current != Session{} && !note_.is_ours(current)) {
+    if (returns) throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
+    if (view.state.attached) co_await refuse_to_fence_a_live_splitter();
+  }
+  judge(view);
+  if (next_session_ == Session{}) draw_session(current);
+  co_await replica_.ledger.save();
+
+  const AttachRequest request{
+      .volume = name.volume, .size = replica_.primary.size(), .session = next_session_, .replaces = current};
+  view = co_await cluster.call_leader(name.group, request, patience);
+  judge(view);  // The log may have been through a recovery in between.
+  volume_ = view.id;
+  session_ = next_session_;
+  co_return view;
+}
+
+// A second start by mistake must not take a running application's volume away.
+Task<> Claim::refuse_to_fence_a_live_splitter() {
+  try {
+    co_await give_order(replica_.host.cluster, replica_.name.group, replica_.name.volume, {},
+                        kOrderPollLasts);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+    co_return;
+  }
+  throw Error(ErrorCode::kDenied, "another splitter is serving it: stop that one first");
+}
+
+void Claim::draw_session(Session current) {
+  std::vector<Session>& sessions = note_.sessions;
+  if (sessions.size() >= kSessionsKept)
+    sessions.erase(sessions.begin() + (sessions.front() == current ? 1 : 0));
+  next_session_ = sessions.emplace_back(runtime().random() | 1);
+}
+
+}  // namespace varve::splitter

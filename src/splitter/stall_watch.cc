@@ -1,0 +1,39 @@
+#include "splitter/stall_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+
+// Once another volume has put the group inside a gap, a second long stall would buy nothing.
+constexpr Duration kStallInsideGap = 200ms;
+
+}  // namespace
+
+Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
+  const Note& note = replica.ledger.note();
+  Instant& group_alone = replica.host.last_alone[replica.name.group];
+  Scope syncing;
+  for (std::optional<Instant> synced_for;; co_await sleep_for(kLookEvery)) {
+    if (replica.path.is_alone()) group_alone = now();
+    const std::optional<Instant> since = replica.path.waiting_since();
+    if (!since || !note.max_stall || replica.path.failure()) continue;
+    const Duration limit =
+        std::min(*note.max_stall, now() - group_alone < 1s ? kStallInsideGap : Duration::max());
+
+    // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
+    if (now() - *since >= limit / 2 && syncing.size() == 0 && std::exchange(synced_for, since) != since)
+      syncing.spawn(deliver(replica.checkpoint(), Promise<>()));
+    if (now() - *since < limit) continue;
+    spdlog::warn("{}: a write has waited {}: going on alone, inside a gap", replica.name.text(),
+                 format_duration(limit));
+    replica.path.go_alone();
+    went_alone.notify();
+  }
+}
+
+}  // namespace varve::splitter
