@@ -156,7 +156,8 @@ Task<Hooks> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency) {
 Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
   std::optional<Bytes> object = co_await bucket.store.get(pack_key(pack), urgency);
   while (!object)
-    object = co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency)).first), urgency);
+    object =
+        co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency)).first), urgency);
   const PackTail whole = open_tail(bucket.key, pack, *std::move(object));
   const PackDirectory& directory = whole.directory;
   if (whole.bytes.size() != directory.stored_size)

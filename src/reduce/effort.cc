@@ -26,9 +26,9 @@ constexpr Duration kPeriod = 3s;
 constexpr double kTooBusy = 0.75;
 constexpr double kComfortable = 0.6;
 
-constexpr int kProbeLevel = 1;
-constexpr size_t kSamples = 16;
-constexpr size_t kSampleSize = 4 * kKiB;
+constexpr int kFastLevel = 1;
+constexpr size_t kSamples = 4;
+constexpr size_t kSampleSize = 32 * kKiB;
 
 }  // namespace
 
@@ -68,15 +68,15 @@ void EffortDial::end(Instant moment, Duration lag) {
 
 int level_for(int effort, ByteView literals) {
   const int level = setting(effort).level;
-  if (level <= kProbeLevel || literals.size() < 2 * kSamples * kSampleSize) return level;
+  if (level <= kFastLevel || literals.size() < 4 * kSamples * kSampleSize) return level;
   Buffer sample(kSamples * kSampleSize);
   for (size_t i = 0; i < kSamples; ++i) {
     std::ranges::copy(literals.subspan(literals.size() / kSamples * i, kSampleSize),
                       &sample.span()[i * kSampleSize]);
   }
-  const bool compresses =
-      compress_column(sample.share(), kProbeLevel).stored.size() < sample.size() * 97 / 100;
-  return compresses ? level : kProbeLevel;
+  const auto size_at = [&](int tried) { return compress_column(sample.share(), tried).stored.size(); };
+  const bool pays = size_at(setting(kUsualEffort).level) < size_at(kFastLevel) * 98 / 100;
+  return pays ? level : kFastLevel;
 }
 
 }  // namespace varve

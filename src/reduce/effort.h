@@ -32,7 +32,7 @@ class EffortDial {
   Duration busy_{};
 };
 
-// The zstd level for these literals. It is a fast one if a sample of them does not compress.
+// The zstd level for these literals. It is a fast one unless a sample of them repays more work.
 int level_for(int effort, ByteView literals);
 
 }  // namespace varve

@@ -112,9 +112,15 @@ TEST(EffortDial, KeepsAFixedEffortAndRefusesAWrongOne) {
   EXPECT_THROW(EffortDial(6), Error);
 }
 
-TEST(EffortDial, WastesNoEffortOnNoise) {
+TEST(EffortDial, WorksHardOnlyWhereThatPays) {
   EXPECT_EQ(level_for(kHighestEffort, noise(kMiB, 1)), 1);
-  EXPECT_GT(level_for(kHighestEffort, Content(kMiB, 'x')), 9);
+  Content letters = noise(kMiB, 1);
+  for (uint8_t& letter : letters) letter = 'a' + letter % 26;
+  EXPECT_EQ(level_for(kHighestEffort, letters), 1);
+  Content words;
+  for (const size_t word : noise(kMiB / 4, 2))
+    words.insert(words.end(), &letters[word * 16], &letters[word * 16 + 2 + word % 5]);
+  EXPECT_GT(level_for(kHighestEffort, words), 9);
 }
 
 }  // namespace
