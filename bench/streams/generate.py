@@ -1,7 +1,7 @@
 """Seeded data for the workloads. Row text is real: distinct lines of this machine's changelogs and manuals.
 
     generate.py corpus OUT | csv CORPUS NIGHT1 NIGHT2 | tar NIGHT1 NIGHT2 DIR
-    generate.py rows CORPUS COUNT | sql CORPUS COUNT CLIENT
+    generate.py rows CORPUS COUNT | sql CORPUS COUNT CLIENT | sqlite CORPUS DATABASE
 
 SEED in the environment changes all of it.
 """
@@ -12,6 +12,7 @@ import io
 import os
 import random
 import re
+import sqlite3
 import sys
 import tarfile
 import time
@@ -119,8 +120,25 @@ def sql(corpus_path: str, count: str, client: str) -> None:
             print(f"INSERT INTO t VALUES({values});")
 
 
+def sqlite(corpus_path: str, path: str) -> None:
+    text, database = text_from(corpus_path), sqlite3.connect(path)
+    database.executescript(
+        "PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL;"
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, customer, status, body); CREATE INDEX c ON t(customer, status)"
+    )
+    for key in range(1, 60_000):
+        database.execute(
+            "INSERT INTO t VALUES(?, ?, 'CREATED', ?)", (key, below(50000), text(rng.randint(1, 8)))
+        )
+        database.execute("UPDATE t SET status=? WHERE id=?", (rng.choice(STATUSES), below(key) + 1))
+        if key % 5 == 0:
+            database.commit()
+    database.close()
+
+
 if __name__ == "__main__":
-    commands: dict[str, Callable[..., None]] = dict(corpus=corpus, csv=csv, tar=tar, rows=rows, sql=sql)
+    generators: list[Callable[..., None]] = [corpus, csv, tar, rows, sql, sqlite]
+    commands = {generator.__name__: generator for generator in generators}
     if len(sys.argv) < 3 or sys.argv[1] not in commands:
         sys.exit(__doc__)
     commands[sys.argv[1]](*sys.argv[2:])
