@@ -46,11 +46,17 @@ Image Application::primary_content() const {
 
 bool Application::may_lapse() const {
   const bool is_gap_group = estate_.gap_groups.contains(group.name);
-  const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.plan.harm == Harm::kBeyond);
+  const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.harm_met_attachment ||
+                                                estate_.plan.harm == Harm::kBeyond);
   // After a crash, a file that seems to have been written long after the splitter's last note is copied
   // again.
   const bool seems_tampered = estate_.host_clock_jumped && estate_.host_restarted;
-  return in_doubt || seems_tampered || (is_gap_group && (stalled_ || estate_.host_restarted));
+  return in_doubt || seems_tampered ||
+         (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
+}
+
+void Application::note_wait(Instant since) {
+  if (world_.now() - since >= group.policy.max_stall) estate_.stalled_groups.insert(group.name);
 }
 
 void Application::power_cut() {
@@ -66,6 +72,7 @@ void Application::before_start() {
 }
 
 void Application::after_start() {
+  estate_.harm_met_attachment = estate_.harm_met_attachment || estate_.disk_harmed;
   const Image found = primary_content();
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
@@ -140,8 +147,7 @@ Task<> Application::change(splitter::Volume& volume) {
   const size_t version = truth.write(range.offset, content, world_.true_time());
   spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
                 range.offset);
-  const Defer time_it(
-      [this, sent = now()] { stalled_ = stalled_ || world_.now() - sent >= group.policy.max_stall; });
+  const Defer time_it([this, since = now()] { note_wait(since); });
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);
   truth.mark_saved(version, world_.true_time());
@@ -156,8 +162,7 @@ Task<> Application::resize(splitter::Volume& volume) {
   const Order order{.kind = OrderKind::kResize, .size = resized.size()};
   const Timestamp sent = world_.true_time();
   truth.replace(std::move(resized), sent);
-  const Defer time_it(
-      [this, sent] { stalled_ = stalled_ || world_.true_time() - sent >= group.policy.max_stall; });
+  const Defer time_it([this, since = now()] { note_wait(since); });
   try {
     OrderStatus status;
     co_await volume.carry_out(order, status);
@@ -181,8 +186,7 @@ Task<> Application::roll_back(splitter::Volume& volume) {
   spdlog::info("{}/{} is rolled back to position {}", group.name, plan.name, position);
   const size_t version = truth.replace(image, sent);
   truth.allow(VolumeTruth::kAnything, sent);
-  const Defer time_it(
-      [this, sent] { stalled_ = stalled_ || world_.true_time() - sent >= group.policy.max_stall; });
+  const Defer time_it([this, since = now()] { note_wait(since); });
   for (bool done = false; !done; co_await sleep_for(10ms)) {
     try {
       OrderStatus status;

@@ -39,6 +39,7 @@ class Application {
   Task<> resize(splitter::Volume& volume);
   Task<> remember(ClusterClient& cluster);
   Task<> roll_back(splitter::Volume& volume);
+  void note_wait(Instant since);
   Image primary_content() const;
   Image make_content(Range range);
 
@@ -50,7 +51,6 @@ class Application {
   Timestamp starting_since_;
   bool has_started_ = false;
   bool lost_power_ = false;
-  bool stalled_ = false;
   bool stopping_ = false;
 };
 

@@ -83,7 +83,9 @@ struct Estate {
   bool host_restarted = false;
   bool host_clock_jumped = false;
   bool etcd_upset = false;
+  bool harm_met_attachment = false;  // A recovery cannot tell what a splitter that was attaching had saved.
   std::set<std::string> gap_groups;
+  std::set<std::string> stalled_groups;
 
   uint64_t bytes_written = 0;
   Signal trouble_ahead;  // Applications write then, so that a fault meets writes in flight.
