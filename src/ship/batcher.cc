@@ -33,7 +33,7 @@ bool Batcher::has_room() const {
   uint64_t memory = 0;
   for (const auto& [id, group] : groups_) memory += group->queue().memory();
   return reducing_ < kBatchesInMemory && reading_bytes_ <= 2 * batch_bytes_ && memory < kMaxWindowMemory &&
-         shared_.uploader.has_room();
+         shared_.uploader.has_room(reducing_bytes_);
 }
 
 std::vector<Batcher::Share> Batcher::choose() const {
@@ -51,15 +51,16 @@ std::vector<Batcher::Share> Batcher::choose() const {
     if (group->offers_writes() && !reading_.contains(id)) shares.push_back({group, untaken_size(*group)});
   }
   if (std::ranges::none_of(shares, is_due)) return {};
+  const uint64_t size = shared_.uploader.pacing().batch_bytes(batch_bytes_);
 
   // A group that is nearly due goes along. Someone who waits for a quiet group need not wait for a loud one.
   std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
   std::ranges::stable_sort(shares, {}, [&](const Share& share) {
-    return std::pair(!share.group->is_hurried() || share.bytes > batch_bytes_ / 8, -age(share));
+    return std::pair(!share.group->is_hurried() || share.bytes > size / 8, -age(share));
   });
-  uint64_t left = batch_bytes_;
+  uint64_t left = size;
   size_t count = 0;
-  for (; count < shares.size() && left > batch_bytes_ / 16; ++count) {
+  for (; count < shares.size() && left > size / 16; ++count) {
     Share& share = shares[count];
     const uint64_t expected = std::min(share.bytes, left);
     share.bytes = std::min(share.bytes + share.bytes / 8 + 64 * kKiB, left);  // More is being written.
@@ -96,14 +97,19 @@ Task<> Batcher::take(Share share) {
 }
 
 Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
+  const Instant began = now();
+  uint64_t host_bytes = 0;
+  for (const auto& window : windows) host_bytes += window->write_bytes;
   ++reducing_;
+  reducing_bytes_ += host_bytes;
   const auto batch = std::make_shared<Shipment>(Shipment{.hold = shared_.uploader.hold()});
   std::vector<HostWrite> writes;
   co_await offload(Pool::kCompute, [&] {
     for (const auto& window : windows) {
       for (Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
-        writes.push_back({window->group, record.volume, record.offset, record.payload, window->refreshes.contains(record.position)});
+        writes.push_back({window->group, record.volume, record.offset, record.payload,
+                          window->refreshes.contains(record.position)});
         record = slim(std::move(record));
       }
     }
@@ -113,11 +119,12 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   Reduced reduced = co_await shared_.reducer.reduce(std::move(writes), lag);
 
   batch->needs = std::move(reduced.leans_on);
+  uint64_t pack_bytes = 0;
   for (NewPack& pack : reduced.packs) {
     batch->packs.push_back(pack.id);
     batch->needs.insert(pack.id);
     ++shared_.counters.packs;
-    shared_.counters.pack_bytes += size_of(pack.content);
+    pack_bytes += size_of(pack.content);
     shared_.uploader.upload(std::move(pack));
   }
   auto recipe = reduced.recipes.begin();
@@ -126,10 +133,13 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
       if (record.kind == RecordKind::kWrite) window->recipes.push_back(std::move(*recipe++));
     }
     window->batch = batch;
-    shared_.counters.host_bytes += window->write_bytes;
     if (const auto group = groups_.find(window->group); group != groups_.end()) group->second->wake();
   }
+  shared_.counters.host_bytes += host_bytes;
+  shared_.counters.pack_bytes += pack_bytes;
+  shared_.uploader.pacing().reduced(host_bytes, pack_bytes, now() - began);
   --reducing_;
+  reducing_bytes_ -= host_bytes;
   shared_.wake_batcher.notify();
 }
 

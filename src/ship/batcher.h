@@ -31,6 +31,7 @@ class Batcher {
   std::set<GroupId> reading_;
   uint64_t reading_bytes_ = 0;
   size_t reducing_ = 0;
+  uint64_t reducing_bytes_ = 0;
   Scope tasks_;
 };
 

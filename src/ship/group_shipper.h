@@ -2,6 +2,7 @@
 // once their packs are stored, frees the journal, and knows the lag.
 #pragma once
 
+#include "base/rate_meter.h"
 #include "ship/catalogue_writer.h"
 #include "ship/messages.h"
 #include "ship/timeline_draft.h"
@@ -38,6 +39,8 @@ class GroupShipper {
   // Asks for all that is committed now to be shipped, starting within `delay`.
   void hurry(Duration delay = {});
   bool is_hurried() const { return queue_.taken() < hurry_until_ && now() >= hurry_at_; }
+
+  bool is_well() const { return claimed_ && trouble_.empty(); }
 
   // Whether it has writes for a batch, and may give them now.
   bool offers_writes() const;

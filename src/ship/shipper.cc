@@ -7,6 +7,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kPollEvery = 200ms;
+constexpr size_t kPeersAsked = 5;
 constexpr Duration kBookmarkShipsWithin = 2s;
 
 class NodeShipper : public Shipper {
@@ -32,6 +33,7 @@ class NodeShipper : public Shipper {
     handle_shipping();
     handle_bookmarks();
     tasks_.spawn(repeat("following the logs", kPollEvery, [this] { return poll(); }));
+    tasks_.spawn(repeat("comparing lag", 1s, [this] { return compare_waits(); }));
     tasks_.spawn(repeat("reading the condemned list", 1s, [this] { return condemned_.refresh(); }));
   }
 
@@ -42,7 +44,8 @@ class NodeShipper : public Shipper {
       counters.drain_rate += group->drain_rate();
     }
     counters.trouble = tenancy_.refusal().empty() ? uploader_.trouble() : tenancy_.refusal();
-    counters.uplink_is_full = !uploader_.has_room();
+    counters.uplink_is_full = !uploader_.has_room(0) || uploader_.is_link_bound();
+    if (uploader_.is_link_bound()) counters.waiting_since = oldest_offered();
     return counters;
   }
 
@@ -65,6 +68,36 @@ class NodeShipper : public Shipper {
     });
     shared_.wake_batcher.notify();
     co_return;
+  }
+
+  std::optional<Timestamp> oldest_offered() const {
+    std::optional<Timestamp> oldest;
+    for (const auto& [id, group] : groups_) {
+      if (group->queue().untaken_bytes() > 0 && group->is_well())
+        oldest = std::min(oldest.value_or(Timestamp::max()), group->queue().untaken_since());
+    }
+    return oldest;
+  }
+
+  // Oldest writes first, across nodes too: this one gives way while a few others show a clearly longer wait.
+  Task<> compare_waits() {
+    if (!uploader_.is_link_bound()) co_return uploader_.give_way(false);
+    std::vector<Address> peers;
+    for (const auto& [name, node] : parts_.directory.nodes().all()) {
+      if (name != parts_.self) peers.push_back(node.address);
+    }
+    while (peers.size() > kPeersAsked)
+      peers.erase(peers.begin() + static_cast<ptrdiff_t>(runtime().random() % peers.size()));
+    const Timestamp time = parts_.logs.cluster_time();
+    Duration longest{};
+    co_await parallel_for(peers.size(), peers.size(), [&](size_t index) -> Task<> {
+      try {
+        const ShipCounters peer = co_await parts_.rpc.call(peers[index], ShipCountersRequest{}, 300ms);
+        longest = std::max(longest, time - peer.waiting_since.value_or(time));
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it uses no link either.
+      }
+    });
+    uploader_.give_way(time - oldest_offered().value_or(time) < longest * 19 / 20 - 2s);
   }
 
   void wake_all() {

@@ -8,8 +8,7 @@
 namespace varve {
 namespace {
 
-// More than this on its way only makes journals free their space later, and in larger lumps.
-constexpr double kSecondsPending = 4;
+constexpr Duration kSlowUpload = 1s;
 
 PackId first_of_new_writer(const Key& key) { return {make_writer_id(key, runtime().random()), 1}; }
 
@@ -45,9 +44,14 @@ PackId Uploader::first_open() {
   return holds_.empty() ? next_ : *holds_.front().lock();
 }
 
-bool Uploader::has_room() const {
-  const auto wanted = static_cast<uint64_t>(sent_.rate() * kSecondsPending);
-  return pending_bytes_ < std::clamp(wanted, max_bytes_ / 16, max_bytes_);
+bool Uploader::has_room(uint64_t reducing) const {
+  const uint64_t window = std::min(pacing_.window_bytes(), max_bytes_);
+  return pending_bytes_ + pacing_.expected_pack_bytes(reducing) <= window;
+}
+
+void Uploader::give_way(bool yes) {
+  gives_way_ = yes;
+  changed_.notify();
 }
 
 void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
@@ -55,7 +59,16 @@ void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
 Task<> Uploader::send(NewPack pack) {
   const uint64_t size = size_of(pack.content);
   pending_bytes_ += size;
+  {
+    const auto first = co_await next_to_send_.acquire();
+    while (gives_way_ && sending_ > 0) co_await changed_.wait();
+  }
+  ++sending_;
+  Instant began;
+  uint64_t sent_before = 0;
   while (true) {
+    began = now();
+    sent_before = sent_bytes_;
     try {
       co_await bucket_.store.put(pack_key(pack.id), pack.content, Urgency::kData);
       break;
@@ -67,7 +80,13 @@ Task<> Uploader::send(NewPack pack) {
   }
   trouble_.clear();
   pending_bytes_ -= size;
-  sent_.add(size);
+  sent_bytes_ += size;
+  --sending_;
+  changed_.notify();
+  const Duration elapsed = now() - began;
+  pacing_.uploaded(size, sent_bytes_ - sent_before, elapsed);
+  if (pending_bytes_ > 0 && elapsed >= kSlowUpload / 2)
+    link_bound_until_ = now() + std::min<Duration>(2 * elapsed + kSlowUpload, 20s);
   unstored_.erase(pack.id);
   on_stored_(pack.id);
 }

@@ -4,10 +4,10 @@
 #include <deque>
 #include <set>
 
-#include "base/rate_meter.h"
 #include "base/scope.h"
 #include "format/bucket.h"
 #include "reduce/reducer.h"
+#include "ship/pacing.h"
 
 namespace varve {
 
@@ -29,8 +29,15 @@ class Uploader {
   // False from next_pack() until the pack has arrived. True for the packs of others.
   bool is_stored(PackId pack) const { return !unstored_.contains(pack); }
 
-  // Whether the uplink will want more by the time that another batch has been reduced.
-  bool has_room() const;
+  // Whether the uplink will want more, after the `reducing` host bytes, by the time that is reduced too.
+  bool has_room(uint64_t reducing) const;
+  Pacing& pacing() { return pacing_; }
+
+  // Whether packs queue for the link, and get through it.
+  bool is_link_bound() const { return now() < link_bound_until_; }
+
+  // A link is shared by connection, so sending one pack at a time leaves more of it to other nodes.
+  void give_way(bool yes);
 
   const std::string& trouble() const { return trouble_; }
 
@@ -44,7 +51,13 @@ class Uploader {
   std::deque<std::weak_ptr<const PackId>> holds_;
   std::set<PackId> unstored_;
   uint64_t pending_bytes_ = 0;
-  RateMeter sent_{5s};
+  uint64_t sent_bytes_ = 0;
+  size_t sending_ = 0;
+  bool gives_way_ = false;
+  Instant link_bound_until_;
+  Pacing pacing_;
+  Semaphore next_to_send_{1};
+  Signal changed_;
   std::string trouble_;
   Scope tasks_;
 };
