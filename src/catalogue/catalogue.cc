@@ -36,6 +36,9 @@ Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {
     throw Error(ErrorCode::kNotFound, "the store has no group {}", group);
   }
   auto catalogue = decode<Catalogue>(newest->content);
+  catalogue.later_is_damaged = newest->later_is_damaged;
+  if (catalogue.deleted && catalogue.later_is_damaged)
+    throw Error(ErrorCode::kDamaged, "the catalogue of {} is damaged", group);
   if (catalogue.deleted) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group);
   co_return catalogue;
 }

@@ -6,8 +6,10 @@ namespace varve {
 namespace {
 
 // `stored` must have been read before `decided`, or a commit in between would look like this.
-void require_current(const std::optional<Series::Version>& stored, uint64_t decided, std::string_view what) {
-  if (stored && stored->sequence > decided) {
+// What a cluster of an earlier era has gone on writing does not count.
+void require_current(const std::optional<Series::Version>& stored, uint64_t decided, uint32_t era,
+                     std::string_view what) {
+  if (stored && stored->sequence > decided && stored->sequence >= era * kEraLength) {
     throw Error(ErrorCode::kFailed,
                 "the bucket has a newer {} than etcd knows, so etcd is an old copy or another cluster has "
                 "taken over; nothing is written or collected: start a new cluster and run `varve adopt`",
@@ -56,7 +58,8 @@ Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucke
   const auto stored = co_await series.newest_unopened();
   if (published != nullptr) *published = stored ? stored->sequence : 0;
   auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
-  require_current(stored, record.value.catalogue.sequence, fmt::format("catalogue of {}", group));
+  const uint32_t era = (co_await load_owner(kv)).value.era;
+  require_current(stored, record.value.catalogue.sequence, era, fmt::format("catalogue of {}", group));
   co_return record;
 }
 
@@ -65,7 +68,7 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
   const auto stored = co_await series.newest_unopened();
   while (true) {
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
-    require_current(stored, roster.sequence, "list of groups");
+    require_current(stored, roster.sequence, era, "list of groups");
     if (roster.sequence > (stored ? stored->sequence : 0))
       co_await series.publish(roster.sequence, encode(roster));
     std::set<std::string> all(roster.names.begin(), roster.names.end());

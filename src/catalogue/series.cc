@@ -97,8 +97,19 @@ Task<std::optional<Series::Version>> Series::newest_unopened() const {
 
 Task<std::optional<Series::Version>> Series::newest() const {
   std::optional<Version> found = co_await newest_unopened();
-  if (found) found->content = unwrap(bucket_.key, key_of(found->sequence), found->content);
-  co_return found;
+  if (!found) co_return found;
+  const uint64_t newest = found->sequence;
+  for (std::optional<Bytes> stored = found->content; stored && newest - found->sequence < kGrace;) {
+    try {
+      found->content = unwrap(bucket_.key, key_of(found->sequence), *stored);
+      co_return found;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+    }
+    found->later_is_damaged = true;
+    stored = co_await bucket_.store.get(key_of(--found->sequence), Urgency::kMetadata);
+  }
+  throw Error(ErrorCode::kDamaged, "{} is damaged", key_of(newest));
 }
 
 bool Series::is_superseded(std::string_view key, uint64_t newest) const {

@@ -25,6 +25,7 @@ class Series {
   struct Version {
     uint64_t sequence = 0;
     Bytes content;
+    bool later_is_damaged = false;
   };
 
   Series(const Bucket& bucket, std::string folder) : bucket_(bucket), folder_(std::move(folder)) {}
@@ -34,7 +35,8 @@ class Series {
   // Safe to repeat, by anyone, at any later time. Returns the bytes that it took.
   Task<size_t> publish(uint64_t sequence, Bytes content) const;
 
-  // At least as new as any that was published before the call. Throws kDamaged if that one is.
+  // At least as new as any that was published before the call. If that one is damaged, one of the
+  // few before it. Throws kDamaged if they are too.
   Task<std::optional<Version>> newest() const;
 
   // The same, with its content as it is stored.

@@ -29,6 +29,8 @@ Task<CheckReport> check_store(Bucket bucket, const Options& options) {
     co_await parallel_for(names.size(), 16, [&](size_t index) -> Task<> {
       try {
         Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
+        if (catalogue.later_is_damaged)
+ throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged", names[index]);
         catalogues.push_back(std::move(catalogue));
       } catch (const Error& error) {
         if (error.code() != ErrorCode::kNotFound || !options.group.empty()) throw;

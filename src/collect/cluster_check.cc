@@ -76,7 +76,9 @@ class ClusterCheck {
     catalogues_.push_back(catalogue);
     if (catalogue.state.position == Position{}) co_return;
     try {
-      if ((co_await find_catalogue(parts_.bucket, group)).sequence + 1 < catalogue.sequence)
+      const Catalogue stored = co_await find_catalogue(parts_.bucket, group);
+      if (stored.later_is_damaged) throw Error(ErrorCode::kDamaged, "its newest version is damaged");
+      if (stored.sequence + 1 < catalogue.sequence)
         throw Error(ErrorCode::kDamaged, "the store has lost its newest catalogues");
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kDamaged && error.code() != ErrorCode::kNotFound) throw;

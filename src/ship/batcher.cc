@@ -127,11 +127,15 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
     pack_bytes += size_of(pack.content);
     shared_.uploader.upload(std::move(pack));
   }
-  auto recipe = reduced.recipes.begin();
-  for (const auto& window : windows) {
-    for (const Record& record : window->records) {
-      if (record.kind == RecordKind::kWrite) window->recipes.push_back(std::move(*recipe++));
+  co_await offload(Pool::kCompute, [&] {
+    auto recipe = reduced.recipes.begin();
+    for (const auto& window : windows) {
+      for (const Record& record : window->records) {
+        if (record.kind == RecordKind::kWrite) window->recipes.push_back(std::move(*recipe++));
+      }
     }
+  });
+  for (const auto& window : windows) {
     window->batch = batch;
     if (const auto group = groups_.find(window->group); group != groups_.end()) group->second->wake();
   }

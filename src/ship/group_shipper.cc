@@ -177,6 +177,9 @@ Task<> GroupShipper::commit_windows(size_t count) {
     spdlog::info("shipping {}: a pack that it leaned on was condemned; storing the data again",
                  last.group.name);
     ++shared_.counters.retries;
+    for (const PackId pack : packs) {
+      if (shared_.catalogue.condemned.objects().contains(pack)) shared_.reducer.forget(pack);
+    }
     queue_.rewind(last.state);
     timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
     hurry();
@@ -189,6 +192,15 @@ Task<> GroupShipper::commit_windows(size_t count) {
     for (const PackId pack : window->batch->packs) shared_.reducer.committed(pack);
   }
   co_await after_publishing();
+  // Freeing a window's many small parts would hold up the loop.
+  co_await offload(Pool::kCompute, [&] {
+    for (const auto& window : windows) {
+      std::exchange(window->records, {});
+      std::exchange(window->recipes, {});
+    }
+    std::exchange(records, {});
+    std::exchange(recipes, {});
+  });
 }
 
 Task<> GroupShipper::after_publishing() {

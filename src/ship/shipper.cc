@@ -7,6 +7,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kPollEvery = 200ms;
+constexpr size_t kMaxForgottenAtOnce = 5000;
 constexpr size_t kPeersAsked = 5;
 constexpr Duration kBookmarkShipsWithin = 2s;
 
@@ -105,7 +106,9 @@ class NodeShipper : public Shipper {
     shared_.wake_batcher.notify();
   }
 
+  // It saves a refused commit. After one, the packs at fault are forgotten in any case.
   void forget(const ObjectSet& packs) {
+    if (packs.size() > kMaxForgottenAtOnce) return;
     for (const uint64_t writer : packs.writers()) {
       for (const PackId pack : packs.of_writer(writer)) reducer_.forget(pack);
     }
@@ -163,7 +166,7 @@ class NodeShipper : public Shipper {
         operators, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
           const auto group = find(request.group);
           Bookmark bookmark = co_await bookmarks_.create(group->log(), request);
-          group->hurry(kBookmarkShipsWithin);
+          co_await publish_soon(*group);
           co_return bookmark;
         });
     server.handle<ListBookmarksRequest>(

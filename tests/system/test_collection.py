@@ -138,3 +138,31 @@ def test_collection_runs_by_itself_and_an_idle_group_moves_on_in_the_store(make_
     wait_until(lambda: pack_bytes(lab) < 3 * MiB, "a collection", 60)
     wait_until(lambda: lab.try_restore(moment, lab.fresh_path("to"), True).returncode == 0, "a commit", 60)
     assert lab.group("idle")["lag_seconds"] == 0
+
+
+def test_a_new_cluster_adopts_the_bucket_and_protects_again(make_lab):
+    old = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    old.create_group("g")
+    host = old.protect("g/v", size=32 * MiB)
+    old.load(host, bytes="32MiB", data="random", sizes="256KiB", sequential=1).wait()
+    before = old.bookmark("g", "before")
+    old.wait("g", "shipped")
+    host.kill()
+    old.kill(*old.names("node"), *old.names("etcd"))
+
+    new = make_lab(kit=old.kit)
+    new.varve("gc", expect=1)
+    new.varve("adopt", expect=2)
+    assert [group["name"] for group in new.json("adopt", "--yes")["groups"]] == ["g"]
+    new.records = old.records
+    (new.restore(before) / "v.img").rename(new.primary("g/v"))
+    stored = pack_bytes(old)
+    new.load(new.protect("g/v"), bytes="1MiB").wait()
+    after = new.bookmark("g", "after")
+    new.wait("g", "shipped")
+    assert pack_bytes(old) < 1.25 * stored
+    assert len(new.group("g")["gaps"]) == 1
+    new.varve("gc")
+    for point in (before, after):
+        new.assert_exact(point, from_store=True)
+    new.varve("check", "--read-data")

@@ -70,6 +70,16 @@ TEST_F(SeriesTest, ALaterEraWinsWhateverAnEarlierOneGoesOnWriting) {
   });
 }
 
+TEST_F(SeriesTest, ADamagedNewestVersionGivesTheOneBeforeAndSaysSo) {
+  world_.run([&]() -> Task<> {
+    for (uint64_t sequence = 1; sequence <= 5; ++sequence) co_await publish(sequence);
+    EXPECT_FALSE((co_await series_.newest()).value().later_is_damaged);
+    store_.damage("s/0000000000000005");
+    EXPECT_EQ(co_await newest(), 4U);
+    EXPECT_TRUE((co_await series_.newest()).value().later_is_damaged);
+  });
+}
+
 TEST_F(SeriesTest, AWrongKeyOrBucketIsNotTakenForAnUnknownGroup) {
   const auto complaint = [&](Key key) -> Task<std::string> {
     try {
