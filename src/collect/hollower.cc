@@ -107,6 +107,12 @@ Task<> Hollower::prepare(const ObjectSet& doomed) {
         const uint32_t stored =
             (co_await fetch_tail(parts_.bucket, choice.pack, Urgency::kBackground)).version;
         choice.version = std::max(stored, choice.allotted_before) + 1;
+        // A lower version may have landed again, late. It is swept before the pack is hollowed any further.
+        co_await parallel_for(kMaxPackVersion - stored, kMaxPackVersion, [&](size_t above) -> Task<> {
+          const std::string key = pack_key(choice.pack, stored + 1 + above);
+          if (co_await parts_.bucket.store.get_tail(key, 1, Urgency::kBackground))
+            choice.version = kMaxPackVersion + 1;
+        });
         if (stored == 0)
           co_await parts_.bucket.store.put(hollow_note_key(choice.pack), {}, Urgency::kBackground);
       } catch (const PackError&) {

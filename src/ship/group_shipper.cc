@@ -123,10 +123,10 @@ Task<> GroupShipper::ship() {
       const auto alone = co_await committing_.acquire();
       if (!claimed_) {
         co_await catalogue_.claim();
-        queue_.continue_from(catalogue_.published().value().state);
+        co_await after_publishing();
         co_await queue_.date_untaken();
         claimed_ = true;
-        co_await after_publishing();
+        changed_.notify();
       }
       const bool idle = queue_.windows().empty() && now() >= last_commit_ + idle_period();
       if ((idle || is_hurried()) && queue_.untaken_bytes() == 0 && queue_.memory() < kMaxQueueMemory) {

@@ -60,7 +60,7 @@ class Site {
   Site(sim::World& world, sim::SimStore& store, Key site_key = {1})
       : key(site_key), network(world), kv(world), store_(store) {
     spdlog::set_level(std::getenv("VARVE_TEST_LOG") != nullptr ? spdlog::level::info : spdlog::level::off);
-    for (const char* name : {"node0", "node1", "node2"}) machines.try_emplace(name, world, name);
+    for (const char* name : {"n1", "n2", "n3"}) machines.try_emplace(name, world, name);
     for (const auto& [name, machine] : machines) start(name);
   }
   ~Site() {
@@ -172,7 +172,7 @@ class Site {
   }
 
   sim::SimStore& store_;
-  std::vector<Address> addresses_ = {"node0:1", "node1:1", "node2:1"};
+  std::vector<Address> addresses_ = {"n1:1", "n2:1", "n3:1"};
   std::unique_ptr<Network> admin_links_ = network.attach({Role::kAdmin, "admin"});
   std::unique_ptr<Network> host_links_ = network.attach({Role::kHost, "host"});
   RpcClient admin_rpc_{*admin_links_};
