@@ -71,6 +71,7 @@ Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
 
 Task<Json> Etcd::Gateway::read(std::string path, Json request) {
   const Instant deadline = now() + patience_;
+  const auto turn = co_await with_timeout(patience_, "asking etcd", reads_.acquire());
   const size_t first = member_;
   std::optional<Json> reply;
   Error complaint(ErrorCode::kUnavailable, "no member of etcd answered in time");
@@ -102,6 +103,7 @@ Task<Json> Etcd::Gateway::read(std::string path, Json request) {
 Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
 
 Task<Json> Etcd::Gateway::send_once(const std::string& path, const Json& request) {
+  const auto turn = co_await writes_.acquire();
   while (true) {
     // What a paused member has been sent cannot be taken back, so make sure of it first.
     if (now() - answered_[member_] > kFreshForWrite) co_await choose_member();

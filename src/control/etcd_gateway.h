@@ -40,6 +40,10 @@ class Etcd::Gateway {
   HttpClient http_;
   size_t member_ = 0;
   std::vector<Instant> answered_;  // By member.
+
+  // Each call in flight takes a connection. Hundreds at once would stall etcd with their handshakes.
+  Semaphore reads_{16};
+  Semaphore writes_{16};
 };
 
 }  // namespace varve
