@@ -55,6 +55,7 @@ class Run {
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
     if (estate_.plan.short_memory || world_.chance(0.2)) co_await collect_and_check();
     for (Machine& host : hosts_) host.kill();
+    if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
     for (Machine& node : estate_.nodes) node.power_cut();
     co_await audit_store();
     judge();
@@ -110,6 +111,14 @@ class Run {
     const CheckReport report = co_await await_job(estate_.admin, CheckRequest{.read_data = true}, 15s);
     for (const Damage& damage : report.damage)
       require(false, "a check finds damage in {}: {}", damage.key, damage.what);
+  }
+
+  // Groups share packs, and lean on each other's data.
+  Task<> delete_last_group() {
+    auditors_.back().judge();
+    auditors_.pop_back();
+    co_await estate_.admin.call_any(DeleteGroupRequest{estate_.plan.groups.back()}, 15s);
+    co_await collect_and_check();
   }
 
   // A drain or a removal that seemed to fail may have landed after it was undone.
