@@ -15,6 +15,16 @@ Address Directory::address_of(const NodeName& node) const {
   return info->address;
 }
 
+std::vector<NodeName> Directory::sample(size_t count) const {
+  std::vector<NodeName> nodes;
+  for (const auto& [name, info] : nodes_.all()) nodes.push_back(name);
+  count = std::min(count, nodes.size());
+  for (size_t i = 0; i < count; ++i)
+    std::swap(nodes[i], nodes[i + (runtime().random() % (nodes.size() - i))]);
+  nodes.resize(count);
+  return nodes;
+}
+
 Task<GroupInfo> Directory::find_group(std::string name) {
   check_name("group", name);
   Versioned<GroupInfo> group;

@@ -31,6 +31,9 @@ class Directory {
   // Throws kUnavailable for an unknown node.
   Address address_of(const NodeName& node) const;
 
+  // Up to `count` of the listed nodes, at random.
+  std::vector<NodeName> sample(size_t count) const;
+
   // Asks etcd, and falls back on memory only when that is down. Throws kNotFound.
   Task<GroupInfo> find_group(std::string name);
 

@@ -56,7 +56,7 @@ size_t zones_of(const std::vector<NodeName>& copies, const std::map<NodeName, No
 }
 
 Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vector<GroupLoad>& groups) {
-  const std::vector<NodeName> sample = context.peers.sample(kNodesToCompare);
+  const std::vector<NodeName> sample = context.directory.sample(kNodesToCompare);
   std::set<NodeName> names(sample.begin(), sample.end());
   for (const GroupLoad& group : groups) names.insert(group.copies.begin(), group.copies.end());
   std::map<NodeName, NodeLoad> nodes;

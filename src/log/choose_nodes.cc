@@ -26,7 +26,7 @@ bool contains(const std::vector<NodeName>& nodes, const NodeName& node) {
 Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes) {
   std::vector<NodeName> chosen = wishes.given;
   std::vector<NodeName> candidates = wishes.current;
-  for (const NodeName& node : context.peers.sample(kNodesToConsider)) {
+  for (const NodeName& node : context.directory.sample(kNodesToConsider)) {
     if (!contains(candidates, node)) candidates.push_back(node);
   }
   std::erase_if(candidates, [&](const NodeName& node) { return contains(chosen, node); });

@@ -15,8 +15,8 @@ Duration own_offset() { return runtime().wall_time().time_since_epoch() - now().
 
 }  // namespace
 
-ClusterClock::ClusterClock(NodeName self, Directory& directory, Peers& peers, RpcClient& rpc)
-    : self_(std::move(self)), directory_(directory), peers_(peers), rpc_(rpc), offset_(own_offset()) {
+ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc)
+    : self_(std::move(self)), directory_(directory), rpc_(rpc), offset_(own_offset()) {
   tasks_.spawn(run());
 }
 
@@ -33,7 +33,7 @@ Task<> ClusterClock::run() {
 }
 
 Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
-  std::vector<NodeName> nodes = peers_.sample(kClocksToRead);
+  std::vector<NodeName> nodes = directory_.sample(kClocksToRead);
   std::erase(nodes, self_);
   std::vector<Duration> offsets;
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {

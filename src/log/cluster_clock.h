@@ -2,13 +2,15 @@
 // monotonic clock. One wild clock, this node's included, does not move it.
 #pragma once
 
-#include "log/peers.h"
+#include "control/directory.h"
+#include "log/health.h"
+#include "net/rpc.h"
 
 namespace varve {
 
 class ClusterClock {
  public:
-  ClusterClock(NodeName self, Directory& directory, Peers& peers, RpcClient& rpc);
+  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
 
@@ -22,7 +24,6 @@ class ClusterClock {
 
   NodeName self_;
   Directory& directory_;
-  Peers& peers_;
   RpcClient& rpc_;
   Duration offset_;  // From the monotonic clock.
   bool checked_ = false;

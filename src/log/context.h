@@ -15,7 +15,7 @@ struct LogContext {
   RpcClient& rpc;
   Copies copies{journal};
   Peers peers{directory, rpc};
-  ClusterClock clock{self, directory, peers, rpc};
+  ClusterClock clock{self, directory, rpc};
 
   // Sends a request of peer_messages.h to a node, which may be this one.
   template <class Request>

@@ -153,7 +153,7 @@ class RunningLogService : public LogService {
       placement = &leader->placement();
       location.leads = true;
     }
-    for (const NodeName& node : context_.peers.sample(kNodesToSuggest)) {
+    for (const NodeName& node : context_.directory.sample(kNodesToSuggest)) {
       location.nodes.push_back(context_.directory.address_of(node));
     }
     if (placement == nullptr || placement->deleted) co_return location;

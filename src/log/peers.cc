@@ -83,14 +83,4 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
   co_return answers;
 }
 
-std::vector<NodeName> Peers::sample(size_t count) const {
-  std::vector<NodeName> nodes;
-  for (const auto& [name, info] : directory_.nodes().all()) nodes.push_back(name);
-  count = std::min(count, nodes.size());
-  for (size_t i = 0; i < count; ++i)
-    std::swap(nodes[i], nodes[i + (runtime().random() % (nodes.size() - i))]);
-  nodes.resize(count);
-  return nodes;
-}
-
 }  // namespace varve

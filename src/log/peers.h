@@ -28,9 +28,6 @@ class Peers {
   // Asks these nodes now. Returns soon after `enough` have answered, without waiting for a silent one.
   Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough);
 
-  // Up to `count` of the listed nodes, at random.
-  std::vector<NodeName> sample(size_t count) const;
-
  private:
   struct Peer {
     std::optional<NodeHealth> health;

@@ -41,8 +41,9 @@ void Throttle::observe(double fullness) {
   const double elapsed = to_seconds(time - std::exchange(updated_, time));
   smoothed_ += (fullness - smoothed_) * -std::expm1(-elapsed / to_seconds(kSmoothing));
   // The average must not trail far behind a journal that fills or empties quickly.
-  constexpr double kFurthestBehind = 0.12;
-  smoothed_ = std::clamp(smoothed_, fullness - kFurthestBehind, fullness + kFurthestBehind);
+  constexpr double kFurthestBelow = 0.06;
+  constexpr double kFurthestAbove = 0.12;
+  smoothed_ = std::clamp(smoothed_, fullness - kFurthestBelow, fullness + kFurthestAbove);
   limit_ = limit_at(smoothed_);
   debt_ = std::max(0.0, debt_ - (limit_ * elapsed));
 }

@@ -1,5 +1,7 @@
 #include "log/volume_desk.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/names.h"
 
 namespace varve {
@@ -128,6 +130,11 @@ Task<> VolumeDesk::admit(uint64_t bytes, Instant deadline) {
     const Duration pause = throttle_.admit(bytes, leader_->fullness(), context_.journal.capacity(),
                                            leader_->group().policy.on_overload);
     if (pause == Duration{}) co_return;
+    if (now() >= next_warning_) {
+      next_warning_ = now() + 1min;
+      spdlog::warn("{}: slowing its hosts, as a journal is {:.0f}% full", leader_->group().name,
+                   100 * leader_->fullness());
+    }
     if (now() >= deadline)
       throw Error(ErrorCode::kUnavailable, "the journals of {} are full", leader_->group().name);
     co_await sleep_for(pause);

@@ -25,6 +25,7 @@ class VolumeDesk {
   LogContext& context_;
   std::shared_ptr<Leader> leader_;
   Throttle throttle_;
+  Instant next_warning_;
   Semaphore membership_turn_{1};
   Semaphore admission_turn_{1};
   std::map<VolumeId, Semaphore> volume_turns_;

@@ -12,8 +12,9 @@ namespace varve {
 namespace {
 
 constexpr double kDay = 86400;
-constexpr double kUnevenLoad = 1.25;  // The busiest node against the mean.
-constexpr double kGarbage = 1.3;      // What the store holds, against what retained points need.
+constexpr double kUnevenLoad = 1.25;      // The busiest node against the mean.
+constexpr double kJournalPadding = 1.15;  // Each sync is rounded up to whole blocks.
+constexpr double kGarbage = 1.3;          // What the store holds, against what retained points need.
 constexpr double kSmallestJournal = 256 * kMiB;
 
 Duration as_duration(double seconds) { return from_seconds(std::min(seconds, 36500 * kDay)); }
@@ -72,7 +73,8 @@ Plan make_plan(const Workload& workload) {
 
   const double survivors = std::max(workload.nodes - 1, workload.policy.copies);
   const double unshipped = backlog + std::min(peak_rate, plan.drain_rate) * batching;
-  const double busiest = unshipped * std::min(1.0, kUnevenLoad * workload.policy.copies / survivors);
+  const double busiest =
+      kJournalPadding * unshipped * std::min(1.0, kUnevenLoad * workload.policy.copies / survivors);
   plan.journal_size =
       as_bytes(std::ceil(std::max(kSmallestJournal, busiest / Throttle::kSlowFrom) / kMiB) * kMiB);
 

@@ -1,5 +1,8 @@
 #include "ship/batcher.h"
 
+#include <boost/range/irange.hpp>
+#include <numeric>
+
 #include "base/offload.h"
 
 namespace varve {
@@ -17,6 +20,36 @@ constexpr double kPressing = 0.25;
 
 uint64_t untaken_size(const GroupShipper& group) {
   return group.queue().untaken_bytes() + group.queue().untaken_records() * kRecordMemory;
+}
+
+// More is being written.
+uint64_t with_slack(uint64_t bytes) { return bytes + (bytes / 8) + (64 * kKiB); }
+
+struct Backlog {
+  uint64_t bytes = 0;
+  Duration age{};
+};
+
+// Of each backlog, what is older than one common age, `total` bytes in all. Groups share the journals'
+// segments, so taking one group's writes of a minute frees nothing, and taking all groups' writes of a second
+// does.
+std::vector<uint64_t> oldest_parts(const std::vector<Backlog>& backlogs, uint64_t total) {
+  const auto parts_at = [&](Duration cut) {
+    std::vector<uint64_t> parts;
+    for (const auto& [bytes, age] : backlogs) {
+      const double older = 1 - std::min(1.0, to_seconds(cut) / to_seconds(age + 1ms));
+      parts.push_back(static_cast<uint64_t>(older * static_cast<double>(bytes)));
+    }
+    return parts;
+  };
+  const auto is_too_much = [&](int64_t microseconds) {
+    const std::vector<uint64_t> parts = parts_at(1us * microseconds);
+    return std::reduce(parts.begin(), parts.end()) > total;
+  };
+  Duration oldest{};
+  for (const Backlog& backlog : backlogs) oldest = std::max(oldest, backlog.age + 2ms);
+  const auto cuts = boost::irange<int64_t>(0, oldest / 1us);
+  return parts_at(1us * *std::partition_point(cuts.begin(), cuts.end(), is_too_much));
 }
 
 }  // namespace
@@ -53,21 +86,26 @@ std::vector<Batcher::Share> Batcher::choose() const {
   if (std::ranges::none_of(shares, is_due)) return {};
   const uint64_t size = shared_.uploader.pacing().batch_bytes(batch_bytes_);
 
-  // A group that is nearly due goes along. Someone who waits for a quiet group need not wait for a loud one.
-  std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
-  std::ranges::stable_sort(shares, {}, [&](const Share& share) {
-    return std::pair(!share.group->is_hurried() || share.bytes > size / 8, -age(share));
-  });
+  // Someone who waits for a quiet group need not wait for a loud one.
   uint64_t left = size;
-  size_t count = 0;
-  for (; count < shares.size() && left > size / 16; ++count) {
-    Share& share = shares[count];
-    const uint64_t expected = std::min(share.bytes, left);
-    share.bytes = std::min(share.bytes + share.bytes / 8 + 64 * kKiB, left);  // More is being written.
-    left -= expected;
+  std::vector<Share> chosen;
+  std::erase_if(shares, [&](const Share& share) {
+    if (!share.group->is_hurried() || share.bytes > std::min(left, size / 8)) return false;
+    left -= share.bytes;
+    chosen.push_back({share.group, with_slack(share.bytes)});
+    return true;
+  });
+
+  // A group that is nearly due goes along.
+  std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
+  std::vector<Backlog> backlogs;
+  for (const Share& share : shares) backlogs.push_back({share.bytes, age(share)});
+  const std::vector<uint64_t> parts = oldest_parts(backlogs, left);
+  for (size_t i = 0; i < shares.size(); ++i) {
+    if (parts[i] > 0)
+      chosen.push_back({shares[i].group, parts[i] == shares[i].bytes ? with_slack(parts[i]) : parts[i]});
   }
-  shares.resize(count);
-  return shares;
+  return chosen;
 }
 
 Task<> Batcher::run() {
