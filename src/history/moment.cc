@@ -20,34 +20,21 @@ bool may_have_moved(const Error& error) {
 
 bool is_unshipped(const Extent& extent) { return extent.piece.pack == kJournalPack; }
 
-Task<Scan> scan_data(const View& view, BlockCache& cache, SpotRange range) {
-  Scan scan = co_await view.scan(cache, range);
-  std::erase_if(scan.extents, [](const Extent& extent) { return extent.is_zeros(); });
-  co_return scan;
+// As far as `sorted` covers the start of `range` without a break.
+Scan covered_start(const Extents& sorted, SpotRange range) {
+  Scan scan{.end = range.from};
+  for (auto next = std::ranges::upper_bound(sorted, range.from, {}, &Extent::limit);
+       next != sorted.end() && next->first() <= scan.end && scan.end < range.to; ++next) {
+    scan.end = scan.extents.emplace_back(next->cut_to(range)).limit();
+  }
+  return scan;
 }
 
-// Where the bytes of `stale` are now. A write in the journals is one extent, but shipping finds the zeros
-// in it, and those go to `zeros`.
-Task<Extents> find_again(const View& view, BlockCache& cache, Extents stale, std::vector<Filled>& zeros) {
-  Extents found;
-  std::ranges::sort(stale, {}, &Extent::first);
-  co_await parallel_for(stale.size(), kLookupsInFlight, [&](size_t i) -> Task<> {
-    Spot at = stale[i].first();
-    const auto skip_to = [&](Spot next) {
-      if (at < next) zeros.push_back({at, Bytes(std::vector<uint8_t>(next.offset - at.offset))});
-    };
-    co_await view.scan_all(cache, stale[i].range(), [&](Extents extents) -> Task<> {
-      for (const Extent& extent : extents) {
-        if (extent.is_zeros()) continue;
-        skip_to(extent.first());
-        at = extent.limit();
-        found.push_back(extent);
-      }
-      co_return;
-    });
-    skip_to(stale[i].limit());
-  });
-  co_return found;
+// The volumes where shipped history ends, without their content.
+OpenView empty_view_at_end(const Catalogue& catalogue) {
+  Checkpoint end{.mark = catalogue.timeline.open.last()};
+  for (const auto& [id, volume] : catalogue.state.volumes) end.volumes[id] = {volume.name, volume.size};
+  return {.replay = Replay(end)};
 }
 
 }  // namespace
@@ -70,7 +57,7 @@ Task<> with_fresh_catalogue(Source& source, std::shared_ptr<const Catalogue> cat
 
 Task<std::unique_ptr<Moment>> Moment::open(Source& source, Mark mark) {
   std::unique_ptr<Moment> moment(new Moment(source, mark));
-  co_await moment->retry([&](const Opened& opened) -> Task<> {
+  co_await moment->retry([&](Opened& opened) -> Task<> {
     moment->volumes_ = opened.view.volumes;
     co_return;
   });
@@ -79,9 +66,7 @@ Task<std::unique_ptr<Moment>> Moment::open(Source& source, Mark mark) {
 
 Task<Scan> Moment::scan(SpotRange range) {
   Scan scan;
-  co_await retry([&](const Opened& opened) -> Task<> {
-    scan = co_await scan_data(opened.view, source_.archive().blocks, range);
-  });
+  co_await retry([&](Opened& opened) -> Task<> { scan = co_await scan_in(opened, range); });
   co_return scan;
 }
 
@@ -100,9 +85,9 @@ Task<std::vector<Filled>> Moment::fetch(Extents extents) {
     if (!may_have_moved(error)) throw;
   }
   std::vector<Filled> filled;
-  co_await retry([&](const Opened& opened) -> Task<> {
+  co_await retry([&](Opened& opened) -> Task<> {
     filled.clear();
-    const Extents found = co_await find_again(opened.view, source_.archive().blocks, extents, filled);
+    const Extents found = co_await find_again(opened, extents, filled);
     std::ranges::move(co_await fetch_once(found), std::back_inserter(filled));
   });
   co_return filled;
@@ -130,22 +115,69 @@ Task<> Moment::retry(Attempt attempt) {
   });
 }
 
-Task<std::shared_ptr<const Moment::Opened>> Moment::open_on(std::shared_ptr<const Catalogue> catalogue) {
+Task<std::shared_ptr<Moment::Opened>> Moment::open_on(std::shared_ptr<const Catalogue> catalogue) {
   const auto is_open = [&] { return opened_ && opened_->catalogue->sequence >= catalogue->sequence; };
   if (is_open()) co_return opened_;
   const auto turn = co_await opening_.acquire();
   if (is_open()) co_return opened_;
 
   if (mark_.time != Timestamp::max()) co_await check_point_again(source_, *catalogue, mark_.time);
-  OpenView opening = co_await open_view(source_.archive().blocks, catalogue->timeline, mark_);
+  const bool is_tail_only = mark_.includes(catalogue->timeline.end);
+  OpenView opening = is_tail_only ? empty_view_at_end(*catalogue)
+                                  : co_await open_view(source_.archive().blocks, catalogue->timeline, mark_);
   co_await for_each_unshipped(source_, catalogue->state, mark_,
                               [&](const Changes& changes) { opening.replay.apply(changes, mark_); });
   View view = co_await opening.finish();
   if (opened_ && view.position != opened_->view.position)
     throw Error(ErrorCode::kInGap, "that moment of {} was lost with the journals that held it",
                 source_.group());
-  opened_ = std::make_shared<Opened>(Opened{std::move(view), std::move(catalogue)});
+  opened_ = std::make_shared<Opened>(Opened{std::move(view), std::move(catalogue), is_tail_only});
   co_return opened_;
+}
+
+Task<Scan> Moment::scan_in(Opened& opened, SpotRange range) {
+  Scan scan = opened.is_tail_only ? covered_start(opened.view.recent, range) : Scan();
+  if (scan.extents.empty()) {
+    if (opened.is_tail_only) co_await add_shipped(opened);
+    scan = co_await opened.view.scan(source_.archive().blocks, range);
+  }
+  std::erase_if(scan.extents, [](const Extent& extent) { return extent.is_zeros(); });
+  co_return scan;
+}
+
+Task<> Moment::add_shipped(Opened& opened) {
+  const auto turn = co_await opening_.acquire();
+  if (!opened.is_tail_only) co_return;
+  const Timeline& timeline = opened.catalogue->timeline;
+  const OpenView shipped = co_await open_view(source_.archive().blocks, timeline, timeline.end);
+  opened.view.recent =
+      co_await offload(Pool::kCompute, [&] { return shipped.replay.flatten(opened.view.recent); });
+  opened.view.layers = shipped.layers;
+  opened.is_tail_only = false;
+}
+
+// Where the bytes of `stale` are now. A write in the journals is one extent, but shipping finds the zeros
+// in it, and those go to `zeros`.
+Task<Extents> Moment::find_again(Opened& opened, Extents stale, std::vector<Filled>& zeros) {
+  Extents found;
+  std::ranges::sort(stale, {}, &Extent::first);
+  co_await parallel_for(stale.size(), kLookupsInFlight, [&](size_t i) -> Task<> {
+    for (SpotRange rest = stale[i].range(); !rest.empty();) {
+      const auto skip_to = [&](Spot next) {
+        if (rest.from < next)
+          zeros.push_back({rest.from, Bytes(std::vector<uint8_t>(next.offset - rest.from.offset))});
+        rest.from = next;
+      };
+      const Scan scan = co_await scan_in(opened, rest);
+      for (const Extent& extent : scan.extents) {
+        skip_to(extent.first());
+        rest.from = extent.limit();
+        found.push_back(extent);
+      }
+      skip_to(scan.end);
+    }
+  });
+  co_return found;
 }
 
 Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents) {

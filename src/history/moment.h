@@ -41,19 +41,23 @@ class Moment {
   struct Opened {
     View view;
     std::shared_ptr<const Catalogue> catalogue;
+    bool is_tail_only = false;  // The store is not asked until a range needs it.
   };
-  using Attempt = std::function<Task<>(const Opened&)>;
+  using Attempt = std::function<Task<>(Opened&)>;
 
   Moment(Source& source, Mark mark) : source_(source), mark_(mark) {}
 
   Task<> retry(Attempt attempt);
-  Task<std::shared_ptr<const Opened>> open_on(std::shared_ptr<const Catalogue> catalogue);
+  Task<std::shared_ptr<Opened>> open_on(std::shared_ptr<const Catalogue> catalogue);
+  Task<Scan> scan_in(Opened& opened, SpotRange range);
+  Task<> add_shipped(Opened& opened);
+  Task<Extents> find_again(Opened& opened, Extents stale, std::vector<Filled>& zeros);
   Task<std::vector<Filled>> fetch_once(const Extents& extents);
 
   Source& source_;
   Mark mark_;
   Shapes volumes_;
-  std::shared_ptr<const Opened> opened_;
+  std::shared_ptr<Opened> opened_;
   Semaphore opening_{1};
 };
 

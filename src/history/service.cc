@@ -5,7 +5,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kMostPasses = 8;
+constexpr size_t kMostPasses = 6;
 constexpr Duration kPassLifetime = 20s;
 constexpr size_t kArchiveMemory = 256 * kMiB;
 

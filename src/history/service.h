@@ -29,7 +29,7 @@ class HistoryService {
   ClusterClient& cluster_;
   std::weak_ptr<Archive> archive_;  // Its caches live only while a pass does.
   std::list<Pass> passes_;          // The latest first.
-  Semaphore volume_reads_{8};
+  Semaphore volume_reads_{4};
   Semaphore object_bytes_{256 * kMiB};
   Scope tasks_;
 };

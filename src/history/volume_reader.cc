@@ -9,6 +9,7 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kBytesInReply = 8 * kMiB;
+constexpr uint64_t kBytesGathered = 64 * kMiB;
 constexpr size_t kRangesInReply = 16 * kKiB;
 constexpr uint64_t kLongestRun = kMiB;
 
@@ -44,26 +45,49 @@ std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> part
 }  // namespace
 
 Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request) {
-  VolumeRuns reply;
-  Extents ranges;
-  Extents data;
-  {
-    const auto turn = co_await opening_.acquire();
-    const Position content_at = request.content_at == Position{} ? request.at : request.content_at;
-    if (!moment_) moment_ = co_await Moment::open(source_, {.position = content_at});
-    const auto shape = moment_->volumes().find(request.volume);
-    if (shape == moment_->volumes().end())
-      throw Error(ErrorCode::kNotFound, "group {} did not have that volume at that moment", request.group);
-    reply.size = shape->second.size;
-    reply.next = std::min(request.end, reply.size);
-    if (request.offset < reply.next) ranges = co_await next_ranges(request, reply.next, reply);
-    if (!request.ranges_only && !ranges.empty()) data = co_await next_data(ranges, reply);
+  const auto turn = co_await turn_.acquire();
+  const auto form = [](const ReadVolumeRequest& of) {
+    return std::tie(of.offset, of.end, of.checksums_only, of.ranges_only);
+  };
+  // A request that is sent again, because the answer was long in coming, finds that answer.
+  if (!gathered_for_ || form(*gathered_for_) != form(request)) {
+    const auto next = std::ranges::find(gathered_.runs, request.offset, &VolumeRun::offset);
+    if (gathered_for_) gathered_for_->offset = request.offset;
+    if (gathered_for_ && form(*gathered_for_) == form(request) && next != gathered_.runs.end()) {
+      gathered_.runs.erase(gathered_.runs.begin(), next);
+    } else {
+      gathered_for_.reset();
+      gathered_ = {};
+      gathered_ = co_await gather(request);
+      gathered_for_ = request;
+    }
   }
+  VolumeRuns reply{.size = gathered_.size, .next = gathered_.next, .exact = gathered_.exact};
+  uint64_t bytes = 0;
+  for (const VolumeRun& run : gathered_.runs) {
+    if (bytes >= kBytesInReply) {
+      reply.next = run.offset;
+      break;
+    }
+    bytes += reply.runs.emplace_back(run).content.size();
+  }
+  co_return reply;
+}
+
+Task<VolumeRuns> VolumeReader::gather(const ReadVolumeRequest& request) {
+  const Position content_at = request.content_at == Position{} ? request.at : request.content_at;
+  if (!moment_) moment_ = co_await Moment::open(source_, {.position = content_at});
+  const auto shape = moment_->volumes().find(request.volume);
+  if (shape == moment_->volumes().end())
+    throw Error(ErrorCode::kNotFound, "group {} did not have that volume at that moment", request.group);
+  VolumeRuns reply{.size = shape->second.size, .next = std::min(request.end, shape->second.size)};
+  if (request.offset >= reply.next) co_return reply;
+  const Extents ranges = co_await next_ranges(request, reply.next, reply);
   if (request.ranges_only) {
     for (const Extent& range : ranges) reply.runs.push_back({.offset = range.offset, .length = range.length});
     co_return reply;
   }
-  std::vector<Filled> parts = co_await moment_->fetch(std::move(data));
+  std::vector<Filled> parts = co_await moment_->fetch(co_await next_data(ranges, reply));
   reply.runs = co_await offload(Pool::kCompute, [&] {
     return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only);
   });
@@ -99,7 +123,7 @@ Task<Extents> VolumeReader::next_data(const Extents& ranges, VolumeRuns& reply) 
   uint64_t bytes = 0;
   for (const Extent& range : ranges) {
     for (SpotRange rest = range.range(); !rest.empty();) {
-      if (bytes >= kBytesInReply) {
+      if (bytes >= kBytesGathered) {
         reply.next = rest.from.offset;
         co_return data;
       }

@@ -16,15 +16,19 @@ class VolumeReader {
   Task<VolumeRuns> read(ReadVolumeRequest request);
 
  private:
+  Task<VolumeRuns> gather(const ReadVolumeRequest& request);
   Task<Extents> next_ranges(const ReadVolumeRequest& request, uint64_t end, VolumeRuns& reply);
   Task<Extents> next_data(const Extents& ranges, VolumeRuns& reply);
 
   std::shared_ptr<Archive> archive_;
   Source source_;
-  Semaphore opening_{1};
+  Semaphore turn_{1};
   std::unique_ptr<Moment> moment_;
   std::optional<Touched> touched_;
   std::optional<Cursor> cursor_;
+  // Neighbours in a volume lie in many frames, so much more is fetched at once than a reply holds.
+  std::optional<ReadVolumeRequest> gathered_for_;
+  VolumeRuns gathered_;
 };
 
 }  // namespace varve

@@ -103,6 +103,13 @@ void Replay::apply(const Changes& changes, const Mark& until, const Mark& after)
   }
 }
 
+Extents Replay::flatten(const Extents& newer) const {
+  if (newer.empty()) return flatten_extents(extents_);
+  Extents all = extents_;
+  all.insert(all.end(), newer.begin(), newer.end());
+  return flatten_extents(all);
+}
+
 void Replay::apply(const Change& change, std::span<const Piece> recipe) {
   position_ = change.mark.position;
   is_in_leap_ = change.kind == Change::Kind::kLeap;

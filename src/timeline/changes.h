@@ -59,8 +59,8 @@ class Replay {
   // It has stopped at a position that the log does not have.
   bool is_in_leap() const { return is_in_leap_; }
 
-  // Sorted and disjoint, with the zeros that hide earlier content.
-  Extents take_extents() const { return flatten_extents(extents_); }
+  // With `newer` laid over it: sorted and disjoint, with the zeros that hide earlier content.
+  Extents flatten(const Extents& newer = {}) const;
 
  private:
   void apply(const Change& change, std::span<const Piece> recipe);

@@ -87,7 +87,7 @@ Task<View> OpenView::finish() const {
   if (replay.is_in_leap())
     throw Error(ErrorCode::kInGap, "that moment was lost with the journals that held it");
   co_return View{replay.position(), replay.volumes(), layers,
-                 co_await offload(Pool::kCompute, [&] { return replay.take_extents(); })};
+                 co_await offload(Pool::kCompute, [&] { return replay.flatten(); })};
 }
 
 Task<OpenView> open_view(BlockCache& cache, const Timeline& timeline, Mark mark) {

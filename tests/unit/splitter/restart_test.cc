@@ -38,6 +38,22 @@ TEST(Restart, AfterAPowerCutThePrimaryHoldsAPrefixWithEverySavedWrite) {
   });
 }
 
+TEST(Restart, NeedsNoStoreForWritesThatAreStillInTheJournals) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(100);
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    co_await sleep_for(11s);
+    co_await host.scribble(100);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    co_await with_timeout(1s, "starting", host.start());
+    EXPECT_TRUE(host.primary->content() == saved);
+  });
+}
+
 TEST(Restart, ACleanStopLeavesNothingToDoAndNoGap) {
   for (const GroupPolicy& policy : {GroupPolicy{}, kGapPolicy}) {
     simulate(
