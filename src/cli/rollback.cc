@@ -11,7 +11,6 @@ namespace {
 
 struct Options {
   std::string point;
-  bool yes = false;
 };
 
 // The live volumes that the moment has too. One that was retired and added again is another volume.
@@ -33,19 +32,13 @@ std::vector<std::string> volumes_to_roll(const Moment& moment, const GroupState&
 }
 
 // Clients are kept away first, so that the bookmark holds all that the rollback replaces.
-Task<std::optional<Bookmark>> mark_for_undo(ClusterClient& cluster, Moment& moment,
-                                            std::vector<std::string> volumes, bool yes) {
+Task<Bookmark> mark_for_undo(ClusterClient& cluster, Moment& moment, std::vector<std::string> volumes) {
   const std::string& group = moment.source().group();
   const Order reserve{.kind = OrderKind::kReserve, .position = moment.position()};
   std::exception_ptr failure;
   try {
     (co_await order_all(cluster, group, volumes, reserve)).rethrow();
     const GroupState live = (co_await moment.source().status()).state;
-    if (!live.is_protected()) {
-      confirm(fmt::format("Group {} is not fully protected now, so this rollback cannot be undone.", group),
-              yes);
-      co_return std::nullopt;
-    }
     const std::string name =
         date::format("before-rollback-%Y%m%dT%H%M%SZ", floor<std::chrono::milliseconds>(live.time));
     const CreateBookmarkRequest request{.name = name, .pinned = true, .token = runtime().random()};
@@ -63,8 +56,8 @@ Task<> run(Invocation& invocation, const Options& options) {
     const std::string& group = moment.source().group();
     const std::vector<std::string> volumes =
         volumes_to_roll(moment, (co_await moment.source().status()).state);
-    const auto undo = co_await mark_for_undo(invocation.cluster(), moment, volumes, options.yes);
-    if (undo) spdlog::info("to undo this: varve rollback {}@{}", group, undo->name);
+    const Bookmark undo = co_await mark_for_undo(invocation.cluster(), moment, volumes);
+    spdlog::info("to undo this: varve rollback {}@{}", group, undo.name);
     uint64_t bytes = 0;
     {
       Progress progress("Rolling back " + group);
@@ -74,12 +67,12 @@ Task<> run(Invocation& invocation, const Options& options) {
     }
     const std::string time = format_time(moment.mark().time);
     std::string text = fmt::format("Rolled {} back to {}, changing {}.", group, time, format_size(bytes));
-    if (undo) text += fmt::format("\nThe state before is pinned as {}@{}.", group, undo->name);
+    text += fmt::format("\nThe state before is pinned as {}@{}.", group, undo.name);
     invocation.print({{"group", group},
                       {"time", time},
                       {"volumes", volumes},
                       {"changed_bytes", bytes},
-                      {"undo", undo ? Json(undo->name) : Json()}},
+                      {"undo", undo.name}},
                      text);
   });
 }
@@ -88,7 +81,6 @@ const Registration kRollback([](CLI::App& varve) {
   auto [command, options] =
       add_command(varve, "rollback", "Take a group's live volumes back to a moment", run);
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
-  command.add_flag("--yes", options.yes, "Go on even if it cannot be undone");
   add_examples(command, {"varve rollback shop@before-upgrade"});
 });
 
