@@ -136,3 +136,16 @@ def test_an_image_is_sparse(lab):
     with image.open("rb") as file:
         file.seek((60 << 30) - 1)
         assert file.read(9) == b"\0far out\0"
+
+
+def test_a_buffer_that_changes_in_flight_is_the_same_on_the_primary_and_in_history(lab):
+    client = protect(lab, "unstable").client("unstable/v")
+    data = bytearray(8 * MiB)
+    cookie = client.aio_pwrite(data, 0)
+    turns = 0
+    while not client.aio_command_completed(cookie):
+        turns += 1
+        data[:] = bytes([turns % 256]) * len(data)
+        client.poll(-1)
+    assert len(set(lab.primary("unstable/v").read_bytes()[: len(data)])) > 1
+    assert_restores_as(lab, lab.bookmark("unstable", "done"), lab.primary("unstable/v"))

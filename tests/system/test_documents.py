@@ -1,0 +1,20 @@
+"""The documents name only what exists."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
+
+
+def test_each_test_that_a_promise_rests_on_exists():
+    sources = "".join(path.read_text() for kind in ("cc", "py") for path in ROOT.glob(f"tests/**/*.{kind}"))
+    tests = {".".join(names) for names in re.findall(r"^TEST(?:_F|_P)?\((\w+),\s+(\w+)\)", sources, re.M)}
+    tests |= set(re.findall(r"^def (test_\w+)", sources, re.M))
+    cited = set(re.findall(r"`(test_\w+|[A-Z]\w+\.[A-Z]\w+)`", (ROOT / "docs/promises.md").read_text()))
+    assert cited and cited - tests == set()
+
+
+def test_each_link_leads_somewhere():
+    links = [(page, link) for page in PAGES for link in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
+    assert links and [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
