@@ -1,0 +1,47 @@
+# Judging a restore from outside
+
+## The problem
+
+A restore is right if it is a prefix of the group's log. A judge outside the product cannot see the log. It sees only when
+each write was sent and answered, and many writes are in flight at any point: they overlap, and some never get an answer
+because their splitter died. So there is no one expected image to compare with.
+
+## The options
+
+These were reasoned about; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Pause the hosts, snapshot the primaries, compare | It tests only moments with nothing in flight, which are the easy ones, and cannot judge a moment inside a failover. |
+| Stamp each block with a sequence number | It forces aligned writes of whole blocks, and says nothing of zeroes, trims or one-byte writes. |
+| Ask the product for its order, and replay that | A product that lost a write would give an order that lacks it. |
+| Search over all orders, as linearizability checkers do | Exponential in the writes in flight, and a stall leaves hundreds in flight. |
+| **Deduce from the bytes** | Chosen. |
+
+The volume is cut into extents, each with the few writes that could be its last. Where just one of them matches the bytes,
+that write is proved present. That proves present all writes acknowledged before it was sent, on every volume, which rules
+out more matches; this repeats until nothing is learnt. The orders seen between overlapping writes must then have no cycle.
+
+It never condemns a right image, since it draws conclusions only from bytes that nothing else explains. The price is that
+it can pass a wrong one whose bytes are ambiguous, such as one of two overlapping zeroings.
+
+## The data
+
+A benchmark's "4:1" must not move when compression effort does, or a change of effort would pass for a change of uplink.
+Each 64-byte row has some random bytes, and the rest is one of 16 stock rows. With 13 random bytes, zstd on 1 MiB blocks
+gave 4.29, 4.28 and 4.29 at levels 1, 3 and 9. With 14, the running cluster gives 3.96. Four threads of the load send
+4.2 GB/s to nbdkit's null plugin, so the hosts are not the limit.
+
+## Partitions
+
+The first plan was a network namespace and an address for each process, which the lab would have had to know about. A
+proxy would have needed the nodes to advertise other addresses than their own. In the end the whole lab runs on the loopback
+of one private namespace, each process under its own group id, and nftables stamps that id on each connection. Any direction
+between any two processes can then be cut, and neither the product nor the lab knows.
+
+## What we got wrong
+
+Limits on a write's wait mean nothing on a shared machine. At a load average of 60 to 100, a run of 60 faults broke them
+for faults that do not touch the write path at all: 5.1 s for "kill store", 4.8 s for "pause etcd member". A run of 32
+faults a few minutes earlier had at most 1.2 s for any single fault. Every restore of both was right. So CI requires that
+writes go on while a fault lasts, which needs no stopwatch, and the limits in seconds are judged on idle machines.
