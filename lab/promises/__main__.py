@@ -44,7 +44,7 @@ def run_here(args: argparse.Namespace) -> int:
 
     folder = Path(tempfile.mkdtemp(prefix="varve-promises-", dir=args.scratch))
     print(f"Seed {args.seed}. Files and logs stay in {folder} unless every promise holds.", file=sys.stderr)
-    with Lab(folder, nodes=4, journal_size="256MiB", store_quirks=0.01) as lab:
+    with Lab(folder, nodes=4, journal_size=args.journal_size, store_quirks=0.01) as lab:
         for group, policy in GROUPS.items():
             lab.create_group(group, **policy)
         hosts = [lab.protect(*volumes, size=4 * MiB) for volumes in HOSTS]
@@ -95,6 +95,7 @@ def main() -> int:
     here.add_argument("--faults", type=int, help="how many (one of each kind)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
     here.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
+    here.add_argument("--journal-size", default="1GiB", help="enough to ride out a store outage (1GiB)")
     here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")
     watching.add_argument("uri", nargs="+", help="the NBD addresses of all the groups' volumes")
     watching.add_argument("--seconds", type=float, required=True)

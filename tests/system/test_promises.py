@@ -16,7 +16,7 @@ SHARES = 3
 def test_every_promise_holds_under_faults(share):
     """Writes must go on while a single fault lasts. How soon is for a run on a quiet machine to judge."""
     kinds = [f"--only={kind.name}" for kind in KINDS[share::SHARES]]
-    options = (f"--seed={share}", "--rate=2MB/s", "--slack=inf")
+    options = (f"--seed={share}", "--rate=2MB/s", "--journal-size=512MiB", "--slack=inf")
     result = run(
         sys.executable,
         "-m",
