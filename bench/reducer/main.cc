@@ -67,7 +67,8 @@ class Run {
     }
     PackReader reader(store, key_, 2 * kGiB);
     co_await reader.stream(pieces, [&](size_t index, Bytes content) -> Task<> {
-      if (content != Bytes(nullptr, expected[index])) throw Error(ErrorCode::kDamaged, "piece {} is wrong", index);
+      if (content != Bytes(nullptr, expected[index]))
+        throw Error(ErrorCode::kDamaged, "piece {} is wrong", index);
       co_return;
     });
   }
@@ -116,11 +117,13 @@ Task<> measure_all(const Options& options) {
     const Instant began = now();
     co_await shard->sampled().load();
     co_await fill(shard->sampled(), options.fill * 8000);
-    fmt::print("index: {} MB of memory, ready in {:.1f} s\n", shard->sampled().memory() / 1'000'000, to_seconds(now() - began));
+    fmt::print("index: {} MB of memory, ready in {:.1f} s\n", shard->sampled().memory() / 1'000'000,
+               to_seconds(now() - began));
   }
   fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s\n");
   double logs = 0;
-  for (const std::string& name : options.names) logs += std::log(co_await measure(options, name, index ? &*index : nullptr));
+  for (const std::string& name : options.names)
+    logs += std::log(co_await measure(options, name, index ? &*index : nullptr));
   fmt::print("geometric mean {:.2f}\n", std::exp(logs / static_cast<double>(options.names.size())));
 }
 
@@ -140,7 +143,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
   auto* index = app.add_option("--index", options.index, "A folder for an index shard, which is kept");
   app.add_flag("--sampled-only", options.sampled_only, "Treats every pack as old")->needs(index);
-  app.add_option("--fill", options.fill, "First adds a twelfth of so many 8 KB chunks to the index")->needs(index);
+  app.add_option("--fill", options.fill, "First adds a twelfth of so many 8 KB chunks to the index")
+      ->needs(index);
   CLI11_PARSE(app, argc, argv);
   varve::EventLoop().run([&] { return varve::bench::measure_all(options); });
 } catch (const std::exception& error) {

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 #include <boost/interprocess/file_mapping.hpp>
 #include <boost/interprocess/mapped_region.hpp>
+#include <numeric>
 
 namespace varve::bench {
 namespace {
@@ -32,16 +33,44 @@ void add_base(const std::string& path, VolumeId volume, std::vector<HostWrite>& 
 void add_log(const std::string& path, VolumeId volume, std::vector<HostWrite>& writes) {
   const Bytes log = map_whole({path.c_str(), ipc::read_only}, MAP_POPULATE);
   for (size_t at = kSector; at + kSector <= log.size();) {
-    const auto field = [&](size_t index) { return boost::endian::load_little_u64(log.data() + at + 8 * index); };
+    const auto field = [&](size_t index) {
+      return boost::endian::load_little_u64(log.data() + at + 8 * index);
+    };
     const size_t size = (field(2) & kDiscard) != 0 ? 0 : field(1) * kSector;
     if (size > 0) writes.push_back({{1}, volume, field(0) * kSector, log.slice(at + kSector, size)});
     at += kSector + size;
   }
 }
 
+// Both end together.
+std::vector<HostWrite> interleave(const std::vector<HostWrite>& first, std::vector<HostWrite> second) {
+  const auto size_of_all = [](const std::vector<HostWrite>& writes) {
+    return std::accumulate(writes.begin(), writes.end(), 0.0, [](double sum, const HostWrite& write) {
+      return sum + static_cast<double>(write.content.size());
+    });
+  };
+  const double pace = size_of_all(second) / size_of_all(first);
+  std::vector<HostWrite> both;
+  double owed = 0;
+  auto next = second.begin();
+  for (HostWrite& write : second) ++write.group;
+  for (const HostWrite& write : first) {
+    owed += pace * static_cast<double>(both.emplace_back(write).content.size());
+    while (owed > 0 && next != second.end())
+      owed -= static_cast<double>(both.emplace_back(*next++).content.size());
+  }
+  both.insert(both.end(), next, second.end());
+  return both;
+}
+
 }  // namespace
 
 Stream load_stream(const std::filesystem::path& folder, const std::string& name) {
+  if (const size_t plus = name.find('+'); plus != std::string::npos) {
+    const Stream first = load_stream(folder, name.substr(0, plus));
+    const Stream rest = load_stream(folder, name.substr(plus + 1));
+    return {interleave(first.base, rest.base), interleave(first.writes, rest.writes)};
+  }
   const bool is_one = exists(folder / (name + ".log"));
   Stream stream;
   VolumeId volume;

@@ -12,7 +12,7 @@ struct Stream {
   std::vector<HostWrite> writes;
 };
 
-// `name` is a volume of `folder`, or else `name`1 and `name`2 are.
+// `name` is a volume of `folder`, or else `name`1 and `name`2 are. `a+b` gives both streams at once.
 Stream load_stream(const std::filesystem::path& folder, const std::string& name);
 
 // Cuts each write into writes of at most `size` bytes.
