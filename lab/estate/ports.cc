@@ -16,9 +16,9 @@ uint16_t PortClaims::claim_free_port() {
     ip::udp::socket claim(context_, ip::udp::v4());
     ip::tcp::acceptor probe(context_, ip::tcp::v4());
     boost::system::error_code taken;
-    claim.bind({ip::address_v4::loopback(), port}, taken);
-    if (!taken) probe.bind({ip::address_v4::loopback(), port}, taken);
-    if (taken) continue;
+    if (claim.bind({ip::address_v4::loopback(), port}, taken) ||
+        probe.bind({ip::address_v4::loopback(), port}, taken))
+      continue;
     // Only now: share() may bind beside this claim, and another lab's first bind still may not.
     claim.set_option(ip::udp::socket::reuse_address(true));
     claims_.emplace(port, std::move(claim));

@@ -125,12 +125,11 @@ Task<> create(Invocation& invocation, const Options& options) {
   Json result = Json::array();
   for (const auto& row : std::span(files).subspan(1))
     result.push_back({{"file", row[0]}, {"goes_to", row[1]}});
-  invocation.print(
-      {{"files", result}},
-      fmt::format(
-          "{}\n\nCopy the files, and on those machines run: systemctl enable --now varve-etcd varve-node\n"
-          "Then check it all with: varve --config {} doctor",
-          format_table(files), (options.folder / "cluster.toml").string()));
+  invocation.print({{"files", result}},
+                   fmt::format("{}\n\nCopy the files, and on those machines run: systemctl enable --now "
+                               "--no-block varve-etcd varve-node\n"
+                               "Then check it all with: varve --config {} doctor",
+                               format_table(files), (options.folder / "cluster.toml").string()));
 }
 
 const Registration kCluster([](CLI::App& varve) {

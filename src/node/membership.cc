@@ -68,12 +68,15 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
 }  // namespace
 
 Task<> register_node(Kv& kv, NodeInfo self) {
-  while (true) {
+  for (Instant complain_at = now();;) {
     try {
       if (co_await try_to_register(kv, self)) co_return;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
-      spdlog::info("waiting for etcd: {}", error.what());
+      if (now() >= complain_at) {
+        spdlog::info("waiting for etcd: {}", error.what());
+        complain_at = now() + 10s;
+      }
     }
     co_await sleep_for(100ms);
   }

@@ -128,9 +128,8 @@ Task<> HttpsServer::converse(std::shared_ptr<Client> client, Semaphore::Permit /
   boost::system::error_code ignored;
   const Defer hang_up(
       [&] { client->stream.next_layer().close(ignored); });  // NOLINT(bugprone-unused-return-value)
-  client->stream.next_layer().set_option(tcp::no_delay(true),
-                                         ignored);  // NOLINT(bugprone-unused-return-value)
   try {
+    client->stream.next_layer().set_option(tcp::no_delay(true));
     co_await with_timeout(kRequestPatience, "the handshake", client->shake_hands());
     for (bool keep_alive = true; keep_alive;) {
       co_await with_timeout(kRequestPatience, "the request", client->read_request());

@@ -1,9 +1,9 @@
 """Each release's stored data opens in this one.
 
-A fixture is a whole small estate as a power cut left it: the bucket, the nodes' journals and indexes, etcd's keys,
-and a splitter's state. Never change one. To add this release's:
+A fixture is a whole small estate as a power cut left it: the bucket, the nodes' journals and indexes,
+etcd's keys, and a splitter's state. Never change one. To add this release's:
 
-    VARVE_BIN=build/bin /usr/bin/python3 -m tests.system.test_stored_formats tests/fixtures/VERSION.tar.xz
+    /usr/bin/python3 -m tests.system.test_stored_formats tests/fixtures/VERSION.tar.xz
 """
 
 import base64
