@@ -57,7 +57,7 @@ Task<CollectReport> Collection::run() {
   co_await ask_open_objects();  // A node may have started since.
   ObjectSet doomed = stock.unneeded(needed_, open_);
   Hollower hollower(parts_, live_nodes_, report_);
-  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
+  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_, settings_.upload_time);
   ObjectSet swept_before = condemned_before;
   for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
     swept_before.remove(pack);

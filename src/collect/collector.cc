@@ -130,13 +130,15 @@ class NodeCollector : public Collector {
   }
 
   Task<> collect_and_scrub(CollectorStatus status) {
-    const bool looks_inside = to_seconds(std::chrono::abs(runtime().wall_time() - status.last_look_inside)) >=
-                              static_cast<double>(status.looked_at_bytes) / collection_rate(parts_.options);
+    const bool looks_inside =
+        to_seconds(std::chrono::abs(runtime().wall_time() - status.last_look_inside)) >=
+        static_cast<double>(status.looked_at_bytes) / download_allowance(parts_.options);
     std::string doing;
     std::set<PackId> suspects;
     bool met_damage = false;
     try {
-      Collection collection(parts_, cluster_, {.looks_inside_packs = looks_inside}, doing);
+      Collection collection(parts_, cluster_,
+                            {.looks_inside_packs = looks_inside, .upload_time = 2 * usual_pause()}, doing);
       co_await run_and_note(collection, looks_inside, status);
       suspects = co_await scrub(collection.needed_packs(), status);
     } catch (const Error& error) {

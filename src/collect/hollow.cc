@@ -106,7 +106,7 @@ Task<Chain> HollowPack::hollow(const Marks& needed) const {
                        stored.size() < entry.stored.length ? stored : stored_frame(entry)};
     });
   });
-  co_return assemble_pack(key_, frames);
+  co_return assemble_pack(key_, frames, wanted.bytes());
 }
 
 }  // namespace varve

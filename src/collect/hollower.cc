@@ -12,9 +12,9 @@ constexpr std::array<double, kMaxPackVersion> kWorthHollowing = {0.75, 0.75, 0.7
 constexpr uint64_t kLeastGain = 16 * kKiB;
 
 constexpr double kShareOfUplink = 0.08;
+constexpr double kShareOfDownlink = 0.3;
 constexpr double kAssumedUplink = 400e6;
-constexpr double kSecondsOfUploads = 600;  // For one collection.
-constexpr uint64_t kMaxExaminedBytes = 32 * kGiB;
+constexpr double kExaminedPerUploaded = 20;
 constexpr size_t kPacksAtOnce = 16;
 
 // Past this, a request's time is taken to be the link's, whose speed may not be known.
@@ -27,22 +27,29 @@ using Allotted = std::map<PackId, uint32_t>;
 constexpr size_t kMaxAllotted = 20'000;
 constexpr size_t kMaxChosen = 2'000;
 
-bool pays(const HollowPack& pack, uint64_t after) {
-  return pack.version() < kMaxPackVersion && after + kLeastGain <= pack.size() &&
-         static_cast<double>(after) <= kWorthHollowing.at(pack.version()) * static_cast<double>(pack.size());
+double live_share(const Marks& marks, PackId pack, const PackDirectory& directory) {
+  const Cells* cells = marks.cells(pack);
+  const uint64_t held =
+      directory.kept_bytes > 0 ? directory.kept_bytes : directory.frames.back().content.end();
+  return cells == nullptr ? 1 : static_cast<double>(cells->bytes()) / static_cast<double>(held);
+}
+
+bool pays(uint32_t version, double share, uint64_t size) {
+  return version < kMaxPackVersion && share <= kWorthHollowing.at(version) &&
+         (1 - share) * static_cast<double>(size) >= kLeastGain;
+}
+
+double link_rate(const CollectOptions& options) {
+  return options.uplink > 0 ? static_cast<double>(options.uplink) : kAssumedUplink;
 }
 
 }  // namespace
 
-double collection_rate(const CollectOptions& options) {
-  return kShareOfUplink * (options.uplink > 0 ? static_cast<double>(options.uplink) : kAssumedUplink);
-}
+double upload_allowance(const CollectOptions& options) { return kShareOfUplink * link_rate(options); }
+double download_allowance(const CollectOptions& options) { return kShareOfDownlink * link_rate(options); }
 
 bool Hollower::is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory) {
-  const Cells* cells = marks.cells(pack);
-  return cells != nullptr &&
-         static_cast<double>(cells->bytes()) <=
-             kWorthHollowing[0] * static_cast<double>(directory.frames.back().content.end());
+  return live_share(marks, pack, directory) <= kWorthHollowing[0];
 }
 
 Task<bool> Hollower::uplink_is_full() const {
@@ -56,38 +63,46 @@ Task<bool> Hollower::uplink_is_full() const {
   co_return is_full;
 }
 
-Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open) {
-  uint64_t examined = 0;
+Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
+                        Duration upload_time) {
+  std::vector<std::tuple<double, PackId, uint64_t>> candidates;
   co_await for_each_object(needed.packs(), kPacksAtOnce, [&](PackId pack) -> Task<> {
-    if (needed.cells(pack) == nullptr || examined >= kMaxExaminedBytes) co_return;
+    if (needed.cells(pack) == nullptr) co_return;
     if (std::ranges::any_of(open, [&](const OpenObjects& node) { return node.contains(pack); })) co_return;
     try {
       const auto tail = co_await frames.tail(pack);
+      const double share = live_share(needed, pack, tail->directory);
       const uint64_t size = tail->directory.stored_size;
-      if (size <= kLeastGain || tail->version == kMaxPackVersion || !is_sparse(needed, pack, tail->directory))
-        co_return;
-      examined += size;
-      const auto room = co_await memory_.acquire(size);
-      const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
-      const uint64_t estimate = co_await fetched.estimate(needed);
-      if (pays(fetched, estimate)) chosen_.push_back({pack, size, estimate});
+      if (pays(tail->version, share, size)) candidates.emplace_back(share, pack, size);
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is gone, or is the scrub's business.
     }
   });
-  report_.downloaded_bytes += examined;
-  if (!chosen_.empty() && co_await uplink_is_full()) {
+  if (!candidates.empty() && co_await uplink_is_full()) {
     report_.problems.push_back(
-        fmt::format("{} half-dead packs wait until the uplink has room", chosen_.size()));
-    chosen_.clear();
+        fmt::format("{} half-dead packs wait until the uplink has room", candidates.size()));
+    co_return;
   }
-  std::ranges::sort(chosen_, {}, [](const Choice& choice) {
-    return std::pair(static_cast<double>(choice.estimate) / static_cast<double>(choice.size), choice.pack);
+
+  // The dead bytes may be cheap copies, and the live ones literals. Only the frames can tell.
+  std::ranges::sort(candidates);
+  double to_upload = upload_allowance(parts_.options) * to_seconds(upload_time);
+  double to_examine = to_upload * kExaminedPerUploaded;
+  co_await parallel_for(candidates.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
+    const auto [share, pack, size] = candidates[index];
+    const auto room = co_await memory_.acquire(size);
+    if (to_upload <= 0 || to_examine <= 0 || chosen_.size() >= kMaxChosen) co_return;
+    to_examine -= static_cast<double>(size);
+    report_.downloaded_bytes += size;
+    try {
+      const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
+      const uint64_t estimate = co_await fetched.estimate(needed);
+      if (!pays(fetched.version(), static_cast<double>(estimate) / static_cast<double>(size), size))
+        co_return;
+      to_upload -= static_cast<double>(estimate);
+      chosen_.push_back({pack, size, estimate});
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): as above.
+    }
   });
-  double left = collection_rate(parts_.options) * kSecondsOfUploads;
-  size_t count = 0;
-  for (; count < std::min(chosen_.size(), kMaxChosen) && left > 0; ++count)
-    left -= static_cast<double>(chosen_[count].estimate);
-  chosen_.resize(count);
 }
 
 ObjectSet Hollower::chosen() const {
@@ -161,7 +176,7 @@ Task<> Hollower::hollow_one(Choice& choice, const Marks& needed) {
   if (size + kLeastGain > fetched.size() || fetched.version() >= choice.version) co_return;
 
   while (now() < next_upload_) co_await sleep_until(next_upload_);
-  next_upload_ = now() + from_seconds(static_cast<double>(size) / collection_rate(parts_.options));
+  next_upload_ = now() + from_seconds(static_cast<double>(size) / upload_allowance(parts_.options));
   if (co_await uplink_is_full()) co_return;
   const Instant began = now();
   choice.is_sent = true;

@@ -7,8 +7,9 @@
 
 namespace varve {
 
-// What collection may upload, and what it may download by itself.
-double collection_rate(const CollectOptions& options);
+// What collection may upload, and what it may download by itself, in bytes a second.
+double upload_allowance(const CollectOptions& options);
+double download_allowance(const CollectOptions& options);
 
 class Hollower {
  public:
@@ -18,7 +19,9 @@ class Hollower {
   // Whether so little of the pack's content is in `marks` that it may pay to look inside.
   static bool is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory);
 
-  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
+  // The deadest first, and as many as its allowance can upload in `upload_time`.
+  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
+                Duration upload_time);
   ObjectSet chosen() const;
 
   // Leaves their notes, and allots their new versions. `doomed` packs will need no more of those.

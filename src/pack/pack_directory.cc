@@ -17,6 +17,7 @@ struct StoredDirectory {
   std::vector<uint64_t> writers;
   Column numbers;
   uint64_t hooks_size = 0;
+  uint64_t kept_bytes = 0;
 };
 
 }  // namespace
@@ -47,14 +48,14 @@ Bytes encode_directory(const PackDirectory& directory) {
     }
   }
   return encode(
-      StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3), directory.hooks.length});
+      StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3), directory.hooks.length, directory.kept_bytes});
 }
 
 PackDirectory decode_directory(PackId pack, const Bytes& encoded) {
   const auto stored = decode<StoredDirectory>(encoded);
   const Bytes expanded = expand_column(stored.numbers, kMaxNumbersSize);
   VarintReader numbers(expanded);
-  PackDirectory directory;
+  PackDirectory directory{.kept_bytes = stored.kept_bytes};
   FrameEntry last;
   while (!numbers.done()) {
     last.content = {pack, last.content.end(), numbers.get_below(kMaxFrameLength + 1)};

@@ -100,11 +100,11 @@ Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored) {
   });
 }
 
-Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames) {
+Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_t kept_bytes) {
   invariant(!frames.empty() && frames.size() <= kMaxFramesInPack, "a pack has 1 to 256 frames");
   const PackId pack = frames.front().content.pack;
   Chain object;
-  PackDirectory directory;
+  PackDirectory directory{.kept_bytes = kept_bytes};
   Hooks hooks;
   for (const SealedFrame& frame : frames) {
     object.push_back(frame.stored);

@@ -37,7 +37,7 @@ Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::opt
 Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored);
 
 // The frames are those of one pack, in order.
-Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames);
+Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_t kept_bytes = 0);
 
 // The end of a pack, which holds its directory, and often all of a small pack.
 struct PackTail {

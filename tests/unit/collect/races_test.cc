@@ -1,5 +1,5 @@
 // Collection against everything else that touches the bucket.
-#include "catalogue/records.h"
+#include "collect/checker.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -134,6 +134,30 @@ TEST(Collection, KeepsTheBasesOfDeltasAndLittleElse) {
   });
 }
 
+TEST(Collection, AnOldVersionOfAPackThatLandsAgainIsSweptAndNoKeyIsReused) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.fill("g", 1);
+    const auto [key, original] = *store.objects().lower_bound("packs/");
+    std::map<std::string, Bytes> written;
+    store.observe([&](const std::string& put, const std::optional<Bytes>& content) {
+      if (content && put.starts_with("packs/"))
+        EXPECT_TRUE(written.try_emplace(put, *content).first->second == *content) << put;
+    });
+    for (uint64_t part = 1; part <= 3; ++part) {
+      co_await site.write("g", kVolumeSize - part * 150 * kKiB, noise(150 * kKiB, 1 + part));
+      co_await site.ship("g");
+      co_await sleep_for(3s);
+      for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+      EXPECT_FALSE(store.objects().contains(key));
+      co_await expect_whole(site);
+      co_await store.attach()->put(key, {original}, Urgency::kData);
+      co_await expect_whole(site);
+    }
+    store.observe({});
+  });
+}
+
 TEST(Collection, TrustsNoListing) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     store.faults().list_delay = 10min;
@@ -155,24 +179,15 @@ TEST(Collection, PublishesACommittedCatalogueBeforeItSweeps) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await make_garbage(site);
-    const KnownPoint last = co_await site.point("g");
-    const std::string leader = co_await site.leader("g");
-    // The leader commits its thinning, and cannot publish it.
-    site.hook = [&](Request request) -> Task<> {
-      if (!gate.held && request.what.starts_with("put catalogues/") && bytes_under(store, "timelines/") > 0 &&
-          request.node == leader)
-        throw Error(ErrorCode::kUnavailable, "cut off");
-      co_return;
-    };
-    co_await failure_of(site.collect());
+    co_await site.ship("g");
+    site.hook = gate.before("put catalogues/");  // The leader commits its thinning, and never publishes it.
+    EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
     const auto direct = store.attach();
-    const auto etcd = site.kv.attach();
-    const Catalogue stored = co_await find_catalogue({*direct, site.key}, "g");
-    const bool swept = bytes_under(store, "packs/") < 2 * kVolumeSize;
-    const auto committed = (co_await load<CatalogueRecord>(*etcd, catalogue_key("g"))).value.catalogue;
-    EXPECT_TRUE(!swept || stored.timeline.all_since == committed.timeline.all_since);
-    site.hook = {};
-    co_await expect_whole(site);
+    const Bucket bucket{*direct, site.key};
+    std::string doing;
+    Checker checker(bucket, 8 * kMiB, doing);
+    co_await checker.run({co_await find_catalogue(bucket, "g")}, true);
+    EXPECT_TRUE(checker.report().damage.empty());
   });
 }
 
