@@ -90,7 +90,7 @@ Task<bool> Replica::explains_changed_pages(ReadVolumeRequest changes, Duration p
   co_await host.read_history(changes, patience, [this](const VolumeRuns& reply) -> Task<> {
     for (const VolumeRun& run : reply.runs)
       std::erase_if(changed_pages_,
-                    [&](Range page) { return !page.within({run.offset, run.length}).empty(); });
+                    [&](Range page) { return page.within({run.offset, run.length}).length > 0; });
     co_return;
   });
   co_return changed_pages_.empty();
