@@ -19,6 +19,7 @@ from bench.peers.fio import JOBS, run_job
 from bench.peers.subjects import VOLUME_SIZE, Setting, nbdkit, qemu, varve
 
 SUBJECTS = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
+TRIALS = {"plugin": lambda setting: varve(setting, plugin=True)}
 Row = tuple[float, float, float, float]
 
 
@@ -28,7 +29,7 @@ def measure(subject: str, job_name: str, scratch: Path | None, seconds: float, m
         most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=scratch)))
-        served = SUBJECTS[subject](Setting(stack, folder, job.volumes, most, job.direction == "read"))
+        served = (SUBJECTS | TRIALS)[subject](Setting(stack, folder, job.volumes, most, job.direction == "read"))
         run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
         served.drain()
         before = sum(map(cpu_seconds, served.pids))
@@ -46,7 +47,7 @@ def span(values: tuple[float, ...]) -> str:
 
 def main() -> None:
     parser = parser_for(__doc__)
-    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
+    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS | TRIALS, default=list(SUBJECTS))
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")
