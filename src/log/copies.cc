@@ -7,7 +7,7 @@ namespace {
 
 // Shipping needs a leader, and a leader needs a new epoch, so the last of a journal is kept for opening them.
 constexpr double kAppendLimit = 0.97;
-constexpr double kSpareCopyLimit = 0.85;
+constexpr double kSpareCopyLimit = 0.82;
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 

@@ -9,6 +9,7 @@ namespace {
 // Shares of a journal.
 constexpr double kOnlyQuietRateLeft = 0.8;
 constexpr double kLoudGroupsStop = 0.9;
+constexpr double kQuietGroupsSlow = 0.9;
 constexpr double kQuietGroupsStop = 0.94;
 constexpr double kGapGroupsStop = 0.8;
 constexpr double kGapGroupsResume = 0.7;
@@ -30,7 +31,7 @@ constexpr Duration kLongestPause = 10ms;
 double limit_at(double fullness) {
   if (fullness <= Throttle::kSlowFrom) return kNoLimit;
   const double limit = kLimitHalfway * (kOnlyQuietRateLeft - fullness) / (fullness - Throttle::kSlowFrom);
-  const double last_of_it = (kQuietGroupsStop - fullness) / (kQuietGroupsStop - kOnlyQuietRateLeft);
+  const double last_of_it = (kQuietGroupsStop - fullness) / (kQuietGroupsStop - kQuietGroupsSlow);
   return std::clamp(limit, kQuietRate * std::clamp(last_of_it, 0.01, 1.0), kNoLimit);
 }
 
