@@ -182,6 +182,10 @@ void GroupState::lose_history(Timestamp since) {
 
 void GroupState::lose_volume(VolumeId volume) {
   VolumeState& lost = volumes.at(volume);
+  if (lost.sessions == 0) {  // Even its attachment is lost, so its first copy may have ended.
+    lost.phase = VolumePhase::kResync;
+    lost.doubt = Doubt::kStrong;
+  }
   lapse(*this, lost, time);
   lost.session = {};
   lost.attached = false;

@@ -97,6 +97,11 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;
   }
+  reply.has_later_records = std::ranges::any_of(streams_of(request.stream.group), [&](StreamId stream) {
+    const StreamExtent& extent = journal_.streams().at(stream);
+    const bool only_opened = extent.first == extent.last && extent.last == extent.last_snapshot;
+    return epoch_count(stream.epoch) > epoch_count(request.stream.epoch) && !only_opened;
+  });
   co_return reply;
 }
 

@@ -26,16 +26,15 @@ void cast_doubt(GroupState& state, Doubt doubt, const Placement& placement, Time
 }
 
 // A volume whose very attachment may be lost still belongs to the group, and no later moment is a point until
-// it is copied. Under slight doubt the attachment most likely never was committed, so that is a first copy,
-// not a gap.
-void add_lost_volumes(GroupState& state, Doubt doubt, const Placement& placement) {
+// it is copied. If a believable copy lacks the attachment it most likely was never committed, so that is a
+// first copy. It becomes a gap if the splitter says otherwise.
+void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& placement) {
   for (const auto& [id, attach] : placement.announced) {
     if (attach.attachments <= state.attachments || state.volumes.contains(id)) continue;
     if (const auto namesake = state.find_volume(attach.volume)) state.volumes.erase(*namesake);
     state.add_volume(id, attach, state.time);
-    if (doubt == Doubt::kSlight) continue;
-    state.volumes.at(id).phase = VolumePhase::kResync;
-    state.lose_volume(id);
+    state.volumes.at(id).doubted_since = state.time;
+    if (end.believable == 0) state.lose_volume(id);
   }
 }
 
@@ -46,7 +45,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp time = std::max(cluster_time, end_time + 1ns);
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end.doubt, placement, time);
-    add_lost_volumes(state, end.doubt, placement);
+    add_lost_volumes(state, end, placement);
   }
 
   const bool unusual = end.from_disks || loss.has_value();

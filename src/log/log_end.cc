@@ -105,15 +105,23 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   const LogSpan& open = placement.open;
   if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
   Answers answers = co_await seal(context, {group, open.epoch}, open);
+  const bool is_outdated =
+      std::ranges::any_of(answers, [](const auto& entry) { return entry.second.has_later_records; });
   for (auto& [node, answer] : answers) {
-    if (answer.live) co_return LogEnd{.tail = std::move(*answer.live)};
+    if (!answer.live) continue;
+    if (is_outdated) co_return LogEnd{std::move(*answer.live), true, Doubt::kStrong, 0, true};
+    co_return LogEnd{.tail = std::move(*answer.live)};
   }
 
   size_t believable = 0;
+  std::optional<Position> shortest;  // Of the believable copies.
   std::optional<NodeName> awaited;
   for (const Holder& holder : open.holders) {
     if (const auto answer = answers.find(holder.node); answer != answers.end()) {
-      believable += is_believable(holder, answer->second, open, released.position) ? 1 : 0;
+      if (!is_believable(holder, answer->second, open, released.position)) continue;
+      ++believable;
+      const Position last = answer->second.extent ? answer->second.extent->last : released.position;
+      shortest = std::min(shortest.value_or(last), last);
     } else if (!co_await context.was_removed(holder.node)) {
       awaited = holder.node;
     }
@@ -130,9 +138,14 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
 
   LogEnd end = co_await replay(context, group, placement, released, answers);
   const Position served = (co_await load<Position>(context.kv, served_key(group))).value;
-  end.cut_short = end.cut_short || end.tail.committed.position + end.tail.records.size() < served;
+  const Position last = end.tail.committed.position + end.tail.records.size();
+  // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
+  const bool met_damage =
+      std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
+  end.cut_short = end.cut_short || last < served || is_outdated;
+  end.believable = believable;
   if (!awaited) {
-    end.doubt = believable >= 2 ? Doubt::kSlight : Doubt::kStrong;
+    end.doubt = believable >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;
   } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, testimonies)) {
     throw keep_waiting();
   }

@@ -17,6 +17,7 @@ struct LogEnd {
   LogTail tail;
   bool from_disks = false;  // No copy was live, so records past the end may have been committed.
   Doubt doubt = Doubt::kNone;
+  size_t believable = 0;   // Restarted copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
 };
 

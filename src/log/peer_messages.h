@@ -49,6 +49,7 @@ struct SealReply {
   std::optional<StreamExtent> extent;
   uint64_t journal = 0;
   bool may_have_lost_records = false;
+  bool has_later_records = false;  // Of a later epoch, which was chosen: the placement has gone back in time.
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.

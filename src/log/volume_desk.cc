@@ -184,7 +184,9 @@ Task<WriteReply> VolumeDesk::sequence(const Identity& caller, WriteRequest reque
 Task<> VolumeDesk::record_lost_writes(VolumeId volume) {
   co_await leader_->wait_for_room(now() + kLongestWait);
   GroupState state = leader_->head();
-  if (!state.volumes.contains(volume) || state.volumes.at(volume).session == Session{}) co_return;
+  const auto known = state.volumes.find(volume);
+  if (known == state.volumes.end()) co_return;
+  if (known->second.session == Session{} && known->second.phase == VolumePhase::kResync) co_return;
   state.lose_volume(volume);
   state.last_news = state.position + 1;
   leader_->append(make_record(RecordKind::kSnapshot, encode(state)));

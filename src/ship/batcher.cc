@@ -76,15 +76,17 @@ std::vector<Batcher::Share> Batcher::choose() const {
   const auto age = [&](const Share& share) {
     return std::chrono::abs(time - share.group->queue().untaken_since());
   };
-  const auto is_due = [&](const Share& share) {
-    return share.group->is_hurried() || share.bytes >= batch_bytes_ || age(share) >= patience;
-  };
   std::vector<Share> shares;
+  uint64_t offered = 0;
   for (const auto& [id, group] : groups_) {
-    if (group->offers_writes() && !reading_.contains(id)) shares.push_back({group, untaken_size(*group)});
+    if (!group->offers_writes() || reading_.contains(id)) continue;
+    offered += shares.emplace_back(group, untaken_size(*group)).bytes;
   }
-  if (std::ranges::none_of(shares, is_due)) return {};
   const uint64_t size = shared_.uploader.pacing().batch_bytes(batch_bytes_);
+  const auto is_due = [&](const Share& share) {
+    return offered >= size || share.group->is_hurried() || age(share) >= patience;
+  };
+  if (std::ranges::none_of(shares, is_due)) return {};
 
   // Someone who waits for a quiet group need not wait for a loud one.
   uint64_t left = size;

@@ -270,6 +270,42 @@ TEST(Recovery, APowerCutDuringAnAttachmentIsNoGap) {
       40);
 }
 
+TEST(Recovery, AnAttachmentThatOnlyAWipedDiskHadIsAGapOnceItsSplitterSaysSo) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    const auto old_disk = cluster.machine("n1").disk.take_copy();
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await host.write();
+    const Timestamp lost = cluster.world.true_time();
+    for (const NodeName node : {"n1", "n2"}) cluster.power_cut(node);
+    cluster.machine("n1").disk.put_back(old_disk);
+    cluster.machine("n2").disk.wipe();
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+    EXPECT_EQ(co_await failure_of(host.write()), ErrorCode::kInGap);
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.at(0).contains(lost));
+  });
+}
+
+TEST(Recovery, APlacementFromThePastIsAGap) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    const auto old_etcd = cluster.etcd.snapshot();
+    std::vector<NodeName> copies = (co_await cluster.status()).copies;
+    std::ranges::reverse(copies);
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = copies}, 5s);
+    co_await host.write();
+    const Timestamp lost = cluster.world.true_time();
+    host.attachment.reset();
+    for (const NodeName& node : copies) cluster.kill(node);
+    cluster.etcd.roll_back(old_etcd);
+    for (const NodeName& node : copies) co_await cluster.start(node);
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.at(0).contains(lost));
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
