@@ -87,7 +87,9 @@ def time_collection(score: Scorecard, lab: Lab, writes: int) -> None:
     score.add(f"{writes} writes: objects", report["live_objects"])
     score.add("  time", time.monotonic() - start, "s")
     score.add("  CPU of all nodes", sum(map(cpu_seconds, pids)) - cpu, "s")
-    score.add("  most memory added to a node", max(peak_memory(p) - m for p, m in zip(pids, memory)) / MB, "MB")
+    score.add(
+        "  most memory added to a node", max(peak_memory(p) - m for p, m in zip(pids, memory)) / MB, "MB"
+    )
 
 
 def scale(score: Scorecard, scratch: Path | None) -> None:
@@ -114,7 +116,12 @@ def idle(score: Scorecard, scratch: Path | None) -> None:
         before, seconds = lab.status()["store"], 240
         time.sleep(seconds)
         after = lab.status()["store"]
-        score.add("400 idle groups upload", (after["uploaded_bytes"] - before["uploaded_bytes"]) / seconds / 1000, "KB/s", most=10)
+        score.add(
+            "400 idle groups upload",
+            (after["uploaded_bytes"] - before["uploaded_bytes"]) / seconds / 1000,
+            "KB/s",
+            most=10,
+        )
         score.add("  in requests a second", (after["requests"] - before["requests"]) / seconds)
 
 

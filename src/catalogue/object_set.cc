@@ -59,7 +59,7 @@ Bytes encode_bitmap(Roaring bitmap) {
 
 Roaring decode_bitmap(const Bytes& encoded) {
   try {
-    return Roaring::readSafe(encoded.text().data(), encoded.size());
+    return Roaring::readSafe(reinterpret_cast<const char*>(encoded.data()), encoded.size());
   } catch (const std::runtime_error&) {
     throw Error(ErrorCode::kDamaged, "a bitmap is malformed");
   }

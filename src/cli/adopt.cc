@@ -24,12 +24,14 @@ std::string describe(const AdoptReport& report) {
 Task<> run(Invocation& invocation, const Options& options) {
   AdoptReport report = co_await await_job(invocation.cluster(), AdoptRequest{.dry_run = true}, kPatience);
   if (report.was_ours) {
-    invocation.print({{"adopted", false}, {"groups", Json::array()}}, "The bucket is this cluster's already.");
+    invocation.print({{"adopted", false}, {"groups", Json::array()}},
+                     "The bucket is this cluster's already.");
     co_return;
   }
-  confirm(fmt::format("{}\nThe cluster that wrote this will never ship again, and what it has not shipped is left "
-                      "out of the history.",
-                      describe(report)),
+  confirm(fmt::format(
+              "{}\nThe cluster that wrote this will never ship again, and what it has not shipped is left "
+              "out of the history.",
+              describe(report)),
           options.yes);
   report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
   Json groups = Json::array();
@@ -38,9 +40,10 @@ Task<> run(Invocation& invocation, const Options& options) {
                       {"newest_point", group.newest_point ? Json(format_time(*group.newest_point)) : Json()},
                       {"hosts", group.hosts}});
   }
-  invocation.print({{"adopted", true}, {"groups", groups}},
-                   fmt::format("{}\nAdopted. Each group is in a gap until `varve protect` has copied its volumes again.",
-                               describe(report)));
+  invocation.print(
+      {{"adopted", true}, {"groups", groups}},
+      fmt::format("{}\nAdopted. Each group is in a gap until `varve protect` has copied its volumes again.",
+                  describe(report)));
 }
 
 const Registration kAdopt([](CLI::App& varve) {

@@ -30,7 +30,7 @@ Task<CheckReport> check_store(Bucket bucket, const Options& options) {
       try {
         Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
         if (catalogue.later_is_damaged)
- throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged", names[index]);
+          throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged", names[index]);
         catalogues.push_back(std::move(catalogue));
       } catch (const Error& error) {
         if (error.code() != ErrorCode::kNotFound || !options.group.empty()) throw;
@@ -43,7 +43,8 @@ Task<CheckReport> check_store(Bucket bucket, const Options& options) {
     bool seen_before = false;
     for (const Damage& damage : report.damage) seen_before |= complaints.contains(damage.what);
     if (report.damage.empty() || seen_before) co_return report;
-    if (attempt == 5) throw Error(ErrorCode::kFailed, "a cluster keeps collecting this history: check it there");
+    if (attempt == 5)
+      throw Error(ErrorCode::kFailed, "a cluster keeps collecting this history: check it there");
     for (const Damage& damage : report.damage) complaints.insert(damage.what);
   }
 }
@@ -84,10 +85,11 @@ Task<> run(Invocation& invocation, const Options& options) {
     damage.push_back(to_json(each));
     text += describe(each);
   }
-  text += fmt::format("Checked {} groups, {} packs and {} timeline objects{}.{}", report.groups.size(), report.packs,
-                      report.timeline_objects,
-                      options.read_data ? fmt::format(", and read back {}", format_size(report.read_bytes)) : "",
-                      report.damage.empty() ? " No damage was found." : "");
+  text +=
+      fmt::format("Checked {} groups, {} packs and {} timeline objects{}.{}", report.groups.size(),
+                  report.packs, report.timeline_objects,
+                  options.read_data ? fmt::format(", and read back {}", format_size(report.read_bytes)) : "",
+                  report.damage.empty() ? " No damage was found." : "");
   invocation.print({{"ok", report.damage.empty()},
                     {"groups", report.groups},
                     {"packs", report.packs},
@@ -95,11 +97,13 @@ Task<> run(Invocation& invocation, const Options& options) {
                     {"read_bytes", report.read_bytes},
                     {"damage", damage}},
                    text);
-  if (!report.damage.empty()) throw Error(ErrorCode::kDamaged, "stored data is damaged: {}", report.damage.front().what);
+  if (!report.damage.empty())
+    throw Error(ErrorCode::kDamaged, "stored data is damaged: {}", report.damage.front().what);
 }
 
 const Registration kCheck([](CLI::App& varve) {
-  auto [command, options] = add_command(varve, "check", "Verify that every retained point can be restored", run);
+  auto [command, options] =
+      add_command(varve, "check", "Verify that every retained point can be restored", run);
   command.add_option("GROUP", options.group, "Only this group");
   command.add_flag("--read-data", options.read_data, "Also download and verify every byte");
   command.add_option("--from-store", options.kit, "Use this recovery kit and no cluster; nothing is healed")

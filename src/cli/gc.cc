@@ -13,10 +13,12 @@ struct Options {
 std::string describe(const CollectReport& report, bool dry_run) {
   std::string text;
   for (const std::string& group : report.deleted_groups)
-    text += fmt::format("{} the history of the deleted group {}.\n", dry_run ? "Would drop" : "Dropped", group);
+    text +=
+        fmt::format("{} the history of the deleted group {}.\n", dry_run ? "Would drop" : "Dropped", group);
   text += fmt::format("{} {} objects ({}), and {} {} inside {} packs by uploading {}. {} objects are needed.",
-                      dry_run ? "Would delete" : "Deleted", report.deleted_objects, format_size(report.deleted_bytes),
-                      dry_run ? "free about" : "freed", format_size(report.hollowed_bytes), report.hollowed_packs,
+                      dry_run ? "Would delete" : "Deleted", report.deleted_objects,
+                      format_size(report.deleted_bytes), dry_run ? "free about" : "freed",
+                      format_size(report.hollowed_bytes), report.hollowed_packs,
                       format_size(report.uploaded_bytes), report.live_objects);
   if (report.pins > 0) text += "\nRunning restores, mounts or checks hold some history.";
   for (const std::string& problem : report.problems) text += fmt::format("\nLeft for later: {}.", problem);
@@ -24,8 +26,8 @@ std::string describe(const CollectReport& report, bool dry_run) {
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
-  const CollectReport report =
-      co_await await_job(invocation.cluster(), CollectRequest{.dry_run = options.dry_run}, kPatience, show_steps());
+  const CollectReport report = co_await await_job(
+      invocation.cluster(), CollectRequest{.dry_run = options.dry_run}, kPatience, show_steps());
   invocation.print({{"dry_run", options.dry_run},
                     {"deleted_objects", report.deleted_objects},
                     {"deleted_bytes", report.deleted_bytes},

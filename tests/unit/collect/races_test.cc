@@ -72,7 +72,6 @@ TEST(Collection, ACommitThatWasCheckedBeforeTheSweepFailsAndItsDataIsStoredAgain
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await make_garbage(site);
     co_await site.create("other");
-    const std::string leader = co_await site.leader("g");
     const LogStatus log = co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience);
     co_await site.admin.call_leader("other", MoveLogRequest{.copies = log.copies}, kPatience);
     co_await site.ship("other");
