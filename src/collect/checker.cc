@@ -41,25 +41,19 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   doing_ = "reading the directories of packs";
   const Trace trace = co_await trace_bases(frames_, named, {}, 0);
   needed_ = trace.needed.packs();
-  ObjectSet readable = needed_;
-  ObjectSet unreadable;
-  for (const auto& [pack, why] : trace.unreadable) {
-    unreadable_.insert(pack);
-    unreadable.add(pack);
-    // A base that no needed byte copies from is rightly gone. Only reading can tell.
-    if (named.packs().contains(pack) || !co_await is_pack_absent(archive_.bucket, pack))
-      note_damage(pack, why);
-  }
-  readable -= unreadable;
-  report_.packs = readable.size();
+  report_.packs = needed_.size() - trace.unreadable.size();
   report_.timeline_objects = named.objects().size();
 
   doing_ = "verifying packs";
-  ObjectSet suspected;
-  for (const PackId pack : suspects) {
-    if (readable.contains(pack)) suspected.add(pack);
+  ObjectSet whole = read_data ? needed_ : ObjectSet();
+  for (const auto& [pack, why] : trace.unreadable) {
+    unreadable_.insert(pack);
+    whole.add(pack);
   }
-  co_await verify_packs(read_data ? readable : suspected);
+  for (const PackId pack : suspects) {
+    if (needed_.contains(pack)) whole.add(pack);
+  }
+  co_await verify_packs(whole, named.packs());
 
   std::set<PackId> doubted = unreadable_;
   for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
@@ -68,14 +62,24 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   for (const Catalogue* catalogue : walked) co_await read_group(*catalogue, read_data ? nullptr : &taint);
 }
 
-Task<> Checker::verify_packs(const ObjectSet& packs) {
+// A base that no needed byte copies from is rightly gone, and may go or come back at any moment. Only reading
+// the pieces can tell whether it is such a one.
+Task<> Checker::verify_packs(const ObjectSet& packs, const ObjectSet& named) {
   Semaphore memory{128 * kMiB};
   co_await for_each_object(packs, 32, [&](PackId pack) -> Task<> {
+    if (unreadable_.contains(pack) && !named.contains(pack) && co_await is_pack_absent(archive_.bucket, pack))
+      co_return;
+    std::string failure;
     try {
       const auto room = co_await memory.acquire((co_await frames_.tail(pack))->directory.stored_size);
-      co_await frames_.verify(pack);
+      co_return co_await frames_.verify(pack);
     } catch (const PackError& error) {
-      note_damage(pack, error.what());
+      failure = error.what();
+    }
+    if (named.contains(pack) || !co_await is_pack_absent(archive_.bucket, pack)) {
+      note_damage(pack, std::move(failure));
+    } else {
+      unreadable_.insert(pack);
     }
   });
 }

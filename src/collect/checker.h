@@ -36,7 +36,7 @@ class Checker {
     auto operator<=>(const Wanted&) const = default;
   };
 
-  Task<> verify_packs(const ObjectSet& packs);
+  Task<> verify_packs(const ObjectSet& packs, const ObjectSet& named);
   Task<> read_group(const Catalogue& catalogue, Taint* only);
   Task<> read_pieces(const std::string& group, std::vector<Wanted> wanted);
   Damage& note_damage(PackId pack, std::string what);

@@ -231,11 +231,15 @@ Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
   unreadable -= unreadable_;
   co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
     if (damaged.contains(pack)) co_return;
-    const bool was_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack) &&
-                           co_await is_pack_absent(parts_.bucket, pack);
-    if (!was_swept)
-      throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`",
-                  trace.unreadable.at(pack));
+    const bool may_be_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack);
+    if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) co_return;
+    try {
+      co_await fetch_tail(parts_.bucket, pack, Urgency::kBackground);
+    } catch (const PackError& error) {
+      throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`", error.what());
+    }
+    throw Error(ErrorCode::kUnavailable, "nothing was collected, as {} came and went: try again",
+                pack_key(pack));
   });
   unreadable_ += unreadable;
 }

@@ -157,6 +157,39 @@ TEST(Collection, AnOldVersionOfAPackThatLandsAgainIsSweptAndNoKeyIsReused) {
   });
 }
 
+TEST(Check, ABaseThatIsRightlyCollectedMeanwhileIsNoDamage) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    const KnownPoint first = co_await site.fill("g", 1);
+    const std::string base = store.objects().lower_bound("packs/")->first;
+    // One frame copies from the first pack, but only in bytes that are then overwritten.
+    co_await site.write("g", 0, first.image.substr(64 * kKiB, 64 * kKiB) + noise(kVolumeSize - 64 * kKiB, 2));
+    co_await site.write("g", 0, noise(72 * kKiB, 3));
+    co_await site.ship("g");
+    co_await sleep_for(3s);
+    Gate gate;
+    site.hook = gate.before("remove packs/");
+    Scope collector;
+    collector.spawn([&]() -> Task<> { co_await site.collect(); });
+    co_await gate.reached();
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    std::string doing;
+    Scope sweeper;
+    sweeper.spawn([&]() -> Task<> {
+      while (doing != "verifying packs") co_await sleep_for(100us);
+      EXPECT_EQ(store.objects().erase(base), 1U);
+    });
+    Checker checker(bucket, 8 * kMiB, doing);
+    co_await checker.run({co_await find_catalogue(bucket, "g")}, true);
+    EXPECT_EQ(checker.unreadable_packs().size(), 1U);
+    EXPECT_TRUE(checker.report().damage.empty());
+    gate.open();
+    co_await collector.join();
+    site.hook = {};
+  });
+}
+
 TEST(Collection, TrustsNoListing) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     store.faults().list_delay = 10min;
