@@ -1,5 +1,7 @@
 #include "control/etcd_gateway.h"
 
+#include <set>
+
 #include "base/base64.h"
 #include "base/scope.h"
 
@@ -77,25 +79,32 @@ Task<Json> Etcd::Gateway::read(std::string path, Json request) {
   Error complaint(ErrorCode::kUnavailable, "no member of etcd answered in time");
   size_t unreachable_in_a_row = 0;
   Signal ended;
+  std::set<size_t> asking;
   Scope attempts;
   for (size_t attempt = 0; !reply && now() < deadline && unreachable_in_a_row < endpoints_.size();
        ++attempt) {
-    attempts.spawn([&, member = (first + attempt) % endpoints_.size()]() -> Task<> {
-      const HttpResponse response = co_await http_.send(request_to(member, path, request));
-      const bool sent =
-          response.outcome == HttpOutcome::kAnswered || response.outcome == HttpOutcome::kBroken;
-      unreachable_in_a_row = sent || attempts.size() > 1 ? 0 : unreachable_in_a_row + 1;
-      try {
-        reply = parse(member, response);
-        member_ = member;
-      } catch (const Error& error) {
-        complaint = error;
-      }
-      ended.notify();
-    });
-    if (!reply) co_await ended.wait_for(std::min<Duration>(kHeadStart * attempts.size(), deadline - now()));
+    const size_t next = (first + attempt) % endpoints_.size();
+    if (asking.insert(next).second)
+      attempts.spawn([&, member = next, began = now()]() -> Task<> {
+        const HttpResponse response = co_await http_.send(request_to(member, path, request));
+        asking.erase(member);
+        const bool sent =
+            response.outcome == HttpOutcome::kAnswered || response.outcome == HttpOutcome::kBroken;
+        unreachable_in_a_row = sent || attempts.size() > 1 ? 0 : unreachable_in_a_row + 1;
+        try {
+          reply = parse(member, response);
+          member_ = member;
+          usual_ += (now() - began - usual_) / 4;
+        } catch (const Error& error) {
+          complaint = error;
+        }
+        ended.notify();
+      });
+    if (!reply)
+      co_await ended.wait_for(std::min<Duration>(std::max(kHeadStart, 3 * usual_), deadline - now()));
     if (!reply && (attempt + 1) % endpoints_.size() == 0) co_await ended.wait_for(kRoundPause);
   }
+  if (!reply && !asking.empty()) usual_ = std::min(2 * usual_ + kHeadStart / 3, patience_ / 6);
   if (!reply) throw std::move(complaint);
   co_return std::move(*reply);
 }

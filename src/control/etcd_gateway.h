@@ -41,6 +41,10 @@ class Etcd::Gateway {
   size_t member_ = 0;
   std::vector<Instant> answered_;  // By member.
 
+  // How long reads have been taking. Losing a race costs a connection, so racing a member that is no slower
+  // than usual would bury a busy etcd in handshakes.
+  Duration usual_{};
+
   // Each call in flight takes a connection. Hundreds at once would stall etcd with their handshakes.
   Semaphore reads_{16};
   Semaphore writes_{16};
