@@ -12,6 +12,10 @@ constexpr int kFailuresToBeLate = 3;
 // Measured against the other copies, so a stall that all of them share moves nothing.
 constexpr Duration kLate = 1200ms;
 
+// A copy that keeps everyone waiting this long, for this share of the time, is late too.
+constexpr Duration kSluggish = 200ms;
+constexpr double kSluggishShare = 0.5;
+
 // When no records follow, this is how soon a copy hears that it may forget its tail.
 constexpr Duration kIdleNotice = 250ms;
 
@@ -23,7 +27,10 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
   for (const auto& [node, life] : lives) links_.push_back({node, life, opened, opened, opened});
   // The other copies have further to go, so they are fed first.
   std::ranges::stable_partition(links_, [&](const Link& link) { return link.node != context.self; });
-  for (Link& link : links_) tasks_.spawn(feed(link));
+  for (Link& link : links_) {
+    link.sluggish.set(0);
+    tasks_.spawn(feed(link));
+  }
   tasks_.spawn(repeat("telling copies of commits", kIdleNotice, [this]() -> Task<> {
     for (Link& link : links_) {
       // An append tells for certain whether a copy that seems to have restarted is still in the epoch.
@@ -84,7 +91,8 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   link.failures = 0;
   if (last > link.synced) {
     link.synced = last;
-    link.behind_since.reset();
+    const Duration behind = now() - std::exchange(link.behind_since, std::nullopt).value_or(now());
+    if (behind > kSluggish) link.sluggish.add(std::min(behind, kLate).count());
     advance();
   }
 }
@@ -109,7 +117,9 @@ Replicator::Trouble Replicator::trouble() const {
       trouble.gone.insert(link.node);
     }
     const bool failing = link.failures >= kFailuresToBeLate && !uncommitted_.empty();
-    if (failing || (link.behind_since && now() - *link.behind_since > kLate)) trouble.late.insert(link.node);
+    const bool sluggish = link.sluggish.rate() > kSluggishShare * std::nano::den;
+    if (failing || sluggish || (link.behind_since && now() - *link.behind_since > kLate))
+      trouble.late.insert(link.node);
   }
   return trouble;
 }

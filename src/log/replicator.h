@@ -1,6 +1,7 @@
 // Sends one epoch's records to all of its copies, and commits each once all have synced it.
 #pragma once
 
+#include "base/rate_meter.h"
 #include "log/context.h"
 
 namespace varve {
@@ -37,6 +38,7 @@ class Replicator {
     int failures = 0;                     // In a row.
     uint64_t round = 0;                   // Raised by each failure, so that the calls behind it are ignored.
     bool gone = false;
+    RateMeter sluggish{3s};  // Nanoseconds in each second.
   };
 
   Task<> feed(Link& link);

@@ -83,6 +83,21 @@ TEST(Log, AHealthyClusterKeepsItsEpoch) {
   });
 }
 
+TEST(Log, ACopyThatStaysSluggishIsReplaced) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    const NodeName slow = (co_await cluster.status()).copies[cluster.world.below(2)];
+    cluster.machine(slow).disk.set_sync_time(250ms, 450ms);
+    co_await sleep_for(5s);
+    EXPECT_EQ(std::ranges::count((co_await cluster.status()).copies, slow), 0);
+    co_await host.stop();
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
 TEST(Log, NothingIsAcknowledgedWithOneNodeAlive) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
