@@ -1,0 +1,41 @@
+# Finding the newest catalogue with GET alone
+
+## The problem
+
+A reader with only the recovery kit must find a group's newest catalogue in two or three requests of up to 300 ms. It may not
+list or use conditional writes. A PUT may land minutes late, and a paused leader may wake and write.
+
+## Options
+
+All but the last were only reasoned about.
+
+| | Why not |
+| --- | --- |
+| One key, overwritten | A late PUT, even our own retry, takes it back in time after the journal has been freed. That loses saved writes. |
+| The writer's generation in each key | A reader must find the last generation and then its last commit, each by a search, past generations that died before they wrote. Markers fix that, but must be kept or collected, and a woken writer can still extend its own generation. |
+| A hint, then walk forward | The walk ends at the first missing key. Once old catalogues are collected, a late hint and a late old catalogue make a stale answer that looks complete. |
+| Binary search from zero | Right, if the prefixes of the newest number are kept, but 20 to 40 round trips. |
+| **Decide in etcd, then publish; keep the digits** | Built. |
+
+Two ideas make the last one small. If etcd decides the content of number N before anyone writes it, every writer of that key
+writes the same thing, so late and woken writers need no fencing in the store at all, and there are no generations. And if the
+versions kept are N rounded up to each digit, one parallel round proves that a candidate is the newest. Adoption came free: an era is
+the top digit.
+
+The price is that the whole catalogue passes through etcd, a kilobyte or two for each commit, and that a reader sends about 15
+GETs in its second round. In `series_test`, with 300 ms requests, each of 1,099 versions is found in two round trips, with under
+100 objects kept.
+
+## Idle groups
+
+One shared object for each node, saying "these groups are unchanged until T", would move idle time on every few seconds for little.
+It needs a second way to find things and a rule for splitters that have not vouched, so it was not built. Idle groups commit as
+usual, at a period that grows with their number. 400 of them uploaded 1.35 KB/s of bodies in 5.6 requests a second.
+
+## What the simulator found
+
+- A node that could not reach etcd fell back on the store's catalogue after one failed call, and then said that a bookmark made a
+  moment ago did not exist. It now retries, and an unknown bookmark in such an answer is "unavailable".
+- To report honest lag at once, a new leader read its first unshipped record before it released what its predecessor had
+  published. If that record was lost, the read failed for ever, since the log records a loss only after that release. Three seeds in
+  a few thousand hung. It now releases first.
