@@ -13,7 +13,10 @@ foreach(suite IN LISTS suites)
   file(GLOB sources CONFIGURE_DEPENDS unit/${suite}/*.cc)
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE varve_world GTest::gmock_main rapidcheck)
-  add_test(NAME ${suite} COMMAND ${suite}_test)
+  foreach(shard RANGE 3)
+    add_test(NAME ${suite}.${shard} COMMAND ${suite}_test --gtest_brief=1)
+    set_tests_properties(${suite}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endforeach()
 
 # The etcd and S3 clients, against real servers.

@@ -40,6 +40,7 @@ class Server {
         acceptor_(context_, {boost::asio::ip::make_address(settings.address), settings.port}) {
     settings.options.apply_to(*dials_);
     std::filesystem::create_directories(shelf_.bucket_path(settings.bucket));
+    spdlog::default_logger();  // Made now: ThreadSanitizer cannot see the library's own guard around that.
     fmt::print("http://{}:{}/{}\n", settings.address, acceptor_.local_endpoint().port(), settings.bucket);
     std::fflush(stdout);
   }

@@ -37,9 +37,9 @@ install_packages() {
   done
 }
 
-# build PRESET: one of CMakePresets.json.
+# build PRESET [TARGET...]: the preset is one of CMakePresets.json.
 build() {
   step "Building $1"
   cmake --preset "$1" --log-level=WARNING >/dev/null
-  cmake --build --preset "$1" -j "$JOBS" >&2
+  cmake --build --preset "$1" -j "$JOBS" -- "${@:2}" >&2
 }

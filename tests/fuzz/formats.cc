@@ -102,7 +102,7 @@ const Registration kSegment(
     {[](const Bytes& input) {
        Replay replay({});
        replay.apply(unpack_segment(decode<Segment>(input)), {});
-       replay.take_extents();
+       replay.flatten();
      },
      [] {
        const auto at = [](uint64_t position) { return Mark{Timestamp(Duration(position)), {position}}; };

@@ -122,7 +122,9 @@ TEST_F(Tls, DeniesStrangersExpiredCertificatesAndServersThatAreNotNodes) {
     EXPECT_EQ(co_await try_pair(issue("node"), issue("admin")), std::nullopt);
     EXPECT_EQ(co_await try_pair(issue("node"), issue_by(stranger, "admin")), ErrorCode::kDenied);
     EXPECT_EQ(co_await try_pair(issue_by(stranger, "node"), host), ErrorCode::kDenied);
-    EXPECT_EQ(co_await try_pair(issue("node"), issue("admin", -10s)), ErrorCode::kDenied);
+    const TlsCredentials expired = issue("admin", 1s);
+    co_await sleep_for(2s);
+    EXPECT_EQ(co_await try_pair(issue("node"), expired), ErrorCode::kDenied);
     EXPECT_EQ(co_await try_pair(issue("admin"), host), ErrorCode::kDenied);
   });
 }
