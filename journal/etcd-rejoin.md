@@ -30,3 +30,11 @@ disk then lost the group that only the fresh one held. With the right order it k
   fresh disk, and one of the two is old, changes are lost. That is two faults at once among three copies; waiting for
   ever would instead keep a site down after a power cut that killed one machine.
 - It reads etcd's log format, though only two fields of two kinds of record.
+
+## A wrong turn: recovering from the last disk
+
+For a while `varve etcd --recover-alone` made one surviving member the whole cluster, with a warning that recent changes
+might be lost. The simulator then put all of etcd back by a few seconds, which is what a lagging survivor does. In 1 seed
+of 160 a restore returned wrong bytes: an old placement ended a log at an old epoch. A survivor cannot know whether it
+lagged, so no warning makes that safe. The flag is gone. Adopting the bucket costs a gap and a fresh copy of each volume,
+and is never wrong.

@@ -6,20 +6,9 @@
 namespace varve::cli {
 namespace {
 
-struct Options {
-  bool alone = false;
-  bool yes = false;
-};
-
-Task<> run(Invocation& invocation, const Options& options) {
+Task<> run(Invocation& invocation) {
   require_etcd_member(invocation.config());
-  if (options.alone) {
-    confirm(
-        "This member becomes the whole of etcd. Changes that only the other members held are lost, and they "
-        "must not be running.",
-        options.yes);
-  }
-  std::vector<std::string> command = co_await prepare_etcd_member(invocation.config().etcd, options.alone);
+  std::vector<std::string> command = co_await prepare_etcd_member(invocation.config().etcd);
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   execvp(arguments[0], arguments.data());
@@ -27,12 +16,9 @@ Task<> run(Invocation& invocation, const Options& options) {
 }
 
 const Registration kEtcd([](CLI::App& varve) {
-  auto [command, options] = add_command(
+  CLI::App& command = add_runner(
       varve, "etcd", "Run one etcd member, safely on its own disk, an old one or an empty one", run);
   add_setting(command, "--data-dir", "etcd.data_dir");
-  command.add_flag("--recover-alone", options.alone,
-                   "Once, after a majority of etcd's disks is lost for good");
-  command.add_flag("--yes", options.yes, "Do not ask");
   add_examples(command, {"varve etcd --config /etc/varve/etcd.toml"});
 });
 

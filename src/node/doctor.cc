@@ -121,10 +121,10 @@ void Doctor::check_disk(const NodeConfig& node) {
 
 Task<> Doctor::check_etcd(const EtcdConfig& etcd) {
   for (const Address& endpoint : etcd.endpoints) {
-    co_await attempt("etcd", "See `journalctl -u varve-etcd` on " + host_of(endpoint) + ".",
+    co_await attempt("etcd", "See `journalctl -u varve-etcd` on the machine of " + endpoint + ".",
                      [](Doctor& doctor, EtcdOptions options, Address member) -> Task<> {
                        options.endpoints = {member};
-                       options.patience = 2s;
+
                        Etcd client(options);
                        co_await client.get("quorum");
                        doctor.note({kOk, "etcd", member + " answers, with a quorum"});

@@ -49,15 +49,7 @@ class Preparation {
     heard_from(self_, read_raft_log_end(config.data_dir));
   }
 
-  // Each returns the flags that say how to join.
-
-  std::vector<std::string> start_alone() const {
-    if (members_[self_].log.empty()) {
-      throw Error(ErrorCode::kFailed, "{} holds no etcd data to recover from", config_.data_dir.string());
-    }
-    return {"--force-new-cluster"};
-  }
-
+  // Returns the flags that say how to join.
   Task<std::vector<std::string>> join() {
     spdlog::info("waiting for a majority of etcd's members: {}", fmt::join(config_.peers, ", "));
     Scope tasks;
@@ -210,13 +202,12 @@ EtcdOptions etcd_options(const EtcdConfig& config) {
           config.credentials.key};
 }
 
-Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config, bool alone) {
+Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config) {
   const LocalDisk lock(config.data_dir);
   Preparation preparation(config);
   // A second copy of a running member would take its place in the cluster, and delete its files.
   TlsNetwork(config.credentials).listen(listen_address(config.member));
   fs::permissions(config.data_dir, fs::perms::owner_all);
-  if (alone) co_return preparation.command(preparation.start_alone());
   co_return preparation.command(co_await preparation.join());
 }
 

@@ -13,7 +13,6 @@ namespace varve {
 EtcdOptions etcd_options(const EtcdConfig& config);
 
 // Waits until this member can start, makes its data directory ready, and returns etcd's command line.
-// With `alone` it returns at once, and the member starts a cluster of one from its own disk.
-Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config, bool alone);
+Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config);
 
 }  // namespace varve

@@ -3,7 +3,7 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from lab.harness.programs import VARVE, Background, wait_until
+from lab.harness.programs import wait_until
 
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
@@ -70,21 +70,20 @@ def test_a_second_copy_of_a_running_member_changes_nothing(lab):
     lab.create_group("g")
 
 
-def test_the_last_disk_recovers_alone_and_the_others_rejoin(lab):
+def test_with_a_majority_of_disks_lost_the_same_cluster_starts_empty_and_adopts_its_bucket(lab):
     lab.create_group("g")
-    lab.kill(*MEMBERS)
-    swap_disk(lab, "etcd2")
-    swap_disk(lab, "etcd3")
-    config = lab.process("etcd1")["config"]
-    lab.varve("etcd", "--recover-alone", config=config, expect=2)
-    with Background(
-        VARVE, "etcd", "--config", config, "--recover-alone", "--yes", log=lab.dir / "alone.log"
-    ) as alone:
-        assert groups_in_etcd(lab) == ["g"]
-        alone.stop()
-    start_together(lab, *MEMBERS)
-    wait_until(
-        lambda: lab.varve("doctor", config=lab.root / "cluster.toml", expect=None).returncode == 0, "health"
-    )
-    lab.kill("etcd1")
-    assert groups_in_etcd(lab) == ["g"]
+    host = lab.protect("g/v")
+    lab.load(host, bytes="1MB").wait()
+    before = lab.bookmark("g", "before")
+    lab.wait("g", "shipped")
+    host.stop()
+    machines = (*MEMBERS, *lab.names("node"))
+    lab.kill(*machines)
+    for machine in machines:
+        swap_disk(lab, machine)
+    lab.lab("up")
+    lab.varve("adopt", "--yes")
+    lab.assert_exact(before)
+    host.start()
+    lab.wait("g", "protected")
+    lab.assert_exact(lab.bookmark("g", "after"))
