@@ -36,7 +36,7 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
 
 WriteId Attachment::append(Record record) {
   record.volume = volume_;
-  record.write = progress_.saved + unsaved_.size() + 1;
+  record.write = last_appended() + 1;
   unsaved_bytes_ += record.footprint();
   unsaved_.push_back(std::move(record));
   appended_.notify();

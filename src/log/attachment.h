@@ -15,6 +15,7 @@ class Attachment {
 
   // Queues the record, and fills in its volume and write id. The caller bounds unsaved_bytes().
   WriteId append(Record record);
+  WriteId last_appended() const { return progress_.saved + unsaved_.size(); }
 
   // The newest answer: which records are saved, the log's time, and the group's policy. It is refreshed
   // twice a second even without writes. When `doubted` is set, append a kVouch.

@@ -67,7 +67,8 @@ Task<> Copier::copy_run(Range run) {
     } else {
       co_await copy_holes(Range::between(reached, run.end()), reached, data_until);
     }
-    unsaved_.push_back({last_, Range::between(run.offset, reached), bytes});
+    // What was left out is in live changes, which a crash can lose too until they are saved.
+    unsaved_.push_back({log_.last_appended(), Range::between(run.offset, reached), bytes});
     unsaved_bytes_ += bytes;
     co_await throttle_.admit(bytes);
     if (log_.progress().journal_pressure > kCrowded) co_await sleep_for(time_for(bytes, kCrowdedRate));
@@ -118,7 +119,7 @@ void Copier::append_zeros(const WritePath::Watch& watch, Range range) {
 void Copier::append(Record record) {
   if (is_outdated()) return;
   record.is_copy = true;
-  last_ = log_.append(std::move(record));
+  log_.append(std::move(record));
 }
 
 Task<> Copier::wait_for_room(uint64_t allowed) {

@@ -62,7 +62,6 @@ class Copier {
   CopyThrottle& throttle_;
   uint64_t generation_ = 0;
   bool cleans_ = true;
-  WriteId last_;
   std::deque<Sent> unsaved_;
   uint64_t unsaved_bytes_ = 0;
 };

@@ -19,6 +19,22 @@ TEST(FirstCopy, NeverLandsBehindANewerWrite) {
   });
 }
 
+TEST(FirstCopy, DoesNotRelyOnALiveWriteThatWasNeverSaved) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 8 * kKiB);
+    host.primary->tamper(make_write(0, estate.noise(8 * kKiB)));
+    host.primary->slowest = 100ms;
+    co_await host.start();
+    host.cut_off();
+    co_await race(host.make(make_write(0, estate.noise(8 * kKiB))), sleep_for(2s));
+    host.kill();
+    estate.network.reset_connections("host");
+    estate.network.heal();
+    co_await host.start();
+    co_await host.expect_mirrored();
+  });
+}
+
 TEST(FirstCopy, IsThrottledAndDoesNotHoldLiveWritesUp) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate, 8 * kMiB);
