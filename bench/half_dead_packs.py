@@ -47,7 +47,9 @@ def main() -> None:
             for hollows in (False, True):
                 stored, rewritten = run(skew, age_limits, hollows)
                 placing, hollowing = "by lifetime" if age_limits else "by arrival", "hollowed" * hollows
-                print(f"{name:<36} {placing:<12} {hollowing:<9} stored {stored:.2f}, rewritten {rewritten:.2f}")
+                print(
+                    f"{name:<36} {placing:<12} {hollowing:<9} stored {stored:.2f}, rewritten {rewritten:.2f}"
+                )
 
 
 if __name__ == "__main__":

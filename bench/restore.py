@@ -52,7 +52,16 @@ class Restic:
         self.env |= {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"]}
         local = lab.fresh_path("repository")
         for command in (("init",), ("backup", self.image.name)):
-            run("restic", "--no-cache", "-r", local, *command, env=self.env, cwd=self.image.parent, timeout=3000)
+            run(
+                "restic",
+                "--no-cache",
+                "-r",
+                local,
+                *command,
+                env=self.env,
+                cwd=self.image.parent,
+                timeout=3000,
+            )
         lab.set_store(list_delay="0s")
         endpoint, bucket = store["url"].rsplit("/", 1)
         session = boto3.Session(store["access_key"], store["secret_key"], region_name="us-east-1")
@@ -68,7 +77,14 @@ class Restic:
     def restore(self, connections: int) -> float:
         """With the sync at the end that Varve makes too."""
         to, start = self.lab.fresh_path("restic"), time.monotonic()
-        options = ("--no-cache", "--no-lock", "-o", "s3.region=us-east-1", "-o", f"s3.connections={connections}")
+        options = (
+            "--no-cache",
+            "--no-lock",
+            "-o",
+            "s3.region=us-east-1",
+            "-o",
+            f"s3.connections={connections}",
+        )
         run("restic", *options, "restore", "latest", "--target", to, env=self.env, timeout=3000)
         run("sync", to / self.image.name)
         seconds = time.monotonic() - start
@@ -129,14 +145,18 @@ def main() -> int:
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
     parser.add_argument("--aged-size", type=int, default=1024, help="MiB (1024)")
     parser.add_argument("--turnovers", type=int, default=8, help="(8)")
-    parser.add_argument("--refresh", default="1s", help="a turnover takes seconds here, not days; 0 is never (1s)")
+    parser.add_argument(
+        "--refresh", default="1s", help="a turnover takes seconds here, not days; 0 is never (1s)"
+    )
     args = parser.parse_args()
     score = Scorecard()
     if args.part != "aged":
         with scratch_lab(args.scratch, journal_size="512MiB") as lab:
             fresh(lab, score, args.size * MiB, args.link, args.data)
     if args.part != "fresh":
-        with scratch_lab(args.scratch, journal_size="512MiB", set=f"node.refresh_every={args.refresh}") as lab:
+        with scratch_lab(
+            args.scratch, journal_size="512MiB", set=f"node.refresh_every={args.refresh}"
+        ) as lab:
             aged(lab, score, args.aged_size * MiB, args.turnovers)
     return int(score.missed)
 

@@ -29,7 +29,9 @@ def measure(subject: str, job_name: str, scratch: Path | None, seconds: float, m
         most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=scratch)))
-        served = (SUBJECTS | TRIALS)[subject](Setting(stack, folder, job.volumes, most, job.direction == "read"))
+        served = (SUBJECTS | TRIALS)[subject](
+            Setting(stack, folder, job.volumes, most, job.direction == "read")
+        )
         run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
         served.drain()
         before = sum(map(cpu_seconds, served.pids))

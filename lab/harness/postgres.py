@@ -16,7 +16,13 @@ from lab.harness.mounts import mounted
 from lab.harness.programs import Background, run, wait_until
 
 PROGRAMS = max(Path("/usr/lib/postgresql").glob("*/bin"), default=None)
-SETTINGS = ("listen_addresses=", "shared_buffers=16MB", "checkpoint_timeout=30", "max_wal_size=16MB", "min_wal_size=4MB")
+SETTINGS = (
+    "listen_addresses=",
+    "shared_buffers=16MB",
+    "checkpoint_timeout=30",
+    "max_wal_size=16MB",
+    "min_wal_size=4MB",
+)
 
 
 class Postgres:
@@ -62,7 +68,9 @@ def postgres(data_uri: str, wal_uri: str, create: bool = False) -> Iterator[Post
         if create:
             for root in (data, wal):
                 shutil.chown(root, "postgres")
-            database.tool("initdb", "-D", data / "db", "-X", wal / "db", "--data-checksums", "--wal-segsize=1")
+            database.tool(
+                "initdb", "-D", data / "db", "-X", wal / "db", "--data-checksums", "--wal-segsize=1"
+            )
         (data / "db/pg_wal").unlink()
         (data / "db/pg_wal").symlink_to(wal / "db")
         (data / "db/postmaster.pid").unlink(missing_ok=True)

@@ -97,7 +97,8 @@ Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
   const auto catalogue = co_await source.catalogue();
   Timestamp time = point_at_or_before(Timestamp::max(), catalogue->state, {}).value_or(catalogue->state.time);
   if (catalogue->later_is_damaged && std::holds_alternative<Latest>(point)) {
-    throw Error(ErrorCode::kDamaged, "the newest catalogue of {0} is damaged. The nearest point that works is {0}@{1}.",
+    throw Error(ErrorCode::kDamaged,
+                "the newest catalogue of {0} is damaged. The nearest point that works is {0}@{1}.",
                 source.group(), format_time(time));
   }
   if (const auto* ago = std::get_if<Duration>(&point)) time = runtime().wall_time() - *ago;

@@ -47,8 +47,8 @@ Bytes encode_directory(const PackDirectory& directory) {
       numbers.put(base.length);
     }
   }
-  return encode(
-      StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3), directory.hooks.length, directory.kept_bytes});
+  return encode(StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3),
+                                directory.hooks.length, directory.kept_bytes});
 }
 
 PackDirectory decode_directory(PackId pack, const Bytes& encoded) {

@@ -71,7 +71,9 @@ def main():
         build(project | change)
         if failure := first_failure("--count", options.seeds):
             caught[name] = failure[0]
-        print(f"{name}: " + ("caught by seed {}: {:.150}".format(*failure) if failure else "MISSED"), flush=True)
+        print(
+            f"{name}: " + ("caught by seed {}: {:.150}".format(*failure) if failure else "MISSED"), flush=True
+        )
     build(project)
     unfair = [name for name, seed in caught.items() if first_failure("--seed", seed)]
     for name in unfair:

@@ -73,7 +73,11 @@ def test_postgresql_recovers_at_random_moments_under_pgbench(shared_lab):
     def recover(server):
         with postgres(server.uri("pg/data"), server.uri("pg/wal")) as copy:
             copy.tool("pg_amcheck", "--heapallindexed", "--parent-check", "--jobs=4")
-            sums = ("abalance) from pgbench_accounts", "bbalance) from pgbench_branches", "delta) from pgbench_history")
+            sums = (
+                "abalance) from pgbench_accounts",
+                "bbalance) from pgbench_branches",
+                "delta) from pgbench_history",
+            )
             assert len({copy.sql(f"select sum({column}") or "0" for column in sums}) == 1
             return map(int, copy.sql("select count(*), max(number) from ledger").split("|"))
 

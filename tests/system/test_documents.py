@@ -16,5 +16,9 @@ def test_each_test_that_a_promise_rests_on_exists():
 
 
 def test_each_link_leads_somewhere():
-    links = [(page, link) for page in PAGES for link in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
-    assert links and [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
+    links = [
+        (page, link) for page in PAGES for link in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
+    ]
+    assert (
+        links and [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
+    )

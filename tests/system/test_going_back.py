@@ -158,7 +158,18 @@ def test_a_drill_shows_in_status(shared_lab):
 
     def drill(word, expect):
         check = ("grep", "-q", word)
-        lab.varve("drill", "drilled", "--files", "--", "sh", "-c", '"$@" "$VARVE_IMAGES/v.img"', "-", *check, expect=expect)
+        lab.varve(
+            "drill",
+            "drilled",
+            "--files",
+            "--",
+            "sh",
+            "-c",
+            '"$@" "$VARVE_IMAGES/v.img"',
+            "-",
+            *check,
+            expect=expect,
+        )
         return next(group for group in lab.json("status")["groups"] if group["name"] == "drilled")["drill"]
 
     assert drill("precious", 0)["passed"]
