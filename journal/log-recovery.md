@@ -56,3 +56,6 @@ to the bucket. The cost: none can be made while etcd is down.
 | A release waited for room in the log, which a full journal never has | Rereading, before it ran | It does not wait |
 | A power cut during an attachment, with every disk intact, opened a gap | The simulator | Under slight doubt the volume is added as a first copy |
 | Splitters' testimony covers acknowledged writes only. An old disk could drop one that a restore had served but whose acknowledgement was lost, and its resend got a later time | An independent review | A restore notes in etcd how far it read, and no recovery ends the log before that without a gap |
+| With every copy lost and most clocks behind, the new epoch reused times that had been served | The simulator, 1 seed in 15,600 | The note of how far it was read has the time too |
+| A damaged last record that the other copy never had, or an attachment in flight, opened a gap although nothing was lost | The simulator, 6 seeds in 14,400 | A believable copy that lacks it outweighs it, and the splitter has the last word |
+| One node answered in hundreds of milliseconds for 14 s, and was never a whole 1.2 s behind | Twelve separate machines | Time spent behind adds up |

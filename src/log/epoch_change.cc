@@ -42,7 +42,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
                         Timestamp cluster_time) {
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
-  const Timestamp time = std::max(cluster_time, end_time + 1ns);
+  const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end.doubt, placement, time);
     add_lost_volumes(state, end, placement);

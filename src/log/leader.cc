@@ -209,13 +209,13 @@ Task<> Leader::release(GroupState shipped) {
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }
 
-Task<> Leader::note_served(Position news) {
+Task<> Leader::note_served(Timestamp time) {
+  const auto turn = co_await serving_turn_.acquire();
   const std::string key = served_key(group_.id);
-  while (news > std::max(served_, released_.position)) {
-    const auto stored = co_await load<Position>(context_.kv, key);
-    if (stored.value >= news || co_await replace(context_.kv, key, stored.revision, news)) {
-      served_ = std::max(served_, news);
-    }
+  while (served_until_ < time) {
+    const auto stored = co_await load<Served>(context_.kv, key);
+    const Served served{std::max(stored.value.news, committed_.last_news), std::max(stored.value.time, committed_.time)};
+    if (co_await replace(context_.kv, key, stored.revision, served)) served_until_ = served.time;
   }
 }
 

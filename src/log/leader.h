@@ -31,8 +31,8 @@ class Leader : public GroupLog {
   Position append(Record record);
   Task<> wait_until_committed(Position position);
 
-  // Records in etcd that readers have seen the log up to `news`.
-  Task<> note_served(Position news);
+  // Records in etcd that readers have seen the log up to `time`.
+  Task<> note_served(Timestamp time);
 
   // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
@@ -70,7 +70,8 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
-  Position served_;
+  Timestamp served_until_;
+  Semaphore serving_turn_{1};
   bool deposed_ = false;
   bool missing_copies_ = false;
   std::optional<Loss> loss_;

@@ -137,12 +137,13 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   if (awaited && !open.is_held_by(context.self)) throw keep_waiting();
 
   LogEnd end = co_await replay(context, group, placement, released, answers);
-  const Position served = (co_await load<Position>(context.kv, served_key(group))).value;
+  const Served served = (co_await load<Served>(context.kv, served_key(group))).value;
   const Position last = end.tail.committed.position + end.tail.records.size();
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
   const bool met_damage =
       std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
-  end.cut_short = end.cut_short || last < served || is_outdated;
+  end.cut_short = end.cut_short || last < served.news || is_outdated;
+  end.served_until = served.time;
   end.believable = believable;
   if (!awaited) {
     end.doubt = believable >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;

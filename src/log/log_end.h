@@ -19,6 +19,7 @@ struct LogEnd {
   Doubt doubt = Doubt::kNone;
   size_t believable = 0;   // Restarted copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
+  Timestamp served_until;  // No later record may have a time before it.
 };
 
 // What splitters have told this process, by volume.

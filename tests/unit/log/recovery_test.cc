@@ -306,6 +306,22 @@ TEST(Recovery, APlacementFromThePastIsAGap) {
   });
 }
 
+TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus served = co_await cluster.admin.call_leader("g", LogStatusRequest{.to_read = true}, 1s);
+    for (const NodeName node : {"n1", "n2"}) {
+      cluster.kill(node);
+      cluster.machine(node).disk.wipe();
+      cluster.machine(node).process.shift_wall_clock(-1h);
+    }
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+    EXPECT_GT((co_await cluster.read_all()).front().time, served.state.time);
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
