@@ -214,7 +214,8 @@ Task<> Leader::note_served(Timestamp time) {
   const std::string key = served_key(group_.id);
   while (served_until_ < time) {
     const auto stored = co_await load<Served>(context_.kv, key);
-    const Served served{std::max(stored.value.news, committed_.last_news), std::max(stored.value.time, committed_.time)};
+    const Served served{std::max(stored.value.news, committed_.last_news),
+                        std::max(stored.value.time, committed_.time)};
     if (co_await replace(context_.kv, key, stored.revision, served)) served_until_ = served.time;
   }
 }

@@ -176,8 +176,7 @@ class RunningLogService : public LogService {
     if (!request.quick) co_await leader->tick();
     const LogStatus status = leader->status();
     try {
-      if (request.to_read)
-        co_await with_timeout(1s, "asking etcd", leader->note_served(status.state.time));
+      if (request.to_read) co_await with_timeout(1s, "asking etcd", leader->note_served(status.state.time));
     } catch (const Error& error) {
       // Restores go on while etcd is down.
       spdlog::warn("{}: cannot record how far it was read: {}", status.group.name, error.what());

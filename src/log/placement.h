@@ -55,8 +55,8 @@ inline std::string placement_key(GroupId group) { return std::string(kPlacementP
 // The GroupState at the last released record. It changes often, so it has its own key that nobody watches.
 inline std::string released_key(GroupId group) { return "released/" + id_text(group); }
 
-// How far readers have been given the log. A write in that may never have been acknowledged, so no splitter can
-// speak for it, and clocks may go back. Yet the same point must always give the same bytes.
+// How far readers have been given the log. A write in that may never have been acknowledged, so no splitter
+// can speak for it, and clocks may go back. Yet the same point must always give the same bytes.
 struct Served {
   Position news;
   Timestamp time;
