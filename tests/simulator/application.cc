@@ -31,7 +31,7 @@ Application::Application(Estate& estate, const VolumePlan& of)
       primary(estate.world, of.size),
       estate_(estate),
       world_(estate.world) {
-  primary.slowest = estate.plan.latency / 4;
+  primary.slowest = estate.plan.hard_on_hosts ? spread(world_, 1ms, 60ms) : estate.plan.latency / 4;
 }
 
 Task<> Application::install() {
@@ -95,7 +95,7 @@ Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
   const Duration pause = spread(world_, 250ms, 4s);
   try {
     while (!stopping_) {
-      co_await (world_.chance(0.01) ? resize(volume) : burst(volume));
+      co_await (world_.chance(estate_.plan.hard_on_hosts ? 0.1 : 0.01) ? resize(volume) : burst(volume));
       if (rolls_back_ && world_.chance(0.1)) co_await (keepsake_ ? roll_back(volume) : remember(cluster));
       if (world_.chance(0.1)) {
         const size_t saved = truth.last_saved();

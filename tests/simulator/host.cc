@@ -30,7 +30,8 @@ Task<> HostMachine::live() {
   const auto network = estate_.network.attach({Role::kHost, name()});
   RpcClient rpc(*network);
   ClusterClient cluster(rpc, estate_.addresses());
-  splitter::SplitterOptions options{.copy_rate = spread(estate_.world, 200'000, 100'000'000)};
+  splitter::SplitterOptions options{
+      .copy_rate = spread(estate_.world, estate_.plan.hard_on_hosts ? 20'000 : 200'000, 100'000'000)};
   for (Application& application : applications) {
     options.volumes.push_back({{application.group.name, application.plan.name}, &application.primary});
     application.before_start();

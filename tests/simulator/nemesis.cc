@@ -20,6 +20,7 @@ Task<> Nemesis::run() {
         &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
+  if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
   if (plan.wild_clocks) kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
 
   Scope faults;
@@ -56,7 +57,8 @@ Task<> Nemesis::run() {
 }
 
 Machine& Nemesis::any_machine() {
-  return world_.chance(0.75) ? static_cast<Machine&>(any_node()) : pick(world_, hosts_);
+  return world_.chance(estate_.plan.hard_on_hosts ? 0.3 : 0.75) ? static_cast<Machine&>(any_node())
+                                                                : pick(world_, hosts_);
 }
 
 void Nemesis::silence(const Machine& machine) {

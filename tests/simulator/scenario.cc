@@ -22,6 +22,7 @@ Scenario Scenario::draw(World& world) {
                 .overload = world.chance(0.025),
                 .wild_clocks = world.chance(0.15),
                 .short_memory = world.chance(0.35),
+                .hard_on_hosts = world.chance(0.2),
                 .storm = spread(world, 2s, 20s),
                 .latency = spread(world, 200us, 20ms),
                 .batch_age = spread(world, 100ms, 4s),
@@ -38,7 +39,8 @@ Scenario Scenario::draw(World& world) {
     const size_t group = plan.groups.size();
     plan.groups.push_back({GroupId{world.random() | 1}, fmt::format("g{}", group), policy});
     for (size_t volume = 0, volumes = 1 + world.below(3); volume < volumes; ++volume) {
-      const uint64_t size = plan.overload ? 600 * kKiB : spread(world, 8 * kKiB, 300 * kKiB);
+      const uint64_t size =
+          plan.overload ? 600 * kKiB : spread(world, 8 * kKiB, (plan.hard_on_hosts ? 40 : 300) * kKiB);
       const size_t host = plan.volumes.size() < plan.hosts ? plan.volumes.size() : world.below(plan.hosts);
       plan.volumes.push_back({group, host, fmt::format("v{}", volume), size});
     }

@@ -28,11 +28,12 @@ struct Scenario {
   std::vector<GroupInfo> groups;
   std::vector<VolumePlan> volumes;
   Harm harm = Harm::kNone;
-  bool overload = false;      // Hosts write enough to fill the journals.
-  bool wild_clocks = false;   // So times are labels, and say nothing of when a write was made.
-  bool short_memory = false;  // Retention ends within the run.
-  Duration storm{};           // How long faults go on.
-  Duration latency{};         // The longest, of the network and of a sync.
+  bool overload = false;       // Hosts write enough to fill the journals.
+  bool wild_clocks = false;    // So times are labels, and say nothing of when a write was made.
+  bool short_memory = false;   // Retention ends within the run.
+  bool hard_on_hosts = false;  // They crash often, around resizes and slow copies of tiny volumes.
+  Duration storm{};            // How long faults go on.
+  Duration latency{};          // The longest, of the network and of a sync.
   Duration batch_age{};
   uint64_t batch_bytes = 0;
 
