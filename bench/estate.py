@@ -107,12 +107,13 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
         cpu = sum(cpu_seconds(host.pid) for host in hosts) - cpu_before
         writes = load.writes()
         busiest = volumes[0][1].split("/")[0]
-        return {
+        figures = {
             "phases": [describe_phase(writes, *at) for at in phases_of(args.schedule, writes["due"].min())],
             "splitter_cpu_s_per_GB": round(cpu / written * 1e9, 2),
             "splitter_peak_MB": max(peak_memory(host.pid) for host in hosts) // MB,
             "exact": all(restores_exactly(cluster, g) for g in {busiest, *groups[: GROUPS_TO_RESTORE - 1]}),
         }
+    return figures
 
 
 def describe_samples(samples: list[Any]) -> Figures:

@@ -10,6 +10,7 @@ import random
 import statistics
 import sys
 import time
+from typing import Any
 
 from bench.common import Scorecard, parser_for, scratch_lab
 from lab.harness.estate import Lab
@@ -65,7 +66,13 @@ def main() -> int:
         host = lab.protect(VOLUME, size=SIZE)
         hot, done = HotBlock(host), 0
         for total in (args.writes // 10, args.writes):
-            shape = {"sizes": WRITE, "align": WRITE, "sequential": 0.9, "skew": 0.7, "depth": 512}
+            shape: dict[str, Any] = {
+                "sizes": WRITE,
+                "align": WRITE,
+                "sequential": 0.9,
+                "skew": 0.7,
+                "depth": 512,
+            }
             load = lab.load(host, bytes=(total - done) * WRITE, **shape)
             while load.running():
                 hot.edit()

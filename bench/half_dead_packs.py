@@ -43,7 +43,7 @@ def run(skew: float, age_limits: list[int], hollows: bool) -> tuple[float, float
 
 def main() -> None:
     for name, skew in (("even", 1), ("half the writes on 3% of the blocks", 5)):
-        for age_limits in ([], [3, 15, 75]):
+        for age_limits in (list[int](), [3, 15, 75]):
             for hollows in (False, True):
                 stored, rewritten = run(skew, age_limits, hollows)
                 placing, hollowing = "by lifetime" if age_limits else "by arrival", "hollowed" * hollows

@@ -10,16 +10,18 @@ It needs root, the packages in scripts/lib/peers-packages.txt, and 16 GB of disk
 import sys
 import tempfile
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from bench.common import MB, cpu_seconds, parser_for
 from bench.peers.ceph import ceph
 from bench.peers.fio import JOBS, run_job
 from bench.peers.subjects import VOLUME_SIZE, Setting, nbdkit, qemu, varve
 
-SUBJECTS = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
-TRIALS = {"plugin": lambda setting: varve(setting, plugin=True)}
+SUBJECTS: dict[str, Callable[[Setting], Any]] = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
+TRIALS: dict[str, Callable[[Setting], Any]] = {"plugin": lambda setting: varve(setting, plugin=True)}
 Row = tuple[float, float, float, float]
 
 

@@ -124,7 +124,8 @@ def sqlite(corpus_path: str, path: str) -> None:
     text, database = text_from(corpus_path), sqlite3.connect(path)
     database.executescript(
         "PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL;"
-        "CREATE TABLE t(id INTEGER PRIMARY KEY, customer, status, body); CREATE INDEX c ON t(customer, status)"
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, customer, status, body);"
+        " CREATE INDEX c ON t(customer, status)"
     )
     for key in range(1, 60_000):
         database.execute(

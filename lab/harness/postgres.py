@@ -11,6 +11,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 from lab.harness.mounts import mounted
 from lab.harness.programs import Background, run, wait_until
@@ -28,7 +29,11 @@ SETTINGS = (
 class Postgres:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.options = {"env": {"PGHOST": str(folder), "PGUSER": "postgres"}, "user": "postgres", "cwd": "/"}
+        self.options: dict[str, Any] = {
+            "env": {"PGHOST": str(folder), "PGUSER": "postgres"},
+            "user": "postgres",
+            "cwd": "/",
+        }
 
     def tool(self, name: str, *arguments: object, expect: int | None = 0) -> str:
         return run(f"{PROGRAMS}/{name}", *arguments, expect=expect, **self.options).stdout.strip()
