@@ -21,22 +21,31 @@ Task<> CatalogueWriter::claim() {
   while (true) {
     auto [record, revision] = co_await load_checked_record(parts_.kv, parts_.bucket, name);
     const auto group = co_await load_group();
+    KvTransaction claim{.expect = {{catalogue_key(name), revision}, {group_key(name), group.revision}}};
+    std::optional<GroupId> replaced;
     if (record.catalogue.group.id != group.value.id) {
+      replaced = record.catalogue.group.id;
       if (record.catalogue.sequence > 0) co_await varve::publish(parts_.bucket, record.catalogue);
       const Timestamp time = parts_.logs.cluster_time();
       record.catalogue = {.sequence = next_sequence(record.catalogue.sequence, era_),
                           .group = group.value,
-                          .clock = {time, time}};
+                          .clock = {time, time, {}, time}};
     } else if (record.term > log_.term()) {
       throw Error(ErrorCode::kFenced, "a later leader ships the group");
     }
     record.term = log_.term();
-    const auto claimed = co_await parts_.kv.commit(
-        {.expect = {{catalogue_key(name), revision}, {group_key(name), group.revision}},
-         .changes = {{catalogue_key(name), encode(record)}}});
+    claim.changes = {{catalogue_key(name), encode(record)}};
+    if (replaced) claim.changes.push_back({bookmarks_key(*replaced), std::nullopt});
+    const auto claimed = co_await parts_.kv.commit(std::move(claim));
     if (!claimed) continue;
     revision_ = *claimed;
-    if (!clock_read_) clock_read_ = now();
+    if (!clock_read_) {
+      const Timestamp time = parts_.logs.cluster_time();
+      parts_.witness.observe(now(), time);
+      const RetentionClock& clock = record.catalogue.clock;
+      clock_read_ =
+          now() - parts_.witness.passed_since(std::max(clock.read_at, record.catalogue.state.time), time);
+    }
     co_return co_await publish(std::move(record.catalogue));
   }
 }

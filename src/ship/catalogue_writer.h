@@ -15,6 +15,7 @@ class CatalogueWriter {
     Tenancy& tenancy;
     Condemned& condemned;
     const LedLogs& logs;
+    ClockWitness& witness;
   };
 
   CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log) {}

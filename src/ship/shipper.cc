@@ -25,7 +25,7 @@ class NodeShipper : public Shipper {
                   .effort = parts_.options.effort}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
-            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs},
+            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs, witness_},
             parts_.directory,
             uploader_,
             reducer_,
@@ -61,6 +61,7 @@ class NodeShipper : public Shipper {
   std::shared_ptr<GroupShipper> find(GroupId group) { return shipper_of(parts_.logs.find(group)); }
 
   Task<> poll() {
+    witness_.observe(now(), parts_.logs.cluster_time());
     for (const auto& log : parts_.logs.all()) shipper_of(log)->poll();
     std::erase_if(groups_, [](const auto& entry) {
       const bool is_over = entry.second->log().deposed();
@@ -192,6 +193,7 @@ class NodeShipper : public Shipper {
   }
 
   Parts parts_;
+  ClockWitness witness_;
   Tenancy tenancy_;
   Condemned condemned_;
   Uploader uploader_;

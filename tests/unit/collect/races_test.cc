@@ -293,6 +293,23 @@ TEST(Collection, AClockThatJumpsForwardExpiresNothing) {
   });
 }
 
+TEST(Collection, FailoversDoNotHoldExpiryBack) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g", {.keep_all = 100s});
+    co_await site.fill("g", 1);
+    const KnownPoint old = co_await site.fill("g", 2);
+    for (int i = 0; i < 11; ++i) {
+      co_await sleep_for(9500ms);
+      const std::string leader = co_await site.leader("g");
+      site.kill(leader);
+      co_await site.leader("g");
+      site.start(leader);
+    }
+    co_await site.collect();
+    EXPECT_EQ(co_await failure_of(site.expect_exact(old)), ErrorCode::kNotRetained);
+  });
+}
+
 TEST(Collection, TheScrubFindsDamageAndDedupStopsChoosingIt) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     site.collects_by_itself = true;
