@@ -35,3 +35,16 @@ of its time stalled. It therefore waits until the journals are half empty, if th
 After a clean stop a `gap` splitter does not start without the cluster. Its detach told the log that the volume is at rest,
 and writing alone would leave wrong moments that look restorable. Never detaching would allow it, but then every stopped
 host would block its group's restores.
+
+## An acknowledgement inside a gap
+
+The first version acknowledged a write alone once it was in the primary's page cache, as NBD allows. Real power cuts on
+separate machines then lost such writes. An application on Varve is otherwise never punished for a missing flush, and a gap
+is the worst time to start. Now the primary is synced, once for each batch, whenever a crash would not be rolled forward.
+That includes the moments after coming back, until the note says so. For the same reason a splitter that crashed outside a
+gap no longer starts without the cluster. Comparing boot ids would have let it after a plain kill, but would also have
+trusted a page cache that a failed or reset disk can empty.
+
+The simulator found a relative: a power cut during a first copy, with the host down until history is thinned. Thinned
+history cannot say which uncopied bytes were written. Syncing every write of every first copy would close it, at the price
+of a third sync on each write for up to two days. That is done only for groups that keep every write for under 24 hours.

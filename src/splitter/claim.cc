@@ -16,6 +16,7 @@ Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
     if (const Objection objection = object_to_log(note_, view, knows_last_write))
       replica_.distrust(*objection);
   };
+  co_await replica_.path.sync();  // What is decided here may rule a later roll forward out.
   const bool returns = session_ != Session{};
   if (returns) co_await cluster.locate(name.group, patience, {{volume_, session_, note_.acknowledged}});
   VolumeView view =

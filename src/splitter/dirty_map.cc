@@ -49,8 +49,12 @@ std::optional<Range> DirtyMap::next(uint64_t from) const {
 }
 
 bool DirtyMap::touches(Range range) const {
-  const std::optional<Range> dirty = next(range.offset);
-  return dirty && dirty->offset < range.end();
+  range = range.within({0, size_});
+  for (uint64_t bit = range.offset / granule_; count_ > 0 && bit * granule_ < range.end() && !range.empty();
+       ++bit) {
+    if (bits_.test(bit)) return true;
+  }
+  return false;
 }
 
 DirtyMap::Stored DirtyMap::store() const {

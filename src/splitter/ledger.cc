@@ -11,7 +11,11 @@ DirtyMap coarse_map(uint64_t size) { return {size, 256 * kKiB, 1 << 18}; }
 }  // namespace
 
 Ledger::Ledger(Disk& disk, std::string file)
-    : disk_(disk), file_(std::move(file)), dirty_(fine_map(0)), coarse_(coarse_map(0)) {
+    : disk_(disk),
+      file_(std::move(file)),
+      dirty_(fine_map(0)),
+      coarse_(coarse_map(0)),
+      saved_dirty_(coarse_) {
   saver_.spawn(keep_saving());
 }
 
@@ -26,6 +30,8 @@ Task<> Ledger::load(uint64_t size) {
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);
   coarse_.mark(dirty_);
+  saved_dirty_ = coarse_;
+  saved_ahead_ = note_.ahead;
 }
 
 void Ledger::mark_dirty(Range range) {
@@ -45,6 +51,7 @@ void Ledger::resize(uint64_t size) {
   dirty_.mark(before);
   coarse_ = coarse_map(size);
   coarse_.mark(dirty_);
+  if (saved_dirty_.any()) (saved_dirty_ = coarse_map(size)).mark(Range{0, size});
   ++generation_;
   ++version_;
 }
@@ -76,8 +83,13 @@ Task<> Ledger::keep_saving() {
     note_.dirty = coarse_.store();
     Note saving = note_;
     saving.saved_at = runtime().wall_time();
+    DirtyMap dirty = coarse_;
+    saved_dirty_.mark(dirty);
+    saved_ahead_ = saved_ahead_ || saving.ahead;
     try {
       co_await disk_.save(file_, seal_note(saving));
+      saved_dirty_ = std::move(dirty);
+      saved_ahead_ = saving.ahead;
       saved_ = version;
       note_.saved_at = saving.saved_at;
     } catch (const Error&) {

@@ -29,6 +29,11 @@ class Ledger {
   uint64_t generation() const { return generation_; }
   Signal& dirtied() { return dirtied_; }
 
+  // Whether the note, in memory or on disk, would keep a start after a crash from rolling forward: at all,
+  // or in that range once history has been thinned.
+  bool may_be_ahead() const { return note_.ahead || saved_ahead_; }
+  bool may_be_dirty(Range range) const { return coarse_.touches(range) || saved_dirty_.touches(range); }
+
   // Notes that the primary is about to get changes that the log lacks. Returns once that, and all that has
   // been marked dirty, is on disk.
   Task<> get_ahead();
@@ -41,7 +46,9 @@ class Ledger {
   std::string file_;
   Note note_;
   DirtyMap dirty_;
-  DirtyMap coarse_;  // Covers dirty_.
+  DirtyMap coarse_;       // Covers dirty_.
+  DirtyMap saved_dirty_;  // These two cover whichever note a crash would leave.
+  bool saved_ahead_ = false;
   bool coarse_is_stale_ = false;
   uint64_t generation_ = 0;
   Signal dirtied_;

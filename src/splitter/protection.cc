@@ -46,14 +46,20 @@ Task<Error> Protection::wait_for_failure() {
   }
 }
 
+// After a crash outside a gap, the primary may lack saved writes that only the cluster has.
+bool Protection::may_start_alone() const {
+  return !serving_ && note_.max_stall && (note_.ahead || note_.stopped);
+}
+
 Duration Protection::patience() const {
-  return !serving_ && note_.max_stall ? std::clamp<Duration>(*note_.max_stall, 2s, kPatience) : kPatience;
+  return may_start_alone() ? std::clamp(note_.max_stall.value_or(kPatience), Duration(2s), kPatience)
+                           : kPatience;
 }
 
 Task<> Protection::live() {
   for (std::string complaint; !replica_.path.failure(); co_await sleep_for(kGlance)) {
     try {
-      if (!serving_ && note_.max_stall && !complaint.empty()) {
+      if (may_start_alone() && !complaint.empty()) {
         spdlog::warn("{}: starting alone, inside a gap", replica_.name.text());
         co_await replica_.ledger.get_ahead();
         replica_.path.go_alone();
@@ -61,7 +67,7 @@ Task<> Protection::live() {
       }
       co_await join();
       complaint.clear();
-      co_await race(stay(), keep_copying());
+      if (replica_.path.spell_in_log()) co_await race(stay(), keep_copying());
     } catch (const Error& error) {
       const bool is_passing = error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kExists ||
                               error.code() == ErrorCode::kInGap;
@@ -77,8 +83,8 @@ Task<> Protection::live() {
 
 Task<> Protection::join() {
   WritePath& path = replica_.path;
-  const VolumeView view = co_await claim_.attach(knows_last_write_, patience());
-  co_await replica_.reconcile(view, serving_ || !note_.max_stall ? 4 * kPatience : patience());
+  VolumeView view = co_await claim_.attach(knows_last_write_, patience());
+  co_await replica_.reconcile(view, may_start_alone() ? patience() : 4 * kPatience);
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
   claim_.spend();
   const bool lapsed = admit_differences(view);
@@ -89,24 +95,29 @@ Task<> Protection::join() {
       co_await vouch();
     }
   }
-  if (path.is_alone() && !lapsed) admit_differences(view);
-  path.log_to(*log_);
+  if (path.is_alone()) {
+    co_await path.settle();  // A resize may have stalled.
+    if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
+  }
+  path.log_to(*log_, view.group.policy);
   note_acknowledged();
   knows_last_write_ = true;
-  co_await path.settle();
+  co_await race(path.settle(), until_log_fails());
   co_await replica_.checkpoint();
   co_await begin_serving();
 }
 
+Task<> Protection::until_log_fails() { return log_->wait_until_saved(WriteId{UINT64_MAX}); }
+
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
-bool Protection::admit_differences(const VolumeView& view) {
+bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
   const bool differs = replica_.ledger.dirty().any() || replica_.path.is_alone() || view.state.size != size;
   log_awaits_copy_ = differs || view.state.phase != VolumePhase::kProtected;
   if (differs) log_->append(make_record(RecordKind::kLapse));
   if (view.state.size != size) {
     log_->append(make_resize(size));
-    replica_.ledger.mark_dirty(Range::between(view.state.size, size));
+    replica_.ledger.mark_dirty(Range::between(std::exchange(view.state.size, size), size));
   }
   admitted_ = replica_.ledger.generation();
   return differs;

@@ -13,7 +13,7 @@ class Protection {
   ~Protection();
 
   // Returns once the volume may be served. A volume that this host has protected before waits for the
-  // cluster for as long as it takes, unless the log knows that it may go on alone.
+  // cluster for as long as it takes, unless its primary is whole and the log knows that it may go on alone.
   Task<> start();
 
   // Returns why the volume can be served no longer.
@@ -39,7 +39,8 @@ class Protection {
  private:
   Task<> live();
   Task<> join();
-  bool admit_differences(const VolumeView& view);
+  bool admit_differences(VolumeView& view);
+  Task<> until_log_fails();
   Task<> stay();
   Task<> vouch();
   Task<> keep_copying();
@@ -47,6 +48,7 @@ class Protection {
   void leave();
   void fail(const Error& reason);
   void note_acknowledged();
+  bool may_start_alone() const;
   Duration patience() const;
 
   Replica& replica_;

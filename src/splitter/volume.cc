@@ -105,7 +105,10 @@ Task<> Volume::change_size(uint64_t size) {
   Note& note = replica_.ledger.note();
   note.resizing_to = size;
   co_await replica_.ledger.save();
-  if (!replica_.path.spell_in_log()) throw Error(ErrorCode::kFailed, "it cannot be resized inside a gap");
+  for (const Instant began = now(); replica_.path.is_alone(); co_await sleep_for(100ms)) {
+    if (now() - began > kHistoryPatience)
+      throw Error(ErrorCode::kUnavailable, "it cannot be resized inside a gap");
+  }
   co_await replica_.path.submit({make_resize(size)});
   co_await replica_.checkpoint();
   note.resizing_to.reset();

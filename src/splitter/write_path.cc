@@ -1,5 +1,7 @@
 #include "splitter/write_path.h"
 
+#include <ranges>
+
 #include "base/defer.h"
 
 namespace varve::splitter {
@@ -7,6 +9,10 @@ namespace {
 
 // So that the first of many large writes is acknowledged without waiting for the last.
 constexpr size_t kMaxBatchBytes = 512 * kKiB;
+
+// Once history is thinned it no longer says which bytes of a dirty range were written. A group that keeps
+// every write for less than this must expect that to happen while a host is down.
+constexpr Duration kLongOutage = 24h;
 
 Range changed_by(const Record& record) {
   return record.kind == RecordKind::kResize ? Range::between(record.length, UINT64_MAX)
@@ -36,9 +42,10 @@ Task<> WritePath::settle() {
   for (const uint64_t target = submitted_; ended_ < target;) co_await advanced_.wait();
 }
 
-void WritePath::log_to(Attachment& log) {
+void WritePath::log_to(Attachment& log, const GroupPolicy& policy) {
   if (failure_) throw Error(*failure_);
   log_ = &log;
+  history_lasts_ = policy.keep_all >= kLongOutage;
   alone_ = false;
   ++spell_;
   spell_begins_after_ = ended_;
@@ -141,8 +148,11 @@ Task<> WritePath::apply_first(size_t count) {
   }
   std::exception_ptr error;
   try {
+    if (any_alone && !ledger_.note().ahead)
+      co_await sync();  // Earlier writes are about to lose their replay.
     if (any_alone) co_await ledger_.get_ahead();
     co_await edit_primary(std::move(edits));
+    if (!could_roll_forward(count)) co_await sync();
   } catch (const Error&) {
     error = std::current_exception();
     record_failure(count);
@@ -152,6 +162,14 @@ Task<> WritePath::apply_first(size_t count) {
     queue_.pop_front();
   }
   advanced_.notify();
+}
+
+// If not, only the primary can make those changes outlast a power cut.
+bool WritePath::could_roll_forward(size_t count) const {
+  if (ledger_.may_be_ahead()) return false;
+  return history_lasts_ || std::ranges::none_of(queue_ | std::views::take(count), [&](const Change& change) {
+           return ledger_.may_be_dirty(changed_by(change.edit.record));
+         });
 }
 
 Task<> WritePath::replay(std::vector<Edit> edits) { return edit_primary(std::move(edits)); }

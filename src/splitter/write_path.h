@@ -28,12 +28,12 @@ class WritePath {
   Task<> settle();
 
   // `log` must live until unlink(). Changes that wait are appended to it.
-  void log_to(Attachment& log);
+  void log_to(Attachment& log, const GroupPolicy& policy);
 
   // Unsaved changes may or may not be in that log, so their ranges become dirty. They go on waiting.
   void unlink();
 
-  // From now until log_to(), changes are marked dirty and go to the primary alone.
+  // From now until log_to(), changes are marked dirty and go to the primary alone, durably.
   void go_alone();
 
   // Fails the changes that wait, and all later ones.
@@ -99,12 +99,14 @@ class WritePath {
   Task<> keep_applying();
   Task<> apply_first(size_t count);
   Task<> edit_primary(std::vector<Edit> edits);
+  bool could_roll_forward(size_t count) const;
   void record_failure(size_t count);
 
   Primary& primary_;
   Ledger& ledger_;
   Attachment* log_ = nullptr;
   bool alone_ = false;
+  bool history_lasts_ = false;
   std::optional<Error> failure_;
 
   std::deque<Change> queue_;  // Until they have ended. The NBD server bounds it.

@@ -44,15 +44,18 @@ Image Application::primary_content() const {
   return {content.view().begin(), content.view().end()};
 }
 
-bool Application::may_lapse() const {
-  const bool is_gap_group = estate_.gap_groups.contains(group.name);
+bool Application::may_be_distrusted() const {
   const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.harm_met_attachment ||
                                                 estate_.plan.harm == Harm::kBeyond);
   // After a crash, a file that seems to have been written long after the splitter's last note is copied
   // again.
   const bool seems_tampered = estate_.host_clock_jumped && estate_.host_restarted;
-  return in_doubt || seems_tampered ||
-         (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
+  return in_doubt || seems_tampered;
+}
+
+bool Application::may_lapse() const {
+  const bool is_gap_group = estate_.gap_groups.contains(group.name);
+  return may_be_distrusted() || (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
 }
 
 void Application::note_wait(Instant since) {
@@ -77,8 +80,9 @@ void Application::after_start() {
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
     const bool is_whole = !intersect(truth.windows_of(checksum(found), false), {{time, time}}).empty();
-    const bool has_enough =
-        lost_power_ ? truth.has_bytes_since_flushed(found) : truth.has_bytes_since_saved(found);
+    // Only when the cluster may have lost writes too can a power cut take saved ones from the primary.
+    const bool has_enough = lost_power_ && may_be_distrusted() ? truth.has_bytes_since_flushed(found)
+                                                               : truth.has_bytes_since_saved(found);
     require(may_lapse() ? has_enough : is_whole, "at {} the primary of {}/{} came back without saved writes",
             clock_text(time), group.name, plan.name);
   }

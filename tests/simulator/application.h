@@ -34,6 +34,7 @@ class Application {
   VolumeTruth truth;
 
  private:
+  bool may_be_distrusted() const;
   Task<> burst(splitter::Volume& volume);
   Task<> change(splitter::Volume& volume);
   Task<> resize(splitter::Volume& volume);

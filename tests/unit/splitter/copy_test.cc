@@ -72,6 +72,24 @@ TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
   });
 }
 
+TEST(FirstCopy, KeepsSavedWritesThroughAPowerCutThatOutlastsRetention) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        host.primary->tamper(make_write(0, estate.noise(kSize)));
+        host.options.copy_rate = 100 * kKiB;
+        co_await host.start();
+        co_await host.scribble(50);
+        const Bytes saved = host.primary->content();
+        host.power_cut();
+        co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s);
+        co_await sleep_for(5min);
+        co_await host.protect();
+        EXPECT_TRUE(host.primary->content() == saved);
+      },
+      {.keep_all = 2s, .keep = {}});
+}
+
 TEST(FirstCopy, OfAHugeEmptyVolumeIsQuickAndAHugeTrimIsOneRecord) {
   simulate([](Estate& estate) -> Task<> {
     constexpr uint64_t kTiB = 1024 * kGiB;

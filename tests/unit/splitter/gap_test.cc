@@ -69,9 +69,11 @@ TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
     const Bytes saved = estate.noise(100 * kKiB);
     co_await host.volume().write(20 * kMiB, saved);
     host.cut_off();
-    co_await host.volume().write(0, estate.noise(100 * kKiB));
+    const Bytes alone = estate.noise(100 * kKiB);
+    co_await host.volume().write(0, alone);
     host.power_cut();
     co_await host.start();
+    EXPECT_TRUE(host.primary->peek({0, alone.size()}) == alone);
     EXPECT_TRUE(host.primary->peek({20 * kMiB, saved.size()}) == saved);
     co_await host.volume().write(kMiB, estate.noise(100 * kKiB));
     co_await host.stop();
@@ -80,6 +82,37 @@ TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
     co_await host.start();
     co_await host.expect_mirrored();
     EXPECT_LT(host.primary->bytes_read, kMiB);
+  });
+}
+
+TEST(Gap, APrimaryThatMayLackSavedWritesWaitsForTheCluster) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(20);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    host.cut_off();
+    const auto heal = runtime().at(now() + 1min, [&] { estate.network.heal(); });
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+  });
+}
+
+TEST(Gap, APowerCutWhileComingBackLosesNoAcknowledgedWrite) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    for (uint64_t writes = 1; writes < 400; writes += 1 + writes / 3) {
+      host.cut_off();
+      co_await host.scribble(1);
+      estate.network.heal();
+      for (uint64_t i = 0; i < writes; ++i) co_await host.scribble(1);
+      const Bytes acknowledged = host.primary->content();
+      host.power_cut();
+      co_await host.protect();
+      EXPECT_TRUE(host.primary->content() == acknowledged);
+    }
   });
 }
 
