@@ -22,7 +22,8 @@ constexpr size_t kUsualExpansion = 4;
 constexpr size_t kUsualFrame = 4 * kMiB;
 
 // A frame is fetched if it takes at most so many bytes for each that it is likely to save.
-constexpr size_t kMaxFetchedPerShared = 16;
+constexpr size_t kMaxFetchedPerShared = 8;
+constexpr size_t kMaxFetchedIntoRoom = 64;
 
 // Only the literals can be read without the bases, so every copy becomes one whose base is gone.
 Borrowed open_literals(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
@@ -41,7 +42,7 @@ Borrowed open_literals(const Key& key, FrameId id, const FrameEntry& entry, Byte
 
 class Borrower {
  public:
-  Borrower(Bucket bucket, size_t budget) : bucket_(bucket), budget_(budget) {}
+  Borrower(Bucket bucket, size_t budget, size_t room) : bucket_(bucket), budget_(budget), room_(room) {}
 
   Task<> borrow(FrameId id, size_t shared) {
     if (spent_ >= budget_) co_return;
@@ -51,7 +52,8 @@ class Borrower {
     const FrameEntry& entry = tail->directory.frames[id.frame];
     const size_t expected =
         std::min({entry.content.length, kUsualExpansion * entry.stored.length, kUsualFrame});
-    if (spent_ >= budget_ || expected > shared * kMaxFetchedPerShared) co_return;
+    const size_t most = shared * (spent_ + expected <= room_ ? kMaxFetchedIntoRoom : kMaxFetchedPerShared);
+    if (spent_ >= budget_ || expected > most) co_return;
     spent_ += expected;
     std::optional<Bytes> stored = tail->find(entry.stored);
     if (!stored) stored = co_await fetch_range(bucket_, id.pack, entry.stored, Urgency::kData);
@@ -68,6 +70,7 @@ class Borrower {
  private:
   Bucket bucket_;
   size_t budget_;
+  size_t room_;
   size_t spent_ = 0;  // A guess, made before each fetch.
   size_t held_ = 0;
   SharedCache<PackId, PackTail> tails_{kTailMemory, [](const PackTail& tail) { return tail.bytes.size(); }};
@@ -94,11 +97,11 @@ Evidence weigh(std::span<const Hit> hits) {
   return evidence;
 }
 
-Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget) {
+Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room) {
   std::vector<std::pair<FrameId, size_t>> ranked(evidence.begin(), evidence.end());
   std::ranges::stable_sort(ranked, std::greater{}, &std::pair<FrameId, size_t>::second);
   ranked.resize(std::min(ranked.size(), kMaxFrames));
-  Borrower borrower(bucket, budget);
+  Borrower borrower(bucket, budget, room);
   const auto borrow = [&](size_t rank) -> Task<> {
     try {
       co_await borrower.borrow(ranked[rank].first, ranked[rank].second);

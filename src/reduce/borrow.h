@@ -21,8 +21,8 @@ using Evidence = std::map<FrameId, size_t>;
 Evidence weigh(std::span<const Hit> hits);
 
 // Fetches the frames that are worth it, best first, up to about `budget` bytes of memory. Leaves out those
-// that are slow, missing or damaged.
-Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget);
+// that are slow, missing or damaged. Less will do for those that fit in `room`, which is free.
+Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room);
 
 void adopt(FrameCache& cache, const Borrowed& borrowed);
 

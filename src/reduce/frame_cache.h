@@ -78,6 +78,7 @@ class FrameCache {
   void charge(CachedFrame& frame);
   bool holds(FrameId id) const { return by_id_.contains(id); }
   void forget(PackId pack);
+  size_t room() const { return capacity_ - std::min(used_, capacity_); }
 
   // Null if that frame has left the cache.
   CachedFrame* source_of(CachedFrame& frame, const Step& copy) const;

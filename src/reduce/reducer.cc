@@ -90,12 +90,13 @@ class Reducer::Pipeline {
     if (index_ == nullptr) co_return std::vector<Borrowed>();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
     Evidence evidence = weigh(co_await index_->find(std::move(hooks)));
-    while (matching_ && !evidence.empty()) co_await turn_changed_.wait();
+    if (evidence.empty()) co_return std::vector<Borrowed>();
+    while (matching_) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
       return cache_.holds(entry.first) || options_.is_condemned(entry.first.pack);
     });
     const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
-    co_return co_await borrow_frames(bucket_, std::move(evidence), budget);
+    co_return co_await borrow_frames(bucket_, std::move(evidence), budget, cache_.room());
   }
 
   Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<Borrowed> borrowed, Call& call,
