@@ -1,6 +1,8 @@
 // The reducer alone, on captured streams: ratio and CPU, without journals, timelines or a network.
 // Every write is read back and compared.
 
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
@@ -117,7 +119,10 @@ Task<> measure_all(const Options& options) {
     const Instant began = now();
     co_await shard->sampled().load();
     co_await fill(shard->sampled(), options.fill * 8000);
-    fmt::print("index: {} MB of memory, ready in {:.1f} s\n", shard->sampled().memory() / 1'000'000,
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    fmt::print("index: {} MB of tables, {} MB resident, ready in {:.1f} s\n",
+               shard->sampled().memory() / 1'000'000, usage.ru_maxrss * 1024 / 1'000'000,
                to_seconds(now() - began));
   }
   fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s\n");

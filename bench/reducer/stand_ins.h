@@ -70,11 +70,15 @@ class OneShard : public Index {
 inline Task<> fill(SampledHooks& sampled, double bytes) {
   constexpr size_t kPackSize = 64 * kMiB;
   std::mt19937_64 random(runtime().random());
-  std::vector<HookEntry> entries(kPackSize / kBytesPerSampledHook / 12 + 1);
-  const auto packs = static_cast<uint64_t>(bytes / kBytesPerSampledHook / 12) / entries.size();
-  for (uint64_t pack = 0; pack < packs; ++pack) {
-    for (HookEntry& entry : entries) entry = {random() << 10, static_cast<uint8_t>(random() % 16)};
-    co_await sampled.add({random(), 1}, entries);
+  constexpr size_t kHooksOfPack = kPackSize / kBytesPerSampledHook / 12 + 1;
+  std::vector<AddHooksRequest> packs(1000, {.entries = std::vector<HookEntry>(kHooksOfPack)});
+  const auto hooks = static_cast<uint64_t>(bytes / kBytesPerSampledHook / 12);
+  for (uint64_t added = 0; added < hooks; added += packs.size() * kHooksOfPack) {
+    for (AddHooksRequest& request : packs) {
+      request.pack = {random(), 1};
+      for (HookEntry& entry : request.entries) entry = {random() << 10, static_cast<uint8_t>(random() % 16)};
+    }
+    co_await sampled.add(packs);
   }
 }
 

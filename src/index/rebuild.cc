@@ -27,11 +27,11 @@ Task<> add_pack(SampledHooks& hooks, Bucket bucket, PackId pack, const HookFilte
     }
   }
   const auto known = co_await hooks.find(keys);
-  std::vector<HookEntry> missing;
+  AddHooksRequest missing{pack};
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (!known[i]) missing.push_back(entries[i]);
+    if (!known[i]) missing.entries.push_back(entries[i]);
   }
-  co_await hooks.add(pack, missing);
+  co_await hooks.add({&missing, 1});
 }
 
 // Runs `step` until it ends without an error.

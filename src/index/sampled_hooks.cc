@@ -111,11 +111,12 @@ Task<std::vector<std::optional<FrameId>>> SampledHooks::find(std::span<const Hoo
   co_return found;
 }
 
-Task<> SampledHooks::append(Bytes record) {
+Task<> SampledHooks::append(Bytes records) {
+  if (records.empty()) co_return;
   try {
     if (!file_) file_ = co_await disk_.open(file_name(generations_.back().number()));
-    co_await file_->write(file_end_, {record});
-    file_end_ += record.size();
+    co_await file_->write(file_end_, {records});
+    file_end_ += records.size();
     if (generations_.back().room() == 0) co_await file_->sync();
     co_await drop_oldest();
   } catch (const Error& error) {
@@ -134,25 +135,32 @@ Task<> SampledHooks::drop_oldest() {
   }
 }
 
-Task<> SampledHooks::add(PackId pack, std::span<const HookEntry> entries) {
+Task<> SampledHooks::start_generation() {
+  const uint32_t number = generations_.empty() ? 0 : generations_.back().number() + 1;
+  Generation next = co_await offload(Pool::kCompute, [&] { return Generation(number); });
+  const auto turn = co_await tables_.acquire();
+  generations_.push_back(std::move(next));
+  file_ = nullptr;
+  file_end_ = 0;
+}
+
+Task<> SampledHooks::add(std::span<const AddHooksRequest> packs) {
   const auto writing = co_await files_.acquire();
-  while (!entries.empty()) {
-    if (generations_.empty() || generations_.back().room() == 0) {
-      const uint32_t number = generations_.empty() ? 0 : generations_.back().number() + 1;
-      Generation next = co_await offload(Pool::kCompute, [&] { return Generation(number); });
+  Chain records;
+  for (const AddHooksRequest& request : packs) {
+    for (std::span entries = request.entries; !entries.empty();) {
+      if (generations_.empty() || generations_.back().room() == 0) {
+        co_await append(flatten(std::exchange(records, {})));
+        co_await start_generation();
+      }
+      const auto some = entries.first(std::min(entries.size(), generations_.back().room()));
+      entries = entries.subspan(some.size());
       const auto turn = co_await tables_.acquire();
-      generations_.push_back(std::move(next));
-      file_ = nullptr;
-      file_end_ = 0;
+      for (const HookEntry& entry : some) generations_.back().add(entry.hook, {request.pack, entry.frame});
+      records.push_back(encode_record(request.pack, some));
     }
-    const auto some = entries.first(std::min(entries.size(), generations_.back().room()));
-    entries = entries.subspan(some.size());
-    {
-      const auto turn = co_await tables_.acquire();
-      for (const HookEntry& entry : some) generations_.back().add(entry.hook, {pack, entry.frame});
-    }
-    co_await append(encode_record(pack, some));
   }
+  co_await append(flatten(records));
 }
 
 }  // namespace varve

@@ -23,14 +23,15 @@ class SampledHooks {
   // The newest entry for each.
   Task<std::vector<std::optional<FrameId>>> find(std::span<const Hook> hooks);
 
-  // A disk that fails costs only the entries' survival.
-  Task<> add(PackId pack, std::span<const HookEntry> entries);
+  // Every hook must be a sampled one. A disk that fails costs only the entries' survival.
+  Task<> add(std::span<const AddHooksRequest> packs);
 
   size_t memory() const;
 
  private:
   Task<bool> load_generation(uint32_t number, bool is_last);
-  Task<> append(Bytes record);
+  Task<> start_generation();
+  Task<> append(Bytes records);
   Task<> drop_oldest();
 
   Disk& disk_;

@@ -53,7 +53,7 @@ Task<Done> Shard::serve(AddHooksRequest request) {
   if (adding_ < kMaxWaitingAdds) {
     ++adding_;
     const Defer end([&] { --adding_; });
-    co_await sampled_.add(request.pack, request.entries);
+    co_await sampled_.add({&request, 1});
   }
   co_return Done{};
 }

@@ -21,11 +21,12 @@ class SampledHooksTest : public testing::Test {
   }
 
   static Task<> add_packs(SampledHooks& sampled, uint32_t first, uint32_t last) {
+    std::vector<AddHooksRequest> packs;
     for (uint32_t pack = first; pack < last; ++pack) {
-      std::vector<HookEntry> entries;
+      std::vector<HookEntry>& entries = packs.emplace_back(AddHooksRequest{{7, pack}}).entries;
       for (const Hook hook : hooks_of(pack)) entries.push_back({hook, static_cast<uint8_t>(entries.size())});
-      co_await sampled.add({7, pack}, entries);
     }
+    co_await sampled.add(packs);
   }
 
   static Task<size_t> count_known(SampledHooks& sampled, uint32_t first, uint32_t last) {
