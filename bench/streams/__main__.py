@@ -30,6 +30,7 @@ from lab.harness.programs import MiB, run
 STREAMS = ["pg", "pgtext", "pgcalm", "maria", "tree", "batch"]
 STRIPE = MiB
 CORES = 8
+HOST_VOLUMES = 400
 
 
 class Stream:
@@ -98,8 +99,10 @@ def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
         confine(nodes)
         for_each(stream.groups, lab.create_group)
         stream.write_images(stream.base, lab.primary)
-        host = lab.protect(*stream.sizes)
-        uris = {volume: host.uri(volume) for volume in stream.sizes}
+        volumes = list(stream.sizes)
+        hosts = [lab.protect(*volumes[i : i + HOST_VOLUMES]) for i in range(0, len(volumes), HOST_VOLUMES)]
+        uris = {volume: host.uri(volume) for host in hosts for volume in host.volumes}
+        pids = nodes + [host.pid for host in hosts]
         for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
 
         def lag() -> float:
@@ -107,7 +110,7 @@ def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
             return math.inf if seconds is None else float(seconds)
 
         def costs() -> tuple[int, float]:
-            return lab.status()["store"]["uploaded_bytes"], sum(map(cpu_seconds, [*nodes, host.pid]))
+            return lab.status()["store"]["uploaded_bytes"], sum(map(cpu_seconds, pids))
 
         middle = len(stream.writes) // 2
         halves = {"middle": stream.writes[:middle], "end": stream.writes[middle:]}
@@ -121,7 +124,7 @@ def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
             for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
         uploaded, cpu = (after - earlier for after, earlier in zip(costs(), before))
         score.add("  host writes", stream.size / seconds / MB, "MB/s")
-        score.add("  CPU of the nodes and the splitter", cpu / stream.size * 1e9, "s/GB")
+        score.add("  CPU of nodes and splitters", cpu / stream.size * 1e9, "s/GB")
         score.add("  highest lag", max(value for _, value in lags.samples), "s", most=30)
         score.add("  peak memory of a node", max(map(peak_memory, nodes)) / MB, "MB", most=2000)
         compare(lab, stream, "middle", stream.base + halves["middle"])
