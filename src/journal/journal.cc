@@ -33,9 +33,9 @@ class DiskJournal : public Journal {
     tasks_.spawn(until_failure(write_queued()));
   }
 
-  Task<> append(StreamId stream, std::vector<Record> records) override {
+  Task<> append(StreamId stream, std::vector<Record> records, Room room) override {
     throw_if_failed();
-    enqueue(stream, std::move(records));
+    enqueue(stream, std::move(records), room);
     const uint64_t ticket = entries_queued_;
     while (entries_synced_ < ticket) {
       throw_if_failed();
@@ -85,12 +85,13 @@ class DiskJournal : public Journal {
     uint64_t entries_queued;
   };
 
-  void enqueue(StreamId stream, std::vector<Record> records) {
+  void enqueue(StreamId stream, std::vector<Record> records, Room room) {
     std::vector<Entry> entries;
     entries.reserve(records.size());
     uint64_t bytes = 0;
     for (Record& record : records) bytes += entries.emplace_back(stream, std::move(record)).size();
-    if (bytes > 0 && used() + bytes > capacity()) throw Error(ErrorCode::kNoSpace, "the journal is full");
+    const uint64_t limit = capacity() + (room == Room::kEmergency ? pool_.emergency_room() : 0);
+    if (bytes > 0 && used() + bytes > limit) throw Error(ErrorCode::kNoSpace, "the journal is full");
     std::ranges::move(entries, std::back_inserter(queue_));
     queued_bytes_ += bytes;
     entries_queued_ += entries.size();

@@ -30,6 +30,9 @@ class Journal {
  public:
   static constexpr uint64_t kMinCapacity = 16 * kMiB;
 
+  // What is needed to free a full journal may take an eighth more than its capacity, if the disk has that.
+  enum class Room : uint8_t { kOrdinary, kEmergency };
+
   // Reads what `disk` holds, which may be nothing, and makes it durable. Drops a torn tail.
   static Task<std::unique_ptr<Journal>> open(Disk& disk, uint64_t capacity);
 
@@ -38,7 +41,10 @@ class Journal {
   // `records` have consecutive positions, and may also fill a hole or replace a damaged copy. They are
   // queued when the task starts, and it returns once they and all before them are synced. Cancelling it
   // does not withdraw them. Throws kNoSpace, having queued nothing, or kFailed once the disk has failed.
-  virtual Task<> append(StreamId stream, std::vector<Record> records) = 0;
+  virtual Task<> append(StreamId stream, std::vector<Record> records, Room room) = 0;
+  Task<> append(StreamId stream, std::vector<Record> records) {
+    return append(stream, std::move(records), Room::kOrdinary);
+  }
 
   // Synced and verified records from exactly `from`, in order: at least one, and then up to about
   // `max_bytes`, the end or a hole. Throws kNotFound, or kDamaged, if it cannot give the first.

@@ -35,6 +35,7 @@ class SegmentPool {
 
   // Less than was asked for while the disk is full.
   uint64_t capacity() const { return ceiling_ ? std::min(*ceiling_, capacity_) : capacity_; }
+  uint64_t emergency_room() const { return ceiling_ ? 0 : capacity_ / 8; }
 
  private:
   Pin pin(Segment& segment);

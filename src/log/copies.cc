@@ -35,8 +35,9 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   verify(opening);
   verify(request.tail);
   co_await parallel_for(2, 2, [&](size_t part) {
-    return part == 0 ? persist_missing({request.stream.group, request.tail_epoch}, std::move(request.tail))
-                     : persist(request.stream, std::move(opening));
+    return part == 0 ? persist_missing({request.stream.group, request.tail_epoch}, std::move(request.tail),
+                                       Journal::Room::kEmergency)
+                     : persist(request.stream, std::move(opening), Journal::Room::kEmergency);
   });
   const auto live = std::make_shared<Live>();
   live->committed.apply(request.snapshot);
@@ -180,15 +181,15 @@ void Copies::need_room(const std::vector<Record>& records, double limit) const {
   }
 }
 
-Task<> Copies::persist(StreamId stream, std::vector<Record> records) {
+Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Room room) {
   const auto began = syncing_since_.insert(now());
   const Defer end([&] { syncing_since_.erase(began); });
-  co_await journal_.append(stream, std::move(records));
+  co_await journal_.append(stream, std::move(records), room);
 }
 
-Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records) {
+Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room) {
   if (records.empty() || journal_.holds(stream, records.front().position, records.back().position)) co_return;
-  co_await persist(stream, std::move(records));
+  co_await persist(stream, std::move(records), room);
 }
 
 }  // namespace varve

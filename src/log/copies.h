@@ -46,8 +46,8 @@ class Copies {
 
   std::vector<StreamId> streams_of(GroupId group) const;
   void need_room(const std::vector<Record>& records, double limit) const;
-  Task<> persist(StreamId stream, std::vector<Record> records);
-  Task<> persist_missing(StreamId stream, std::vector<Record> records);
+  Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
+  Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 
   Journal& journal_;
   uint64_t life_ = runtime().random();

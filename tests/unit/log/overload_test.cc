@@ -47,6 +47,29 @@ TEST(Overload, SlowHoldsALoudGroupAtTheDrainRateAndSparesAQuietOne) {
       1, kJournalSize);
 }
 
+TEST(Overload, ALogIsLedAgainWhenNoJournalHasAByteLeft) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3);
+        TestHost host(cluster);
+        co_await host.attach();
+        co_await host.write();
+        const LogStatus before = co_await cluster.status();
+        for (const char* node : {"n1", "n2", "n3"}) {
+          Journal& journal = *cluster.machine(node).running->journal;
+          for (Position position{1}; journal.used() + 128 < journal.capacity(); ++position) {
+            const uint64_t size = std::min(kMiB, (journal.capacity() - journal.used()) / 3);
+            Record filler = make_write(0, Bytes(std::string(size, 'f')));
+            filler.position = position;
+            co_await journal.append({before.group.id, Epoch{UINT64_MAX}}, {filler});
+          }
+        }
+        cluster.kill(before.leader);
+        EXPECT_GT(co_await cluster.drain(), 0);
+      },
+      1, Journal::kMinCapacity);
+}
+
 TEST(Overload, AFullJournalStopsHostsAndStillFailsOver) {
   simulate(
       [](LogCluster& cluster) -> Task<> {
