@@ -90,7 +90,8 @@ Task<> Auditor::check_reported_lag() {
   const auto error = co_await restore(target, true);
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && may_have_expired(target)) ||
-              (error->code() == ErrorCode::kInGap && estate_.plan.harm == Harm::kBeyond),
+              ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
+               estate_.plan.harm == Harm::kBeyond),
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
 }
 

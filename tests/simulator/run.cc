@@ -50,12 +50,15 @@ class Run {
     co_await begin();
     co_await with_timeout(kLongestStorm, "undoing the faults", storm());
     spdlog::info("the faults are over");
+    Scope admitting;
+    admitting.spawn(repeat("admitting nodes", 15s, [&] { return readmit_nodes(); }));
     co_await calm_down();
     judge();
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
     if (estate_.plan.short_memory || world_.chance(0.2)) co_await collect_and_check();
     for (Machine& host : hosts_) host.kill();
     if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
+    admitting.cancel();
     for (Machine& node : estate_.nodes) node.power_cut();
     co_await audit_store();
     judge();
@@ -93,7 +96,6 @@ class Run {
     co_await Nemesis(estate_, hosts_).run();
     prober.cancel();
     co_await latecomers_.join();
-    co_await readmit_nodes();
     co_await probes.join();
   }
 
