@@ -56,8 +56,8 @@ Task<CollectReport> Collection::run() {
   co_await stock.list(needed_);
   co_await ask_open_objects();  // A node may have started since.
   ObjectSet doomed = stock.unneeded(needed_, open_);
-  Hollower hollower(parts_, live_nodes_, report_);
-  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_, settings_.upload_time);
+  Hollower hollower(parts_, live_nodes_, settings_.saved_up, report_);
+  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
   ObjectSet swept_before = condemned_before;
   for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
     swept_before.remove(pack);

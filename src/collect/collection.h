@@ -17,7 +17,7 @@ class Collection {
   struct Settings {
     bool dry_run = false;
     bool looks_inside_packs = true;  // Fetches frames to find half-dead packs, and hollows those.
-    Duration upload_time = 1h;       // The most that it spends on that.
+    Duration saved_up{};  // It may upload its allowance for this long, and in less time. Else it keeps to it.
   };
 
   // `doing` is kept up to date.

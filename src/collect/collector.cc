@@ -94,7 +94,7 @@ class NodeCollector : public Collector {
     status.trouble.clear();
     status.took = now() - began;
     if (looks_inside) {
-      status.last_look_inside = runtime().wall_time();
+      status.last_look_inside = runtime().wall_time() - status.took;
       status.looked_at_bytes = report.downloaded_bytes;
     }
     spdlog::info("collected in {}: {} listed, {} deleted, {} freed inside packs for {} of uploads",
@@ -121,7 +121,7 @@ class NodeCollector : public Collector {
     const auto last = co_await load_status();
     const bool is_news = std::exchange(last_revision_, last.revision) != last.revision;
     if (is_news) last_seen_ = now();
-    if (is_news || now() < last_seen_ + last.value.took / 2) co_return;
+    if (is_news || now() < last_seen_ + last.value.took / 4) co_return;
     co_await in_turn([&]() -> Task<> {
       if ((co_await load_status()).revision == last.revision) co_await collect_and_scrub(last.value);
     });
@@ -130,15 +130,15 @@ class NodeCollector : public Collector {
   }
 
   Task<> collect_and_scrub(CollectorStatus status) {
-    const bool looks_inside =
-        to_seconds(std::chrono::abs(runtime().wall_time() - status.last_look_inside)) >=
-        static_cast<double>(status.looked_at_bytes) / download_allowance(parts_.options);
+    const Duration since_look = std::chrono::abs(runtime().wall_time() - status.last_look_inside) + 1ms;
+    const bool looks_inside = to_seconds(since_look) * download_allowance(parts_.options) >=
+                              static_cast<double>(status.looked_at_bytes);
     std::string doing;
     std::set<PackId> suspects;
     bool met_damage = false;
     try {
-      Collection collection(parts_, cluster_,
-                            {.looks_inside_packs = looks_inside, .upload_time = 2 * usual_pause()}, doing);
+      Collection collection(parts_, cluster_, {.looks_inside_packs = looks_inside, .saved_up = since_look},
+                            doing);
       co_await run_and_note(collection, looks_inside, status);
       suspects = co_await scrub(collection.needed_packs(), status);
     } catch (const Error& error) {

@@ -13,6 +13,8 @@ constexpr uint64_t kLeastGain = 16 * kKiB;
 
 constexpr double kShareOfUplink = 0.08;
 constexpr double kShareOfDownlink = 0.3;
+constexpr Duration kMostSaved = 2h;
+constexpr double kSpendingSavings = 4;  // Times as fast.
 constexpr double kAssumedUplink = 400e6;
 constexpr double kExaminedPerUploaded = 20;
 constexpr size_t kPacksAtOnce = 16;
@@ -63,8 +65,7 @@ Task<bool> Hollower::uplink_is_full() const {
   co_return is_full;
 }
 
-Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
-                        Duration upload_time) {
+Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open) {
   std::vector<std::tuple<double, PackId, uint64_t>> candidates;
   co_await for_each_object(needed.packs(), kPacksAtOnce, [&](PackId pack) -> Task<> {
     if (needed.cells(pack) == nullptr) co_return;
@@ -85,7 +86,8 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
 
   // The dead bytes may be cheap copies, and the live ones literals. Only the frames can tell.
   std::ranges::sort(candidates);
-  double to_upload = upload_allowance(parts_.options) * to_seconds(upload_time);
+  double to_upload = upload_allowance(parts_.options) *
+                     to_seconds(saved_up_ > 0s ? std::min(saved_up_, kMostSaved) : kMostSaved);
   double to_examine = to_upload * kExaminedPerUploaded;
   co_await parallel_for(candidates.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
     const auto [share, pack, size] = candidates[index];
@@ -176,7 +178,8 @@ Task<> Hollower::hollow_one(Choice& choice, const Marks& needed) {
   if (size + kLeastGain > fetched.size() || fetched.version() >= choice.version) co_return;
 
   while (now() < next_upload_) co_await sleep_until(next_upload_);
-  next_upload_ = now() + from_seconds(static_cast<double>(size) / upload_allowance(parts_.options));
+  const double rate = upload_allowance(parts_.options) * (saved_up_ > 0s ? kSpendingSavings : 1);
+  next_upload_ = now() + from_seconds(static_cast<double>(size) / rate);
   if (co_await uplink_is_full()) co_return;
   const Instant began = now();
   choice.is_sent = true;

@@ -13,15 +13,16 @@ double download_allowance(const CollectOptions& options);
 
 class Hollower {
  public:
-  Hollower(const Collector::Parts& parts, const std::vector<Address>& nodes, CollectReport& report)
-      : parts_(parts), nodes_(nodes), report_(report) {}
+  // `saved_up` is as in Collection::Settings.
+  Hollower(const Collector::Parts& parts, const std::vector<Address>& nodes, Duration saved_up,
+           CollectReport& report)
+      : parts_(parts), nodes_(nodes), saved_up_(saved_up), report_(report) {}
 
   // Whether so little of the pack's content is in `marks` that it may pay to look inside.
   static bool is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory);
 
-  // The deadest first, and as many as its allowance can upload in `upload_time`.
-  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
-                Duration upload_time);
+  // The deadest first, and as many as its allowance permits.
+  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
   ObjectSet chosen() const;
 
   // Leaves their notes, and allots their new versions. `doomed` packs will need no more of those.
@@ -50,6 +51,7 @@ class Hollower {
 
   const Collector::Parts& parts_;
   const std::vector<Address>& nodes_;
+  Duration saved_up_;
   CollectReport& report_;
   std::vector<Choice> chosen_;
   Semaphore memory_{96 * kMiB};
