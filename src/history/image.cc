@@ -1,6 +1,7 @@
 #include "history/image.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kPage = 4096;
+constexpr uint64_t kShortestDirect = kMiB;
 
 void write_zeros(const Descriptor& file, uint64_t offset, uint64_t end) {
   static const Bytes kZeros{std::vector<uint8_t>(kMiB)};
@@ -30,6 +32,11 @@ Image::Image(const std::filesystem::path& path, uint64_t size)
     throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path.string(), file_.size(),
                 size);
   }
+  struct statx facts{};
+  if (::statx(file_.number(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 &&
+      facts.stx_dio_offset_align != 0 && facts.stx_dio_offset_align <= kPage) {
+    direct_.emplace(path, O_WRONLY | O_DIRECT);
+  }
 }
 
 void Image::write(std::span<const Filled> parts, bool is_blank) const {
@@ -38,7 +45,7 @@ void Image::write(std::span<const Filled> parts, bool is_blank) const {
   uint64_t end = 0;
   const auto append = [&](uint64_t offset, Bytes content) {
     if (content.empty()) return;
-    if (offset != end && !run.empty()) file_.write(start, std::exchange(run, {}));
+    if (offset != end && !run.empty()) write_run(start, std::exchange(run, {}));
     if (run.empty()) start = offset;
     end = offset + content.size();
     run.push_back(std::move(content));
@@ -53,11 +60,26 @@ void Image::write(std::span<const Filled> parts, bool is_blank) const {
     }
     append(spot.offset + kept, content.slice(kept));
   }
-  if (!run.empty()) file_.write(start, run);
-  // The disk begins on long runs now, so that the sync at the end finds little left.
-  if (end - start >= kMiB)
-    ::sync_file_range(file_.number(), static_cast<off_t>(start), static_cast<off_t>(end - start),
-                      SYNC_FILE_RANGE_WRITE);
+  if (!run.empty()) write_run(start, run);
+}
+
+// Writes through the cache take turns on a file, and leave the disk idle until the sync.
+void Image::write_run(uint64_t offset, const Chain& run) const {
+  const size_t size = size_of(run);
+  if (!direct_ || size < kShortestDirect) {
+    file_.write(offset, run);
+    return;
+  }
+  Buffer memory(size + kPage);
+  const size_t start = (offset - reinterpret_cast<uintptr_t>(memory.data())) % kPage;
+  uint8_t* out = memory.data() + start;
+  for (const Bytes& part : run) out = std::copy_n(part.data(), part.size(), out);
+  const Bytes whole = memory.share(start, size);
+  const size_t head = (kPage - (offset % kPage)) % kPage;
+  const size_t body = (size - head) / kPage * kPage;
+  file_.write(offset, {whole.slice(0, head)});
+  direct_->write(offset + head, {whole.slice(head, body)});
+  file_.write(offset + head + body, {whole.slice(head + body)});
 }
 
 // A device zeroes only whole sectors, and some file systems nothing at all.

@@ -22,8 +22,11 @@ class Image {
   void zero(uint64_t offset, uint64_t length) const;
 
  private:
+  void write_run(uint64_t offset, const Chain& run) const;
+
   bool is_device_;
   Descriptor file_;
+  std::optional<Descriptor> direct_;  // If the file system can go around its cache.
 };
 
 }  // namespace varve
