@@ -19,7 +19,7 @@ struct Options {
   std::string good;
   std::string bad;
   TrialOptions trial;
-  ReadingOptions reading;
+  ReadingOptions reading{.is_hurried = true};
 };
 
 Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {

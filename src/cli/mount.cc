@@ -17,7 +17,7 @@ struct Options {
   std::string folder;
   std::vector<std::string> volumes;
   std::string scratch;
-  ReadingOptions reading;
+  ReadingOptions reading{.is_hurried = true};
 };
 
 class Mounts {

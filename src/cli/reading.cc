@@ -48,6 +48,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   }
   ClusterClient& cluster = invocation.cluster();
   RelayedStore store(cluster);
+  if (options.is_hurried) co_await store.prefer_leader_of(group);
   Archive archive(
       {store, co_await cluster.call_any(BucketKeyRequest{invocation.options().summary}, kPatience)},
       options.cache);

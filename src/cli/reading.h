@@ -10,6 +10,7 @@ namespace varve::cli {
 struct ReadingOptions {
   std::string kit;
   uint64_t cache = kGiB;
+  bool is_hurried = false;  // The first read matters more than finding out what the store holds.
 };
 
 void add_reading_options(CLI::App& command, ReadingOptions& options);

@@ -17,7 +17,7 @@ struct Options {
   std::vector<std::string> fill;
   std::string state;
   bool yes = false;
-  ReadingOptions reading;
+  ReadingOptions reading{.is_hurried = true};
 };
 
 // Clients may go on after a fill has failed: all that they read and write still works.

@@ -63,4 +63,11 @@ struct ReadObjectRequest {
   Urgency urgency = Urgency::kData;
 };
 
+// The same, from what the node has uploaded lately. Nothing means only that it does not have the object.
+struct ReadRecentRequest {
+  static constexpr std::string_view kMethod = "history.read_recent";
+  using Reply = std::optional<Bytes>;
+  ReadObjectRequest read;
+};
+
 }  // namespace varve

@@ -6,9 +6,19 @@ namespace {
 // Longer than a node goes on retrying the store.
 constexpr Duration kReadPatience = 90s;
 
+constexpr Duration kLeaderPatience = 1s;
+
 Error read_only() { return {ErrorCode::kDenied, "the store can only be read through a node"}; }
 
 }  // namespace
+
+Task<> RelayedStore::prefer_leader_of(std::string group) {
+  try {
+    leader_ = (co_await cluster_.locate(std::move(group), kLeaderPatience)).leader;
+  } catch (const Error&) {
+    leader_.clear();
+  }
+}
 
 Task<std::optional<Bytes>> RelayedStore::get(std::string key, Urgency urgency) {
   return read({.key = std::move(key), .urgency = urgency});
@@ -27,7 +37,16 @@ Task<> RelayedStore::remove(std::vector<std::string> /*keys*/) { throw read_only
 Task<std::vector<ListedObject>> RelayedStore::list(std::string /*prefix*/) { throw read_only(); }
 
 Task<std::optional<Bytes>> RelayedStore::read(ReadObjectRequest request) {
-  return cluster_.call_any(std::move(request), kReadPatience, Lane::kBulk);
+  try {
+    if (!leader_.empty()) {
+      const ReadRecentRequest recent{request};
+      if (auto found = co_await cluster_.rpc().call(leader_, recent, kLeaderPatience, Lane::kBulk))
+        co_return found;
+    }
+  } catch (const Error&) {
+    leader_.clear();
+  }
+  co_return co_await cluster_.call_any(std::move(request), kReadPatience, Lane::kBulk);
 }
 
 }  // namespace varve

@@ -11,6 +11,10 @@ class RelayedStore : public ObjectStore {
  public:
   explicit RelayedStore(ClusterClient& cluster) : cluster_(cluster) {}
 
+  // Asks that group's leader first, which may still have what it uploaded. Such a read shows nothing about
+  // the store.
+  Task<> prefer_leader_of(std::string group);
+
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
   Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override;
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
@@ -24,6 +28,7 @@ class RelayedStore : public ObjectStore {
   Task<std::optional<Bytes>> read(ReadObjectRequest request);
 
   ClusterClient& cluster_;
+  Address leader_;
 };
 
 }  // namespace varve

@@ -4,6 +4,7 @@
 
 #include "catalogue/catalogue_service.h"
 #include "history/drills.h"
+#include "history/recent_uploads.h"
 #include "history/service.h"
 #include "hosts/bookmark_schedule.h"
 #include "hosts/order_desk.h"
@@ -34,8 +35,16 @@ class WiredNode : public Node {
         catalogues_(kv_, *directory_, parts.bucket, server_),
         history_(parts.bucket, cluster_, server_),
         drills_(kv_, *directory_, server_),
-        shipper_(Shipper::start(
-            {name_, kv_, *directory_, *logs_, parts.bucket, &index_, rpc_, server_, parts.ship})),
+        uploads_(parts.bucket.store, parts.ship.cache_size / 8, server_),
+        shipper_(Shipper::start({name_,
+                                 kv_,
+                                 *directory_,
+                                 *logs_,
+                                 {uploads_, parts.bucket.key},
+                                 &index_,
+                                 rpc_,
+                                 server_,
+                                 parts.ship})),
         uplink_(
             name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
             server_),
@@ -80,6 +89,7 @@ class WiredNode : public Node {
   CatalogueService catalogues_;
   HistoryService history_;
   DrillService drills_;
+  RecentUploads uploads_;
   std::unique_ptr<Shipper> shipper_;
   UplinkShare uplink_;
   OrderDesk orders_;

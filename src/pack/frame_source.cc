@@ -59,7 +59,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     std::optional<Bytes> stored = pack->find(entry.stored);
     if (!frame && !stored) {
       room = co_await bytes_in_flight_.acquire(entry.stored.length);
-      stored = co_await fetch_stored(*pack, entry);
+      stored = *co_await fetch_stored(*pack, entry);
     }
     in_use = co_await frames_in_use_.acquire();
     if (!frame) {
@@ -77,19 +77,19 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
   co_return true;
 }
 
-Task<Bytes> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {
-  co_return *co_await stored_.get({entry.content.pack, entry.stored}, [&]() -> Task<Bytes> {
+Task<std::shared_ptr<const Bytes>> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {
+  co_return co_await stored_.get({entry.content.pack, entry.stored}, [&]() -> Task<Bytes> {
     const auto request = co_await requests_.acquire();
     co_return co_await fetch_range(bucket_, entry.content.pack, entry.stored, urgency_, pack.version);
   });
 }
 
-Task<Semaphore::Permit> FrameSource::prefetch(std::span<const Piece> pieces) {
+Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
   std::vector<std::pair<PackId, std::shared_ptr<const PackTail>>> packs;
   for (const Piece& piece : pieces) {
     if (packs.empty() || packs.back().first != piece.pack) packs.emplace_back(piece.pack, nullptr);
   }
-  Semaphore::Permit permit;
+  Prefetched held;
   try {
     co_await parallel_for(packs.size(), kMaxRequests,
                           [&](size_t i) -> Task<> { packs[i].second = co_await tail(packs[i].first); });
@@ -105,14 +105,15 @@ Task<Semaphore::Permit> FrameSource::prefetch(std::span<const Piece> pieces) {
       frames.emplace_back(&known, &entry);
       bytes += entry.stored.length;
     }
-    permit = co_await bytes_ahead_.acquire(bytes);
+    held.room = co_await bytes_ahead_.acquire(bytes);
     co_await parallel_for(frames.size(), kMaxRequests, [&](size_t i) -> Task<> {
-      co_await fetch_stored(*frames[i].first, *frames[i].second);
+      auto stored = co_await fetch_stored(*frames[i].first, *frames[i].second);
+      held.frames.push_back(std::move(stored));
     });
   } catch (const PackError& error) {
     spdlog::debug("left to the read that follows: {}", error.what());
   }
-  co_return permit;
+  co_return held;
 }
 
 Task<> FrameSource::verify(PackId pack) { return verify_pack(bucket_, pack, urgency_); }

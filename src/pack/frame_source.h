@@ -3,6 +3,7 @@
 
 #include "format/recipe.h"
 #include "pack/pack_file.h"
+#include "pack/pack_reader.h"
 #include "pack/shared_cache.h"
 
 namespace varve {
@@ -19,14 +20,14 @@ class FrameSource {
   Task<> with_frame(PackRange range, Use use);
 
   // As PackReader::prefetch().
-  Task<Semaphore::Permit> prefetch(std::span<const Piece> pieces);
+  Task<Prefetched> prefetch(std::span<const Piece> pieces);
 
   Task<> verify(PackId pack);
 
  private:
   // False if the frame does not open, and `may_retry`.
   Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);
-  Task<Bytes> fetch_stored(const PackTail& pack, const FrameEntry& entry);
+  Task<std::shared_ptr<const Bytes>> fetch_stored(const PackTail& pack, const FrameEntry& entry);
 
   Bucket bucket_;
   Urgency urgency_;

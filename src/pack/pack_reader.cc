@@ -104,9 +104,7 @@ Task<std::shared_ptr<const PackDirectory>> PackReader::directory(PackId pack) {
   co_return std::shared_ptr<const PackDirectory>(tail, &tail->directory);
 }
 
-Task<Semaphore::Permit> PackReader::prefetch(std::span<const Piece> pieces) {
-  return frames_->prefetch(pieces);
-}
+Task<Prefetched> PackReader::prefetch(std::span<const Piece> pieces) { return frames_->prefetch(pieces); }
 
 Task<> PackReader::verify(PackId pack) { return frames_->verify(pack); }
 

@@ -17,6 +17,11 @@ namespace varve {
 
 class FrameSource;
 
+struct Prefetched {
+  Semaphore::Permit room;
+  std::vector<std::shared_ptr<const Bytes>> frames;
+};
+
 class PackReader {
  public:
   // It stays near `memory`, apart from what read() returns. A full restore is fastest with 1.5 GiB or more.
@@ -32,7 +37,7 @@ class PackReader {
 
   // Fetches the frames of sorted pieces, none of them zeros, without opening them. They stay in memory until
   // the result is dropped, and calls wait their turn for that memory.
-  Task<Semaphore::Permit> prefetch(std::span<const Piece> pieces);
+  Task<Prefetched> prefetch(std::span<const Piece> pieces);
 
   // For the collector: frames_of(range) gives the frames under a piece, and each names its bases. All
   // that a piece needs lies within kMaxDepth such levels. Bases further down may be gone, rightly.

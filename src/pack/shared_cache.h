@@ -62,7 +62,14 @@ class SharedCache {
   void keep(const Name& name, Shared value) {
     used_ += weigh_(*value);
     by_name_[name] = by_age_.emplace(by_age_.end(), name, std::move(value));
-    while (used_ > capacity_) erase(by_age_.front().first);
+    // Dropping a value that someone holds would free nothing.
+    for (size_t left = by_age_.size(); used_ > capacity_ && left > 0; --left) {
+      if (by_age_.front().second.use_count() > 1) {
+        by_age_.splice(by_age_.end(), by_age_, by_age_.begin());
+      } else {
+        erase(by_age_.front().first);
+      }
+    }
   }
 
   size_t capacity_;

@@ -82,6 +82,13 @@ def test_a_served_moment_is_exact_from_the_journals_and_from_the_store(shared_la
     assert from_journals.stop() == 0
 
 
+def test_a_recent_moment_is_served_from_what_its_leader_uploaded(lab):
+    _, content = protect_random(lab, "recent", 4 * MiB)
+    lab.wait("recent", "shipped")
+    lab.set_store(errors=1)
+    assert lab.serve("recent@full").client("recent/v").pread(MiB, MiB + 1) == content[MiB + 1 : 2 * MiB + 1]
+
+
 def test_block_status_shows_holes_under_and_over_the_scratch_layer(shared_lab):
     lab = shared_lab
     lab.create_group("holes")

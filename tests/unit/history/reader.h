@@ -25,6 +25,13 @@ struct TestReader {
   Source source;
 };
 
+// Estate::noise() repeats itself now and then, and a copy brings its old frame into a restore.
+inline Bytes unique_bytes(sim::World& world, size_t length) {
+  std::vector<uint8_t> bytes(length);
+  std::ranges::generate(bytes, [&] { return world.random(); });
+  return Bytes(std::move(bytes));
+}
+
 inline Task<Bytes> read_whole(Moment& moment) {
   const auto& [id, shape] = *moment.volumes().begin();
   return moment.read(id, 0, shape.size);

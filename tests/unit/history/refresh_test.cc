@@ -9,13 +9,6 @@ namespace {
 constexpr uint64_t kPage = 4 * kKiB;
 constexpr uint64_t kVolume = 256 * kPage;
 
-// Estate::noise() repeats itself now and then, and a copy would keep its old frame in the restore.
-Bytes unique_page(sim::World& world) {
-  std::vector<uint8_t> page(kPage);
-  std::ranges::generate(page, [&] { return world.random(); });
-  return Bytes(std::move(page));
-}
-
 Task<uint64_t> fetched_by_a_restore(Estate& estate, const TestHost& host) {
   co_await estate.ship();
   for (const auto& [name, machine] : estate.machines) estate.store.cut(name);  // Only the reader counts.
@@ -34,7 +27,7 @@ TEST(Refresh, ShortensTheRestoreOfAnAgedVolumeWithinItsBudget) {
     co_await host.protect();
     for (int round = 0; round < 16; ++round) {
       for (int i = 0; i < 128; ++i)
-        co_await host.make(make_write(estate.world.below(256) * kPage, unique_page(estate.world)));
+        co_await host.make(make_write(estate.world.below(256) * kPage, unique_bytes(estate.world, kPage)));
       co_await estate.ship();
     }
     EXPECT_GT(co_await fetched_by_a_restore(estate, host), 4 * kVolume);

@@ -90,5 +90,27 @@ TEST(Restore, FetchesNothingTwice) {
   });
 }
 
+TEST(Restore, KeepsWhatItFetchedAheadOfASlowTarget) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, 24 * kMiB);
+    co_await host.protect();
+    for (uint64_t at = 0; at < 24 * kMiB; at += 128 * kKiB) {
+      co_await host.make(make_write(at, unique_bytes(estate.world, 128 * kKiB)));
+      co_await estate.ship();
+    }
+    estate.machines.clear();
+    const uint64_t before = estate.store.counters().downloaded_bytes;
+    Archive archive({*estate.admin_store, {}}, 12 * kMiB);
+    Source source(archive, "g");
+    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, Latest{})});
+    MemoryTarget target(24 * kMiB);
+    co_await restore_in_small_steps(estate, *moment, target);
+    EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+    EXPECT_LT(estate.store.counters().downloaded_bytes - before,
+              24 * kMiB * 13 / 10);  // With the packs' tails.
+  };
+  simulate(body, {}, 1);
+}
+
 }  // namespace
 }  // namespace varve
