@@ -12,11 +12,6 @@ import sys
 import time
 import tomllib
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-
-import boto3
-import botocore.config
 
 from bench.common import MB, Scorecard, parser_for, scratch_lab
 from lab.harness.estate import Lab
@@ -50,42 +45,18 @@ class Restic:
         self.lab, self.image = lab, lab.primary(volume)
         self.env = lab.env | {"RESTIC_REPOSITORY": f"s3:{store['url']}/restic", "RESTIC_PASSWORD": "bench"}
         self.env |= {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"]}
-        local = lab.fresh_path("repository")
-        for command in (("init",), ("backup", self.image.name)):
-            run(
-                "restic",
-                "--no-cache",
-                "-r",
-                local,
-                *command,
-                env=self.env,
-                cwd=self.image.parent,
-                timeout=3000,
-            )
         lab.set_store(list_delay="0s")
-        endpoint, bucket = store["url"].rsplit("/", 1)
-        session = boto3.Session(store["access_key"], store["secret_key"], region_name="us-east-1")
-        client = session.client("s3", endpoint_url=endpoint, config=botocore.config.Config(proxies={}))
+        self.call("init")
+        self.call("backup", self.image.name)
 
-        def put(file: Path) -> None:
-            client.put_object(Bucket=bucket, Key=f"restic/{file.relative_to(local)}", Body=file.read_bytes())
-
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(put, filter(Path.is_file, local.rglob("*"))))
-        shutil.rmtree(local)
+    def call(self, *arguments: object, connections: int = 32) -> None:
+        options = ("--no-cache", "-o", "s3.region=us-east-1", "-o", f"s3.connections={connections}")
+        run("restic", *options, *arguments, env=self.env, cwd=self.image.parent, timeout=3000)
 
     def restore(self, connections: int) -> float:
         """With the sync at the end that Varve makes too."""
         to, start = self.lab.fresh_path("restic"), time.monotonic()
-        options = (
-            "--no-cache",
-            "--no-lock",
-            "-o",
-            "s3.region=us-east-1",
-            "-o",
-            f"s3.connections={connections}",
-        )
-        run("restic", *options, "restore", "latest", "--target", to, env=self.env, timeout=3000)
+        self.call("restore", "latest", "--no-lock", "--target", to, connections=connections)
         run("sync", to / self.image.name)
         seconds = time.monotonic() - start
         if not filecmp.cmp(to / self.image.name, self.image, shallow=False):

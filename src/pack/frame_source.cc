@@ -91,8 +91,12 @@ Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
   }
   Prefetched held;
   try {
-    co_await parallel_for(packs.size(), kMaxRequests,
-                          [&](size_t i) -> Task<> { packs[i].second = co_await tail(packs[i].first); });
+    // Calls get their room in the order in which they began, whichever has its directories first.
+    Semaphore::Permit turn;
+    co_await parallel_for(packs.size() + 1, kMaxRequests, [&](size_t i) -> Task<> {
+      if (i == 0) turn = co_await next_ahead_.acquire();
+      if (i > 0) held.cached.push_back(packs[i - 1].second = co_await tail(packs[i - 1].first));
+    });
     std::vector<std::pair<const PackTail*, const FrameEntry*>> frames;
     uint64_t bytes = 0;
     auto pack = packs.begin();
@@ -106,9 +110,10 @@ Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
       bytes += entry.stored.length;
     }
     held.room = co_await bytes_ahead_.acquire(bytes);
+    turn = {};
     co_await parallel_for(frames.size(), kMaxRequests, [&](size_t i) -> Task<> {
       auto stored = co_await fetch_stored(*frames[i].first, *frames[i].second);
-      held.frames.push_back(std::move(stored));
+      held.cached.push_back(std::move(stored));
     });
   } catch (const PackError& error) {
     spdlog::debug("left to the read that follows: {}", error.what());

@@ -39,6 +39,7 @@ class FrameSource {
   Semaphore requests_;
   Semaphore bytes_in_flight_;
   Semaphore frames_in_use_;
+  Semaphore next_ahead_{1};
   size_t most_ahead_;
   Semaphore bytes_ahead_{most_ahead_};
 };

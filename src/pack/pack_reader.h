@@ -19,7 +19,7 @@ class FrameSource;
 
 struct Prefetched {
   Semaphore::Permit room;
-  std::vector<std::shared_ptr<const Bytes>> frames;
+  std::vector<std::shared_ptr<const void>> cached;
 };
 
 class PackReader {

@@ -157,20 +157,9 @@ def test_a_drill_shows_in_status(shared_lab):
     lab.wait("drilled", "shipped")
 
     def drill(word, expect):
-        check = ("grep", "-q", word)
-        lab.varve(
-            "drill",
-            "drilled",
-            "--files",
-            "--",
-            "sh",
-            "-c",
-            '"$@" "$VARVE_IMAGES/v.img"',
-            "-",
-            *check,
-            expect=expect,
-        )
-        return next(group for group in lab.json("status")["groups"] if group["name"] == "drilled")["drill"]
+        check = f'grep -q {word} "$VARVE_IMAGES/v.img"'
+        lab.varve("drill", "drilled", "--files", "--", "sh", "-c", check, expect=expect)
+        return lab.json("status")["drills"]["drilled"]
 
     assert drill("precious", 0)["passed"]
     failed = drill("missing", 1)
