@@ -55,7 +55,8 @@ bool Application::may_be_distrusted() const {
 
 bool Application::may_lapse() const {
   const bool is_gap_group = estate_.gap_groups.contains(group.name);
-  return may_be_distrusted() || (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
+  return may_be_distrusted() ||
+         (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
 }
 
 void Application::note_wait(Instant since) {

@@ -1,0 +1,70 @@
+# A simulator of whole clusters, and what it may excuse
+
+## The problem
+
+The unit tests of each part run on a simulated world, but each plays the faults that its author thought of, against
+that part alone. We wanted the faults that nobody thought of, across parts, with a judge that shares no logic with them.
+
+## How to judge a restore
+
+These were weighed by reasoning.
+
+| Option | Against |
+| --- | --- |
+| Compare with the log's own records | A record that the log lost or reordered is lost to the judge too |
+| Compare with the primary, once writes have stopped | Checks one point, and none of those that a fault touched |
+| Give each content of a volume a window of true time, from when it was sent until the next was acknowledged | Chosen. A restore is right if the windows of all its volumes meet at the moment asked for |
+
+The windows need no knowledge of positions, epochs or gaps. With wild clocks the same test still works without the
+"moment asked for", and bookmarks keep that too.
+
+The hard part was gaps. A gap is a legal way to lose anything, so a judge that accepts every gap accepts a product
+that loses data and says so. Each seed therefore fixes in advance how much its faults may destroy, and a gap needs a
+cause. That rule catches all four planted bugs in replication: the product notices each loss by itself, records a gap,
+and restores no wrong byte. Only the gap's lack of a cause shows the bug.
+
+## What it found
+
+Every one of these had passed its own part's tests.
+
+| Bug | Effect | About one seed in |
+| --- | --- | --- |
+| A copy left out bytes that live writes covered, and counted them as copied before those were saved | After a host crash, every later point was wrong there | 20,000 |
+| A restore reopened its moment on a catalogue in which that moment had become a gap | Older bytes, and success | 1,000 |
+| A restore dropped ranges that shipping had turned into zeros | Old bytes stayed on a target that was not blank | 20 |
+| A splitter noted a resize before the primary was synced | After a power cut, saved writes were missing from the primary | 5,000 |
+| A roll-forward past retention skipped ranges that were still being copied | The same | 5,000 |
+| A splitter that was attaching waited for writes on a log that had failed | The host hung for ever | 6,000 |
+| A new shipper read on before it released, and the loss that it met waited for that release | Shipping stopped for ever | 1,500 |
+| Failovers spent a full journal's last 3% | No leader, for ever | 20,000 |
+| A late PUT brought a hollowed pack's first version back | A key was written twice | 2,000 |
+| One failed call to etcd sent a restore to the store's older catalogue | "No such bookmark" for one just made | 300 |
+| A power cut while a volume was attaching | A needless gap | 500 |
+
+The rates are rough: each is from a handful of failures, on the generator of the day.
+
+## What we got wrong
+
+- The first version restored through the simplest call, into zeroed memory, and passed 600 seeds with no wrong byte.
+  The third bug above appeared at once when it took the command's own path, into a target full of junk.
+- The judge excused a gap group's unflushed writes after a power cut, as NBD allows. Real power cuts on separate machines
+  showed that this breaks "acknowledged means saved". The product and the judge were both tightened.
+- A timeline committed before its pack took 443 seeds to catch, because every request to the fake store took about as
+  long as any other. Now 3% straggle in half of the seeds.
+- Several failures were the judge's own: it read the gaps before a lone splitter had reported one, it forgot that one
+  volume's stall sends its siblings into the gap, and it did not expect a paused node to carry out a removal late.
+- We tried putting all of etcd back a few seconds, which a rescue of a lone member can do. In 800 seeds one restored
+  wrong bytes. That rescue was removed, in favour of adopting the bucket, and the fault is not in the simulator.
+
+## Cost
+
+A seed first took 0.44 CPU s, with a flat profile: no function had over 6%. Drawing the storm's length evenly by order of
+magnitude, with fewer writes between faults and tcmalloc, brought it to 0.24 s with more faults in each.
+
+## The model of failover
+
+The first Spin model had a step for each delivery, sync and opened copy, and passed 4 million states without finishing
+even with no restart. Letting a seal choose how much had arrived, and opening all copies in one step, brought that case
+to 136,000. Each restart still multiplies the states by 13 to 70, and each epoch by about 100. Run once, beyond CI's sizes:
+three epochs with one restart (9.8 million states), and two writes with two restarts (13.3 million). Neither had an
+error. The model found no bug in the real protocol. It does show that each of five rules is needed.
