@@ -1,6 +1,9 @@
 #include "base/bytes.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Chooses AVX2 or AVX-512 at run time.
+#endif
 
 #include <algorithm>
 #include <cstring>
@@ -47,7 +50,12 @@ Bytes flatten(const Chain& chain) {
 }
 
 uint64_t checksum(ByteView content, uint64_t seed) {
-  return XXH3_64bits_withSeed(content.data(), content.size(), seed);
+  const uint64_t sum = XXH3_64bits_withSeed(content.data(), content.size(), seed);
+#ifdef __x86_64__
+  // xxHash 0.8.1 leaves the wide registers dirty, which makes SSE code after it several times slower.
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");
+#endif
+  return sum;
 }
 
 bool is_all_zero(ByteView content) {

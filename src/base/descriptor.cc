@@ -30,15 +30,19 @@ uint64_t Descriptor::size() const {
 
 Bytes Descriptor::read(uint64_t offset, size_t length) const {
   Buffer buffer(length);
+  return buffer.share(0, read_into(buffer.span(), offset));
+}
+
+size_t Descriptor::read_into(std::span<uint8_t> room, uint64_t offset) const {
   size_t done = 0;
-  while (done < length) {
+  while (done < room.size()) {
     const ssize_t count =
-        pread(number_, buffer.data() + done, length - done, static_cast<off_t>(offset + done));
+        pread(number_, room.data() + done, room.size() - done, static_cast<off_t>(offset + done));
     if (count < 0) fail("read");
     if (count == 0) break;
     done += count;
   }
-  return buffer.share(0, done);
+  return done;
 }
 
 void Descriptor::write(uint64_t offset, const Chain& content) const {

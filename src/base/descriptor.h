@@ -21,6 +21,7 @@ class Descriptor {
 
   // Shorter only at the end of the file.
   Bytes read(uint64_t offset, size_t length) const;
+  size_t read_into(std::span<uint8_t> room, uint64_t offset) const;
   void write(uint64_t offset, const Chain& content) const;
   void resize(uint64_t size) const;
 

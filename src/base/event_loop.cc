@@ -13,6 +13,7 @@
 #include "base/defer.h"
 #include "base/scope.h"
 #include "base/thread_pool.h"
+#include "base/trial.h"
 
 namespace varve {
 namespace {
@@ -24,6 +25,7 @@ constexpr int kComputeNiceness = 10;
 
 // Tasks that keep waking each other get this many rounds before sockets and timers have their turn.
 constexpr int kRoundsInTurn = 16;
+constexpr int kRoundsAfterClosing = 2;
 
 thread_local EventLoop* this_threads_loop = nullptr;
 
@@ -91,6 +93,7 @@ struct EventLoop::State {
   void turn() {
     for (int round = 0; round < kRoundsInTurn && !ready.empty(); ++round) run_all(ready);
     run_all(closing);
+    for (int round = 0; round < kRoundsAfterClosing && !ready.empty(); ++round) run_all(ready);
     turn_scheduled = false;
     if (!ready.empty() || !closing.empty()) schedule_turn();
   }
@@ -164,7 +167,13 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  state.context.run();
+  while (state.context.run_one() > 0) {
+    const Duration spin = TUNE(SPIN, 0) * 1us;
+    if (spin == 0us) continue;
+    for (Instant until = now() + spin; now() < until && !state.context.stopped();) {
+      if (state.context.poll() > 0) until = now() + spin;
+    }
+  }
   if (failure) std::rethrow_exception(failure);
 }
 

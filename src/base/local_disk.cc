@@ -10,9 +10,9 @@
 #include <map>
 #include <mutex>
 
-#include "base/descriptor.h"
+#include "base/background.h"
 #include "base/error.h"
-#include "base/sync.h"
+#include "base/local_file.h"
 
 namespace varve {
 namespace {
@@ -21,27 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kUnfinished = ".saving";
 
-// Unlike offload(), cancelling neither waits for `work` nor stops it, so `work` owns all that it uses.
-template <class Work, class Result = std::invoke_result_t<Work&>>
-Task<Result> in_background(Work work) {
-  const Promise<Result> promise;
-  Runtime& home = runtime();
-  home.submit(Pool::kBlocking, [&home, promise, work = std::move(work)]() mutable {
-    try {
-      if constexpr (std::is_void_v<Result>) {
-        std::invoke(Work(std::move(work)));
-        home.post([promise] { promise.set(); });
-      } else {
-        Result result = std::invoke(Work(std::move(work)));
-        home.post([promise, result = std::move(result)]() mutable { promise.set(std::move(result)); });
-      }
-    } catch (...) {
-      home.post([promise, error = std::current_exception()] { promise.fail(error); });
-    }
-  });
-  return promise.get();
-}
-
 void create_durably(const fs::path& directory) {
   if (access(directory.c_str(), F_OK) == 0 || directory == directory.root_path()) return;
   create_durably(directory.parent_path());
@@ -49,44 +28,6 @@ void create_durably(const fs::path& directory) {
     throw_errno("cannot create " + directory.string());
   Descriptor(directory.parent_path(), O_RDONLY).sync();
 }
-
-class LocalFile : public File {
- public:
-  explicit LocalFile(std::shared_ptr<Descriptor> file) : file_(std::move(file)), size_(file_->size()) {}
-
-  uint64_t size() const override { return size_; }
-
-  Task<Bytes> read(uint64_t offset, size_t length) override {
-    co_return co_await in_background([file = file_, offset, length] { return file->read(offset, length); });
-  }
-
-  Task<> write(uint64_t offset, Chain content) override { return put(offset, std::move(content), false); }
-  Task<> write_synced(uint64_t offset, Chain content) override {
-    return put(offset, std::move(content), true);
-  }
-
-  Task<> sync() override {
-    co_await in_background([file = file_] { file->sync(); });
-  }
-
-  Task<> resize(uint64_t size) override {
-    co_await in_background([file = file_, size] { file->resize(size); });
-    size_ = size;
-  }
-
- private:
-  Task<> put(uint64_t offset, Chain content, bool synced) {
-    const uint64_t end = offset + size_of(content);
-    co_await in_background([file = file_, offset, content = std::move(content), synced] {
-      file->write(offset, content);
-      if (synced) file->sync();
-    });
-    if (end > offset) size_ = std::max(size_, end);
-  }
-
-  std::shared_ptr<Descriptor> file_;
-  uint64_t size_;
-};
 
 }  // namespace
 

@@ -13,28 +13,35 @@ ThreadPool::~ThreadPool() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  wanted_.notify_all();
+  for (Idler& idler : idlers_) idler.wanted.notify_one();
   for (std::thread& thread : threads_) thread.join();
 }
 
 void ThreadPool::submit(std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-    if (jobs_.size() > idle_ && threads_.size() < max_threads_) threads_.emplace_back([this] { work(); });
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (!idle_.empty()) {
+    Idler& idler = *idle_.back();
+    idle_.pop_back();
+    idler.is_wanted = true;
+    lock.unlock();
+    idler.wanted.notify_one();
+  } else if (threads_.size() < max_threads_) {
+    threads_.emplace_back([this, &self = idlers_.emplace_back()] { work(self); });
   }
-  wanted_.notify_one();
 }
 
-void ThreadPool::work() {
+void ThreadPool::work(Idler& self) {
   pthread_setname_np(pthread_self(), name_.c_str());
   std::ignore = nice(niceness_);  // On Linux this affects the calling thread alone.
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_;
-    wanted_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
-    --idle_;
-    if (jobs_.empty()) return;
+  while (!jobs_.empty() || !stopping_) {
+    if (jobs_.empty()) {
+      self.is_wanted = false;
+      idle_.push_back(&self);
+      self.wanted.wait(lock, [&] { return stopping_ || self.is_wanted; });
+      continue;
+    }
     auto job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();

@@ -20,15 +20,20 @@ class ThreadPool {
   void submit(std::function<void()> job);
 
  private:
-  void work();
+  struct Idler {
+    std::condition_variable wanted;
+    bool is_wanted = false;
+  };
+
+  void work(Idler& self);
 
   const std::string name_;
   const size_t max_threads_;
   const int niceness_;
   std::mutex mutex_;
-  std::condition_variable wanted_;
   std::deque<std::function<void()>> jobs_;
-  size_t idle_ = 0;
+  std::deque<Idler> idlers_;  // One for each thread.
+  std::vector<Idler*> idle_;  // The last to rest is woken first, while its caches are warm.
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

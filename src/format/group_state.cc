@@ -200,9 +200,12 @@ void check_record(const VolumeState& volume, const Record& record) {
   require(record.kind >= RecordKind::kWrite && record.kind <= RecordKind::kDetach,
           "a splitter may not send its kind");
   if (record.kind == RecordKind::kWrite) {
-    require(record.length == record.payload.size() && record.length <= kMaxWriteSize, "its length is wrong");
+    const size_t size = record.payload.size();
+    require((record.expanded_checksum ? size < record.length : size == record.length) &&
+                record.length <= kMaxWriteSize,
+            "its length is wrong");
   } else {
-    require(record.payload.size() < kKiB, "its payload is too large");
+    require(record.payload.size() < kKiB && !record.expanded_checksum, "its payload is too large");
   }
   if (record.kind == RecordKind::kWrite || record.kind == RecordKind::kZero) {
     require(record.length > 0 && record.offset <= volume.size && record.length <= volume.size - record.offset,

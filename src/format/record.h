@@ -44,6 +44,7 @@ struct Record {
   uint64_t checksum = 0;  // Of the payload, by whoever made the record. Verified at every hop.
   Bytes payload;
   uint32_t uncommitted = 0;  // How many records before this one were uncommitted when it was made.
+  std::optional<uint64_t> expanded_checksum;  // If set, the payload is compressed: see lz4_record.h.
 
   bool changes_content() const {
     return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;
@@ -52,7 +53,14 @@ struct Record {
 
   // About what it takes in a journal or a message.
   size_t footprint() const { return payload.size() + 64; }
+  size_t expanded_footprint() const { return expanded_checksum ? length + 64 : footprint(); }
 };
+
+inline size_t footprint_of(std::span<const Record> records) {
+  size_t bytes = 0;
+  for (const Record& record : records) bytes += record.footprint();
+  return bytes;
+}
 
 struct Attach {
   std::string volume;

@@ -6,13 +6,14 @@
 #include <deque>
 
 #include "base/scope.h"
+#include "base/trial.h"
 #include "journal/segment_pool.h"
 #include "journal/stream_map.h"
 
 namespace varve::journal {
 namespace {
 
-constexpr uint64_t kMaxBatchSize = 4 * kMiB;
+constexpr uint64_t kMaxBatchSize = 2 * kMiB;
 
 // A record that does not fit goes to the next segment if that wastes at most this part of one.
 // Otherwise the segment grows.
@@ -78,6 +79,12 @@ class DiskJournal : public Journal {
   uint64_t used() const override { return pool_.sealed_bytes() + head_end_ + queued_bytes_; }
 
  private:
+  struct Batch {
+    uint64_t offset = 0;
+    std::vector<Entry> entries;
+    bool is_synced = false;
+  };
+
   // A trim also covers the records that were still queued when it came.
   struct LateTrim {
     StreamId stream;
@@ -119,22 +126,32 @@ class DiskJournal : public Journal {
 
   Task<> write_queued() {
     while (true) {
-      if (queue_.empty() && head_end_ > 0) {
+      if (is_idle() && head_end_ > 0) {
         co_await work_.wait_for(kIdleBeforeMark);
-        if (queue_.empty()) co_await write_at_end({});
+        if (is_idle()) co_await write_at(head_end_, {});
       }
-      while (queue_.empty()) co_await work_.wait();
-      co_await make_room(round_to_blocks(kBatchHeaderSize + queue_.front().size()));
-      const std::vector<Entry> batch = take_batch();
-      co_await write_at_end(batch);
-      publish(batch);
+      if (!wants_batch()) {
+        co_await work_.wait();
+        continue;
+      }
+      const uint64_t needed = round_to_blocks(kBatchHeaderSize + queue_.front().size());
+      if (!head_ || room() < needed) co_await make_room(needed);
+      tasks_.spawn(until_failure(write(take_batch())));
     }
+  }
+
+  bool is_idle() const { return queue_.empty() && writing_.empty(); }
+
+  bool wants_batch() const {
+    if (queue_.empty() || writing_.size() >= (size_t)TUNE(DEPTH, 4)) return false;
+    return writing_.size() < (size_t)TUNE(SMALLDEPTH, 2) || queued_bytes_ >= (size_t)TUNE(WORTH, 128 * kKiB);
   }
 
   uint64_t room() const { return head_->file().size() - head_end_; }
 
   Task<> make_room(uint64_t needed) {
-    if (head_ && room() < needed && room() <= pool_.segment_size() / kWastedPart) seal_head();
+    while (!writing_.empty()) co_await work_.wait();
+    if (head_ && room() <= pool_.segment_size() / kWastedPart) seal_head();
     if (!head_) head_ = co_await pool_.take_empty();
     if (room() < needed) co_await pool_.extend(*head_, head_end_ + needed);
   }
@@ -144,38 +161,46 @@ class DiskJournal : public Journal {
     head_.reset();
   }
 
-  std::vector<Entry> take_batch() {
-    std::vector<Entry> batch;
+  Batch& take_batch() {
+    Batch& batch = writing_.emplace_back(Batch{.offset = head_end_});
     uint64_t size = kBatchHeaderSize;
     do {
       size += queue_.front().size();
-      batch.push_back(std::move(queue_.front()));
+      batch.entries.push_back(std::move(queue_.front()));
       queue_.pop_front();
     } while (!queue_.empty() && size + queue_.front().size() <= std::min(room(), kMaxBatchSize));
+    queued_bytes_ -= size - kBatchHeaderSize;
+    head_end_ += round_to_blocks(size);
     return batch;
   }
 
-  Task<> write_at_end(std::span<const Entry> batch) {
+  Task<> write_at(uint64_t offset, std::span<const Entry> entries) {
     throw_if_failed();
-    return head_->file().write_synced(head_end_, build_batch(head_->info().salt, head_end_, synced_, batch));
+    return head_->file().write_synced(offset, build_batch(head_->info().salt, offset, synced_, entries));
   }
 
-  void publish(const std::vector<Entry>& batch) {
-    uint64_t offset = head_end_ + kBatchHeaderSize;
-    for (const Entry& entry : batch) {
+  // Batches may end in any order, but each counts only once all before it do.
+  Task<> write(Batch& batch) {
+    co_await write_at(batch.offset, batch.entries);
+    batch.is_synced = true;
+    for (; !writing_.empty() && writing_.front().is_synced; writing_.pop_front()) publish(writing_.front());
+    if (writing_.empty() && room() == 0) seal_head();
+    progress_.notify();
+    work_.notify();
+  }
+
+  void publish(const Batch& batch) {
+    uint64_t offset = batch.offset + kBatchHeaderSize;
+    for (const Entry& entry : batch.entries) {
       const auto& [stream, position, is_snapshot] = entry.label;
       head_->add(entry.label, {static_cast<uint32_t>(offset), static_cast<uint32_t>(entry.size())});
       if (!was_trimmed(entry.label))
         map_.add({stream, position, position, is_snapshot ? position : Position{}}, head_);
       offset += entry.size();
-      queued_bytes_ -= entry.size();
       ++entries_synced_;
     }
     std::erase_if(late_trims_, [&](const LateTrim& late) { return late.entries_queued <= entries_synced_; });
-    head_end_ = round_to_blocks(offset);
-    synced_ = {head_->info().sequence, head_end_};
-    if (room() == 0) seal_head();
-    progress_.notify();
+    synced_ = {head_->info().sequence, round_to_blocks(offset)};
   }
 
   bool was_trimmed(const Label& label) const {
@@ -208,6 +233,7 @@ class DiskJournal : public Journal {
   SyncMark synced_;
 
   std::deque<Entry> queue_;
+  std::deque<Batch> writing_;
   std::vector<LateTrim> late_trims_;
   uint64_t queued_bytes_ = 0;
   uint64_t entries_queued_ = 0;

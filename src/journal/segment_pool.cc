@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/trial.h"
 #include "journal/recovery.h"
 
 namespace varve::journal {
@@ -12,6 +13,11 @@ namespace {
 
 constexpr uint64_t kSegmentsInJournal = 32;
 constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
+constexpr uint64_t kPrimingStep = 256 * kKiB;
+
+// Bytes a second. Above it, priming would take the disk's time from hosts.
+constexpr double kCalmRate = 32e6;
+
 constexpr Duration kFullDiskRetry = 200ms;
 constexpr Duration kFullDiskMemory = 10s;
 
@@ -88,12 +94,13 @@ void SegmentPool::wake() {
 }
 
 Task<Pin> SegmentPool::take_empty() {
-  if (spare_ == nullptr) {
-    writer_waits_ = true;
-    wake();
-    while (spare_ == nullptr) co_await spare_ready_.wait();
-    writer_waits_ = false;
-  }
+  writer_waits_ = true;
+  wake();
+  while (spare_ == nullptr || priming_) co_await spare_ready_.wait();
+  writer_waits_ = false;
+  unprimed_ = 0;
+  is_calm_ = now() - std::exchange(last_taken_, now()) >
+             from_seconds(static_cast<double>(segment_size_) / kCalmRate);
   wake();
   co_return pin(*std::exchange(spare_, nullptr));
 }
@@ -142,6 +149,7 @@ Task<> SegmentPool::maintain() {
       has_work_ = true;
     }
     co_await save_next_table();
+    co_await prime_spare();
   }
 }
 
@@ -194,8 +202,24 @@ Task<> SegmentPool::prepare_spare() {
     throw;
   }
   if (was_smaller) ceiling_.reset();
+  unprimed_ = was_smaller && is_calm_ && TUNE(ZERO, 1) ? segment_size_ : 0;
   spare_ = &spare;
   spare_ready_.notify();
+}
+
+// The first write to a block also has to sync the file system's own records. So a new file is filled with
+// zeros ahead of the writer, a step at a time.
+Task<> SegmentPool::prime_spare() {
+  if (unprimed_ == 0 || writer_waits_) co_return;
+  static const Bytes zeros{std::vector<uint8_t>(kPrimingStep)};
+  const Instant began = now();
+  priming_ = true;
+  co_await spare_->file().write_synced(segment_size_ - unprimed_, {zeros});
+  priming_ = false;
+  unprimed_ -= kPrimingStep;
+  spare_ready_.notify();
+  co_await work_.wait_for(now() - began);
+  has_work_ = true;
 }
 
 Task<> SegmentPool::remove_free_file() {

@@ -46,6 +46,7 @@ class SegmentPool {
   Task<> save_manifest();
   Task<> free_unpinned();
   Task<> prepare_spare();
+  Task<> prime_spare();
   Task<> remove_free_file();
   Task<> save_next_table();
 
@@ -67,6 +68,10 @@ class SegmentPool {
   Segment* spare_ = nullptr;
   bool writer_waits_ = false;
   Signal spare_ready_;
+  uint64_t unprimed_ = 0;  // How much of the spare's end.
+  bool priming_ = false;
+  bool is_calm_ = true;
+  Instant last_taken_;
 
   std::optional<uint64_t> ceiling_;
   Instant ceiling_expires_;

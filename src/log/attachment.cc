@@ -2,7 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/defer.h"
+#include "base/offload.h"
+#include "base/trial.h"
+#include "format/lz4_record.h"
 #include "log/batch.h"
 
 namespace varve {
@@ -13,6 +18,9 @@ constexpr Duration kWriteTimeout = 8s;
 constexpr Duration kLocatePatience = 10s;
 constexpr Duration kRetryPause = 5ms;
 constexpr size_t kMaxCalls = 128;
+
+// A smaller batch goes at once: its time is in round trips, not in bytes.
+#define kWorthCompressing (size_t)TUNE(LZ, 96 * kKiB)
 
 // After this long without an answer, it looks whether the leader has moved.
 constexpr Duration kSuspicious = 200ms;
@@ -74,11 +82,17 @@ Task<> Attachment::run() {
 // Sends records until a call fails, which it throws, or another node leads, which it returns.
 Task<Location> Attachment::stream_to(Location at) {
   const Promise<Location> ended;
+  Promise<> last_sent;
+  last_sent.set();
+  const auto call = [&](std::vector<Record> batch) {
+    const Promise<> earlier = std::exchange(last_sent, {});
+    return send(at.leader, std::move(batch), {earlier, last_sent}, ended);
+  };
   Scope calls;
   calls.spawn(deliver(watch_for_successor(at), ended));
   calls.spawn([&]() -> Task<> {
     while (true) {
-      if (calls_ == 0 && unsaved_.empty()) calls.spawn(send(at.leader, {}, ended));
+      if (calls_ == 0 && unsaved_.empty()) calls.spawn(call({}));
       co_await sleep_for(kHeartbeat);
     }
   });
@@ -92,7 +106,7 @@ Task<Location> Attachment::stream_to(Location at) {
       }
       std::vector<Record> batch = batch_from(unsaved_, sent - progress_.saved);
       sent = batch.back().write;
-      calls.spawn(send(at.leader, std::move(batch), ended));
+      calls.spawn(call(std::move(batch)));
     }
   });
   co_return co_await ended.get();
@@ -110,11 +124,16 @@ Task<Location> Attachment::watch_for_successor(Location at) {
   }
 }
 
-Task<> Attachment::send(Address leader, std::vector<Record> batch, Promise<Location> ended) {
+Task<> Attachment::send(Address leader, std::vector<Record> batch, Turn turn, Promise<Location> ended) {
   if (calls_++ == 0) quiet_since_ = now();
   const Defer finish([this] {
     if (calls_-- == kMaxCalls) appended_.notify();
   });
+  if (footprint_of(batch) >= kWorthCompressing) {
+    co_await offload(Pool::kBlocking, [&] { std::ranges::for_each(batch, compress_payload); });
+  }
+  co_await turn.earlier_sent.get();
+  turn.sent.set();
   try {
     WriteRequest request{group_.id, volume_, session_, progress_.saved, std::move(batch), sessions_};
     accept(co_await cluster_.rpc().call(std::move(leader), std::move(request), kWriteTimeout, Lane::kWrites));

@@ -35,10 +35,16 @@ class Attachment {
   Task<> wait_until_saved(WriteId write);
 
  private:
+  // Batches are compressed side by side, and sent in order.
+  struct Turn {
+    Promise<> earlier_sent;
+    Promise<> sent;
+  };
+
   Task<> run();
   Task<Location> stream_to(Location at);
   Task<Location> watch_for_successor(Location at);
-  Task<> send(Address leader, std::vector<Record> batch, Promise<Location> ended);
+  Task<> send(Address leader, std::vector<Record> batch, Turn turn, Promise<Location> ended);
   void accept(const WriteReply& reply);
 
   ClusterClient& cluster_;

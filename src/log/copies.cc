@@ -19,12 +19,6 @@ void verify(const std::vector<Record>& records) {
   }
 }
 
-size_t footprint(const std::vector<Record>& records) {
-  size_t bytes = 0;
-  for (const Record& record : records) bytes += record.footprint();
-  return bytes;
-}
-
 }  // namespace
 
 Task<OpenReply> Copies::handle(OpenRequest request) {
@@ -175,7 +169,7 @@ std::vector<StreamId> Copies::streams_of(GroupId group) const {
 }
 
 void Copies::need_room(const std::vector<Record>& records, double limit) const {
-  if (static_cast<double>(journal_.used() + footprint(records)) >
+  if (static_cast<double>(journal_.used() + footprint_of(records)) >
       limit * static_cast<double>(journal_.capacity())) {
     throw Error(ErrorCode::kNoSpace, "the journal is full");
   }

@@ -1,5 +1,7 @@
 #include "log/leader.h"
 
+#include "base/offload.h"
+#include "format/lz4_record.h"
 #include "log/read_span.h"
 
 namespace varve {
@@ -26,11 +28,13 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
+  if (!next.continues) read_ahead_.clear();
   since_snapshot_ = 0;
   epoch_began_ = now();
   replicator_ = std::make_unique<Replicator>(context_, StreamId{group_.id, placement_.open.epoch},
                                              head_.position, next.lives, [this](const Record& record) {
                                                committed_.apply(record);
+                                               read_ahead_.offer(record);
                                                progress_.notify();
                                              });
   progress_.notify();
@@ -46,6 +50,7 @@ void Leader::depose() {
   deposed_ = true;
   replicator_.reset();
   write_limit_ = {};
+  read_ahead_.clear();
   tasks_.cancel();
   progress_.notify();
 }
@@ -133,13 +138,32 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
-  std::vector<Record> records = co_await read_span(context_, group_.id, *span, from, max_bytes);
+  std::vector<Record> records = read_ahead_.take(from, span->last, max_bytes);
+  if (records.empty()) records = co_await read_span(context_, group_.id, *span, from, max_bytes);
+  records = co_await expand(std::move(records), max_bytes);
   if (!records.empty()) co_return records;
 
   co_await confirm_unreleased(from);
   const std::vector<LogSpan> spans_now = committed_spans();
   if (span_reaching(spans_now, from)->nodes() == span->nodes()) co_await note_loss(from);
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
+}
+
+// Up to about `max_bytes`. A record that does not expand is as lost as one that no copy has.
+Task<std::vector<Record>> Leader::expand(std::vector<Record> records, size_t max_bytes) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < records.size() && (count == 0 || bytes < max_bytes); ++count) {
+    bytes += records[count].expanded_footprint();
+  }
+  if (!deposed_) read_ahead_.put_back(std::span(records).subspan(count));
+  records.resize(count);
+  if (std::ranges::any_of(records,
+                          [](const Record& record) { return record.expanded_checksum.has_value(); })) {
+    co_await offload(Pool::kBlocking, [&] {
+      records.erase(std::ranges::find_if_not(records, expand_payload), records.end());
+    });
+  }
+  co_return records;
 }
 
 Task<> Leader::note_loss(Position first) {
@@ -205,6 +229,7 @@ Task<> Leader::release(GroupState shipped) {
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
+  read_ahead_.forget_through(released_.position);
   if (deposed_) co_return;
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }

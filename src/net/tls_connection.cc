@@ -1,19 +1,25 @@
 #include "net/tls_connection.h"
 
 #include <netinet/tcp.h>
-#include <openssl/err.h>
 
 #include <deque>
 
 #include "base/event_loop.h"
+#include "base/offload.h"
 #include "base/scope.h"
+#include "base/trial.h"
+#include "net/tls_session.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr size_t kSocketBufferSize = 256 * kKiB;  // What one system call moves, at most.
-constexpr size_t kBytesInTurn = 512 * kKiB;       // Then other connections have theirs.
+using Need = TlsSession::Need;
+
+// From this size on, encrypting and copying take longer than a hop to another thread and back.
+#define kOffLoopSize (size_t)TUNE(OFF, 96 * kKiB)
+
+// What is sent in one go. The other direction waits that long.
+constexpr size_t kPortionSize = 512 * kKiB;
 
 // In TLS 1.3 a client ends its handshake before the server has judged it. This byte says that it passed.
 constexpr uint8_t kWelcome = 1;
@@ -37,29 +43,22 @@ class TlsConnection : public Connection {
   TlsConnection(TcpSocket socket, std::shared_ptr<const TlsContext> context, bool as_server, std::string whom)
       : socket_(std::move(socket)),
         context_(std::move(context)),
-        session_(context_->new_session(as_server)),
+        session_(*context_, socket_.native_handle(), as_server),
         whom_(std::move(whom)) {
     tune(socket_);
-    BIO* buffered = BIO_new(BIO_f_buffer());
-    BIO_set_write_buffer_size(buffered, kSocketBufferSize);
-    SSL_set_bio(session_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
-                BIO_push(buffered, BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE)));
-    SSL_set_read_ahead(session_.get(), 1);
-    SSL_set_default_read_buffer_len(session_.get(), kSocketBufferSize);
   }
 
-  Task<> shake_hands() {
-    while (SSL_do_handshake(session()) != 1) co_await ready_to_retry();
-    peer_ = TlsContext::peer_of(*session_);
+  Task<> shake_hands(bool as_server) {
+    co_await finish(0, [&] { return session_.shake_hands(); });
+    peer_ = session_.peer();
     uint8_t welcome = kWelcome;
-    if (SSL_is_server(session_.get()) != 0) {
+    if (as_server) {
       queue(Bytes::copy_of({&welcome, 1}));
     } else {
-      Filling filling{{&welcome, 1}};
-      co_await fill(filling);
+      TlsSession::Filling filling{{&welcome, 1}};
+      co_await finish(0, [&] { return session_.read(filling); });
       if (welcome != kWelcome) fail(ErrorCode::kUnavailable, "it is not a Varve node of this release");
     }
-    established_ = true;
     tasks_.spawn(send_queued());
   }
 
@@ -78,11 +77,13 @@ class TlsConnection : public Connection {
   // What has arrived stays in members, so a cancelled call loses nothing.
   Task<Bytes> receive() override {
     if (!message_) {
-      co_await fill(size_filling_);
+      while (lent_) co_await returned_.wait();
+      if (!failure_ && size_filling_.missing() > 0 && !session_.has_input()) co_await ready(Need::kReadable);
+      co_await finish(0, [&] { return session_.read(size_filling_); });
       if (size_ > kMaxMessageSize) fail(ErrorCode::kUnavailable, "it sent a message that is too large");
       message_filling_ = {message_.emplace(size_).span()};
     }
-    co_await fill(message_filling_);
+    co_await finish(message_filling_.missing(), [&] { return session_.read(message_filling_); });
     if (context_->is_revoked(peer_)) fail(ErrorCode::kUnavailable, "its certificate was revoked");
     Bytes message = message_->share();
     message_.reset();
@@ -91,30 +92,38 @@ class TlsConnection : public Connection {
   }
 
  private:
-  struct Filling {
-    std::span<uint8_t> target;
-    size_t done = 0;
-  };
-
-  // An error that other code left in this thread's queue would pass for the next call's.
-  SSL* session() const {
-    if (ERR_peek_error() != 0) ERR_clear_error();
-    return session_.get();
+  // Repeats a call of the session until it is done. `size` is how many bytes it moves.
+  template <class Call>
+  Task<> finish(size_t size, Call call) {
+    while (true) {
+      while (lent_) co_await returned_.wait();
+      if (failure_) std::rethrow_exception(failure_);
+      Need need{};
+      try {
+        need = size < kOffLoopSize ? call() : co_await lend(call);
+      } catch (const Error& error) {
+        fail(error.code(), error.what());
+      }
+      if (need == Need::kNothing) co_return;
+      co_await ready(need);
+    }
   }
 
-  Task<> fill(Filling& filling) {
-    while (filling.done < filling.target.size()) {
-      if (established_ && !failure_ && SSL_has_pending(session_.get()) == 0)
-        co_await ready(TcpSocket::wait_read);
-      if (failure_) std::rethrow_exception(failure_);
-      const auto rest = filling.target.subspan(filling.done);
-      const int result = SSL_read(session(), rest.data(), static_cast<int>(rest.size()));
-      if (result > 0) {
-        filling.done += result;
-      } else {
-        co_await ready_to_retry();
-      }
-    }
+  template <class Call>
+  Task<Need> lend(Call call) {
+    lent_ = true;
+    const Defer take_back([this] {
+      lent_ = false;
+      returned_.notify();
+    });
+    co_return co_await offload(Pool::kBlocking, call);
+  }
+
+  Task<> ready(Need need) {
+    const Promise<> promise;
+    socket_.async_wait(need == Need::kReadable ? TcpSocket::wait_read : TcpSocket::wait_write,
+                       [promise](boost::system::error_code /*the next call will tell*/) { promise.set(); });
+    return promise.get();
   }
 
   void queue(Bytes piece) {
@@ -127,84 +136,23 @@ class TlsConnection : public Connection {
   }
 
   Task<> send_queued() {
+    std::deque<Bytes> portion;
     try {
       while (true) {
-        for (size_t sent = 0; !unsent_.empty() && sent < kBytesInTurn;) {
-          const Bytes record = next_record();
-          while (SSL_write(session(), record.data(), static_cast<int>(record.size())) <= 0) {
-            co_await ready_to_retry();
-          }
-          sent += record.size();
-          unsent_bytes_ -= record.size();
+        size_t size = 0;
+        for (; !unsent_.empty() && size < kPortionSize; unsent_.pop_front()) {
+          size += portion.emplace_back(std::move(unsent_.front())).size();
         }
-        while (BIO_flush(SSL_get_wbio(session_.get())) <= 0) {
-          if (BIO_should_retry(SSL_get_wbio(session_.get())) == 0)
-            fail(ErrorCode::kUnavailable, "it was closed");
-          co_await ready(TcpSocket::wait_write);
-        }
-        if (!unsent_.empty()) {
-          co_await ready(TcpSocket::wait_write);
-          continue;
-        }
-        sender_idle_ = true;
+        co_await finish(size, [&] { return session_.write(portion); });
+        unsent_bytes_ -= size;
+        sender_idle_ = unsent_.empty();
         sender_wake_ = {};
-        co_await sender_wake_.get();
+        co_await (sender_idle_ ? sender_wake_.get() : yield());
       }
     } catch (const Error&) {
       unsent_.clear();
       unsent_bytes_ = 0;
     }
-  }
-
-  // Small pieces are gathered, since each record costs a header, a tag and a cipher's start.
-  Bytes next_record() {
-    if (unsent_.front().size() >= kRecordSize) return take_front(kRecordSize);
-    size_t size = 0;
-    while (!unsent_.empty() && size < kRecordSize) {
-      const Bytes piece = take_front(kRecordSize - size);
-      std::ranges::copy(piece.view(), gathered_.data() + size);
-      size += piece.size();
-    }
-    return gathered_.share(0, size);
-  }
-
-  Bytes take_front(size_t most) {
-    Bytes piece = std::move(unsent_.front());
-    if (piece.size() <= most) {
-      unsent_.pop_front();
-      return piece;
-    }
-    unsent_.front() = piece.slice(most);
-    return piece.slice(0, most);
-  }
-
-  Task<> ready(TcpSocket::wait_type wait) {
-    const Promise<> promise;
-    socket_.async_wait(wait,
-                       [promise](boost::system::error_code /*the next call will tell*/) { promise.set(); });
-    co_await promise.get();
-    if (failure_) std::rethrow_exception(failure_);
-  }
-
-  // Waits for what an unfinished call of OpenSSL needs, or throws why it failed.
-  Task<> ready_to_retry() {
-    const int need = SSL_get_error(session_.get(), -1);
-    if (need == SSL_ERROR_WANT_READ) return ready(TcpSocket::wait_read);
-    if (need == SSL_ERROR_WANT_WRITE) return ready(TcpSocket::wait_write);
-    const uint64_t error = ERR_peek_last_error();
-    ERR_clear_error();
-    if (const auto verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
-      fail(ErrorCode::kDenied,
-           fmt::format("we refuse its certificate: {}", X509_verify_cert_error_string(verdict)));
-    }
-    const char* reason = ERR_reason_error_string(error);
-    if (reason == nullptr || ERR_GET_REASON(error) == SSL_R_UNEXPECTED_EOF_WHILE_READING) {
-      fail(ErrorCode::kUnavailable, "it was closed");
-    }
-    if (!established_ && ERR_GET_REASON(error) > SSL_AD_REASON_OFFSET && ERR_GET_LIB(error) == ERR_LIB_SSL) {
-      fail(ErrorCode::kDenied, fmt::format("it refuses our certificate: {}", reason));
-    }
-    fail(ErrorCode::kUnavailable, reason);
   }
 
   void note_failure(ErrorCode code, std::string_view why) {
@@ -221,20 +169,20 @@ class TlsConnection : public Connection {
 
   TcpSocket socket_;
   std::shared_ptr<const TlsContext> context_;
-  SslPtr session_;
+  TlsSession session_;
+  bool lent_ = false;  // Another thread has the session.
+  Signal returned_;
   std::string whom_;
   Peer peer_;
-  bool established_ = false;
   std::exception_ptr failure_;
 
   uint32_t size_ = 0;
-  Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};
+  TlsSession::Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};
   std::optional<Buffer> message_;
-  Filling message_filling_;
+  TlsSession::Filling message_filling_;
 
   std::deque<Bytes> unsent_;
   size_t unsent_bytes_ = 0;
-  Buffer gathered_{kRecordSize};
   bool sender_idle_ = false;
   Promise<> sender_wake_;
   Scope tasks_;
@@ -246,7 +194,7 @@ Task<std::unique_ptr<Connection>> secure(TcpSocket socket, std::shared_ptr<const
                                          bool as_server, std::string whom) {
   auto connection =
       std::make_unique<TlsConnection>(std::move(socket), std::move(context), as_server, std::move(whom));
-  co_await connection->shake_hands();
+  co_await connection->shake_hands(as_server);
   co_return connection;
 }
 

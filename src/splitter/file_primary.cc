@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "base/offload.h"
+#include "base/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -20,6 +21,9 @@ constexpr uint64_t kPage = 4 * kKiB;
 // the loop, and writes leave it for a while as soon as one is held up there.
 constexpr size_t kMaxReadOnLoop = kMiB;
 constexpr size_t kMaxWriteOnLoop = 64 * kKiB;
+constexpr uint64_t kLeastWriteBack = 256 * kKiB;
+constexpr uint64_t kMostWriteBack = 16 * kMiB;
+constexpr Duration kLongestWriteBack = 2s;
 constexpr Duration kHeldUp = 1ms;
 constexpr Duration kTimeOffLoop = 1s;
 
@@ -58,6 +62,8 @@ class FilePrimary : public Primary {
     identity_ = is_device_ ? device_identity(facts)
                            : fmt::format("file {} {}", facts.stx_ino, born.time_since_epoch().count());
     size_ = real_size();
+    // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
+    if (TUNE(RANDOM, 1)) ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   std::string identity() const override { return identity_; }
@@ -111,6 +117,7 @@ class FilePrimary : public Primary {
 
   Task<> sync(bool with_stamp) override {
     return offload(Pool::kBlocking, [this, with_stamp] {
+      if (with_stamp && TUNE(TRICKLE, 1)) write_back_gently();
       // The kernel reports lost pages only once, and that call may have been cancelled.
       if (sync_errno_ == 0 && (with_stamp ? ::fsync : ::fdatasync)(file_.number()) != 0) sync_errno_ = errno;
       errno = sync_errno_;
@@ -133,6 +140,24 @@ class FilePrimary : public Primary {
   }
 
  private:
+  // No host waits for a checkpoint. Sending all dirty pages at once would fill the disk's queue, ahead of the
+  // requests that hosts do wait for. So they go in steps of about a millisecond.
+  void write_back_gently() {
+    const Instant began = Instant::clock::now();
+    uint64_t step = kLeastWriteBack;
+    for (uint64_t at = 0; at < size_ && sync_errno_ == 0;) {
+      const Instant step_began = Instant::clock::now();
+      if (step_began - began > kLongestWriteBack) return;
+      if (::sync_file_range(file_.number(), static_cast<off_t>(at), static_cast<off_t>(step),
+                            SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
+        sync_errno_ = errno;
+      }
+      at += step;
+      step = std::clamp(Instant::clock::now() - step_began < 1ms ? step * 2 : step / 4, kLeastWriteBack,
+                        kMostWriteBack);
+    }
+  }
+
   // A write to part of a page may have to read it first.
   static bool is_light(const std::vector<Edit>& edits) {
     size_t bytes = 0;

@@ -10,9 +10,10 @@ constexpr uint64_t kSector = 512;
 void put(SimDisk::Content& file, uint64_t offset, ByteView content) {
   if (content.empty()) return;
   const uint64_t end = offset + content.size();
+  file.size = std::max(file.size, end);
+  if (offset >= file.bytes.size() && is_all_zero(content)) return;
   if (file.bytes.size() < end) file.bytes.resize(end);
   std::ranges::copy(content, file.bytes.data() + offset);
-  file.size = std::max(file.size, end);
 }
 
 Bytes get(const SimDisk::Content& file, uint64_t offset, uint64_t length) {
@@ -54,7 +55,20 @@ class SimDisk::Handle : public File {
   Task<> resize(uint64_t size) override { co_await change(size, std::nullopt, size); }
 
   Task<> sync() override {
-    const Instant began = now();
+    return sync_where([began = now()](const Change& change) { return change.ends <= began; });
+  }
+
+  Task<> write_synced(uint64_t offset, Chain content) override {
+    const uint64_t end = offset + size_of(content);
+    co_await write(offset, std::move(content));
+    co_await sync_where([&, began = now()](const Change& change) {
+      if (change.ends > began) return false;
+      return !change.content || (change.offset < end && offset < change.offset + change.content->size());
+    });
+  }
+
+ private:
+  Task<> sync_where(std::function<bool(const Change&)> covers) {
     co_await sleep_for(disk_.sync_time());
     check_power();
     ++disk_.syncs_;
@@ -63,13 +77,12 @@ class SimDisk::Handle : public File {
       sync_failed_ = true;
     }
     if (sync_failed_) throw Error(ErrorCode::kFailed, "cannot sync: Input/output error");
-    std::erase_if(inode_->unsynced, [&](const Change& change) {
-      if (change.ends <= began) sim::apply(inode_->durable, change.offset, change.content);
-      return change.ends <= began;
-    });
+    for (const Change& change : inode_->unsynced) {
+      if (covers(change)) sim::apply(inode_->durable, change.offset, change.content);
+    }
+    std::erase_if(inode_->unsynced, covers);
   }
 
- private:
   Task<> change(uint64_t offset, std::optional<Bytes> content, uint64_t end) {
     check_power();
     disk_.claim_space(size(), end);

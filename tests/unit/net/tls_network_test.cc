@@ -86,7 +86,7 @@ TEST_F(Tls, CarriesMessagesOfEverySizeInOrderBothWaysAtOnce) {
       for (const size_t size : sizes)
         EXPECT_TRUE(co_await (side == 0 ? near : far)->receive() == pattern(size));
     });
-    EXPECT_EQ(near->unsent_bytes(), 0U);
+    while (near->unsent_bytes() > 0) co_await sleep_for(1ms);
   });
 }
 

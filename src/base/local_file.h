@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/descriptor.h"
+#include "base/disk.h"
+#include "base/time.h"
+
+namespace varve {
+
+// A file of a LocalDisk. Once whole blocks of it have been given to write_synced(), such writes and all
+// reads bypass the page cache, if the file system allows that.
+class LocalFile : public File {
+ public:
+  explicit LocalFile(std::shared_ptr<Descriptor> file) : file_(std::move(file)), size_(file_->size()) {}
+
+  uint64_t size() const override { return size_; }
+  Task<Bytes> read(uint64_t offset, size_t length) override;
+  Task<> write(uint64_t offset, Chain content) override;
+  Task<> write_synced(uint64_t offset, Chain content) override;
+  Task<> sync() override;
+  Task<> resize(uint64_t size) override;
+
+ private:
+  bool open_direct();
+  Task<> write_cached(uint64_t offset, Chain content, bool synced);
+  Task<> write_direct(uint64_t offset, Chain content, size_t size);
+
+  std::shared_ptr<Descriptor> file_;
+  std::optional<std::shared_ptr<Descriptor>> direct_;  // Null if it is not allowed.
+  uint64_t size_;
+  size_t writing_ = 0;
+  size_t lone_writes_ = 0;  // In a row.
+  Instant last_write_ended_;
+};
+
+}  // namespace varve
