@@ -13,7 +13,6 @@
 #include "base/defer.h"
 #include "base/scope.h"
 #include "base/thread_pool.h"
-#include "base/trial.h"
 
 namespace varve {
 namespace {
@@ -167,13 +166,7 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  while (state.context.run_one() > 0) {
-    const Duration spin = TUNE(SPIN, 0) * 1us;
-    if (spin == 0us) continue;
-    for (Instant until = now() + spin; now() < until && !state.context.stopped();) {
-      if (state.context.poll() > 0) until = now() + spin;
-    }
-  }
+  state.context.run();
   if (failure) std::rethrow_exception(failure);
 }
 

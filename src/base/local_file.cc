@@ -5,9 +5,8 @@
 #include "base/aligned.h"
 #include "base/background.h"
 #include "base/defer.h"
+#include "base/error.h"
 #include "base/event_loop.h"
-#include "base/ring.h"
-#include "base/trial.h"
 
 namespace varve {
 namespace {
@@ -17,7 +16,7 @@ namespace {
 constexpr size_t kMaxLoneSize = 32 * kKiB;
 constexpr Duration kLeastRest = 30us;
 constexpr Duration kMaxLoneTime = 2ms;
-#define kLoneWritesForLoop (size_t)TUNE(LONE, 16)
+constexpr size_t kLoneWritesForLoop = 16;
 
 // Messages that this turn has queued leave first: their way is longer.
 Task<> end_of_turn() {
@@ -29,7 +28,7 @@ Task<> end_of_turn() {
 }  // namespace
 
 Task<Bytes> LocalFile::read(uint64_t offset, size_t length) {
-  if (direct_ && *direct_ && TUNE(DREAD, 1)) {
+  if (direct_ && *direct_) {
     co_return co_await in_background(
         [file = *direct_, offset, length] { return read_aligned(*file, offset, length); });
   }
@@ -42,7 +41,7 @@ Task<> LocalFile::write(uint64_t offset, Chain content) {
 
 Task<> LocalFile::write_synced(uint64_t offset, Chain content) {
   const size_t size = size_of(content);
-  if ((offset | size) % kDirectAlignment == 0 && offset + size <= size_ && TUNE(IO, 1) && open_direct()) {
+  if ((offset | size) % kDirectAlignment == 0 && offset + size <= size_ && open_direct()) {
     return write_direct(offset, std::move(content), size);
   }
   return write_cached(offset, std::move(content), true);
@@ -89,12 +88,6 @@ Task<> LocalFile::write_direct(uint64_t offset, Chain content, size_t size) {
   co_await end_of_turn();
   auto write = [file = *direct_, offset, content] { file->write(offset, {aligned_copy(content)}); };
   if (lone_writes_ >= kLoneWritesForLoop) co_return write();
-  if (size <= (size_t)TUNE(RING, 0)) {
-    static Ring* ring = new Ring;
-    if (co_await ring->write((*direct_)->number(), offset, aligned_copy(content)) != (int)size)
-      throw Error(ErrorCode::kFailed, "cannot write");
-    co_return;
-  }
   co_await in_background(std::move(write));
 }
 

@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "base/scope.h"
-#include "base/trial.h"
 #include "journal/segment_pool.h"
 #include "journal/stream_map.h"
 
@@ -14,6 +13,11 @@ namespace varve::journal {
 namespace {
 
 constexpr uint64_t kMaxBatchSize = 2 * kMiB;
+
+// A second batch in flight spares a record the wait for another's sync. More pay only when they are large.
+constexpr size_t kSmallBatchesInFlight = 2;
+constexpr size_t kMaxBatchesInFlight = 4;
+constexpr uint64_t kSmallBatchSize = 128 * kKiB;
 
 // A record that does not fit goes to the next segment if that wastes at most this part of one.
 // Otherwise the segment grows.
@@ -143,8 +147,8 @@ class DiskJournal : public Journal {
   bool is_idle() const { return queue_.empty() && writing_.empty(); }
 
   bool wants_batch() const {
-    if (queue_.empty() || writing_.size() >= (size_t)TUNE(DEPTH, 4)) return false;
-    return writing_.size() < (size_t)TUNE(SMALLDEPTH, 2) || queued_bytes_ >= (size_t)TUNE(WORTH, 128 * kKiB);
+    if (queue_.empty() || writing_.size() >= kMaxBatchesInFlight) return false;
+    return writing_.size() < kSmallBatchesInFlight || queued_bytes_ >= kSmallBatchSize;
   }
 
   uint64_t room() const { return head_->file().size() - head_end_; }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/trial.h"
 #include "journal/recovery.h"
 
 namespace varve::journal {
@@ -202,7 +201,7 @@ Task<> SegmentPool::prepare_spare() {
     throw;
   }
   if (was_smaller) ceiling_.reset();
-  unprimed_ = was_smaller && is_calm_ && TUNE(ZERO, 1) ? segment_size_ : 0;
+  unprimed_ = was_smaller && is_calm_ ? segment_size_ : 0;
   spare_ = &spare;
   spare_ready_.notify();
 }

@@ -6,7 +6,6 @@
 
 #include "base/defer.h"
 #include "base/offload.h"
-#include "base/trial.h"
 #include "format/lz4_record.h"
 #include "log/batch.h"
 
@@ -20,7 +19,7 @@ constexpr Duration kRetryPause = 5ms;
 constexpr size_t kMaxCalls = 128;
 
 // A smaller batch goes at once: its time is in round trips, not in bytes.
-#define kWorthCompressing (size_t)TUNE(LZ, 96 * kKiB)
+constexpr size_t kWorthCompressing = 96 * kKiB;
 
 // After this long without an answer, it looks whether the leader has moved.
 constexpr Duration kSuspicious = 200ms;

@@ -1,11 +1,9 @@
 // The parts of a node that all of its logs share.
 #pragma once
 
-#include "base/trial.h"
 #include "log/cluster_clock.h"
 #include "log/copies.h"
 #include "log/peers.h"
-#include "log/read_ahead.h"
 
 namespace varve {
 
@@ -18,7 +16,6 @@ struct LogContext {
   Copies copies{journal};
   Peers peers{directory, rpc};
   ClusterClock clock{self, directory, rpc};
-  ReadAheadBudget read_ahead{std::min<uint64_t>(TUNE(CACHE, 128) * kMiB, journal.capacity() / 8)};
 
   // Sends a request of peer_messages.h to a node, which may be this one.
   template <class Request>

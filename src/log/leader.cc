@@ -28,13 +28,12 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
-  if (!next.continues) read_ahead_.clear();
+  read_ahead_.clear();
   since_snapshot_ = 0;
   epoch_began_ = now();
   replicator_ = std::make_unique<Replicator>(context_, StreamId{group_.id, placement_.open.epoch},
                                              head_.position, next.lives, [this](const Record& record) {
                                                committed_.apply(record);
-                                               read_ahead_.offer(record);
                                                progress_.notify();
                                              });
   progress_.notify();
@@ -138,9 +137,12 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
-  std::vector<Record> records = read_ahead_.take(from, span->last, max_bytes);
-  if (records.empty()) records = co_await read_span(context_, group_.id, *span, from, max_bytes);
-  records = co_await expand(std::move(records), max_bytes);
+  if (read_ahead_.empty() || read_ahead_.front().position != from) {
+    std::vector<Record> stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
+    read_ahead_.assign(std::make_move_iterator(stored.begin()), std::make_move_iterator(stored.end()));
+  }
+  std::erase_if(read_ahead_, [&](const Record& record) { return record.position > span->last; });
+  std::vector<Record> records = co_await take_read_ahead(max_bytes);
   if (!records.empty()) co_return records;
 
   co_await confirm_unreleased(from);
@@ -150,13 +152,11 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
 }
 
 // Up to about `max_bytes`. A record that does not expand is as lost as one that no copy has.
-Task<std::vector<Record>> Leader::expand(std::vector<Record> records, size_t max_bytes) {
-  size_t count = 0;
-  for (size_t bytes = 0; count < records.size() && (count == 0 || bytes < max_bytes); ++count) {
-    bytes += records[count].expanded_footprint();
+Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
+  std::vector<Record> records;
+  for (size_t bytes = 0; !read_ahead_.empty() && (bytes == 0 || bytes < max_bytes); read_ahead_.pop_front()) {
+    bytes += records.emplace_back(std::move(read_ahead_.front())).expanded_footprint();
   }
-  if (!deposed_) read_ahead_.put_back(std::span(records).subspan(count));
-  records.resize(count);
   if (std::ranges::any_of(records,
                           [](const Record& record) { return record.expanded_checksum.has_value(); })) {
     co_await offload(Pool::kBlocking, [&] {
@@ -229,7 +229,6 @@ Task<> Leader::release(GroupState shipped) {
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
-  read_ahead_.forget_through(released_.position);
   if (deposed_) co_return;
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }

@@ -60,7 +60,7 @@ class Leader : public GroupLog {
   void require_unreleased(Position position) const;
   Task<> confirm_unreleased(Position position);
   std::vector<LogSpan> committed_spans() const;
-  Task<std::vector<Record>> expand(std::vector<Record> records, size_t max_bytes);
+  Task<std::vector<Record>> take_read_ahead(size_t max_bytes);
   Task<> note_loss(Position first);
   Task<> send_trim(NodeName node);
 
@@ -71,7 +71,7 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
-  ReadAhead read_ahead_{context_.read_ahead};
+  std::deque<Record> read_ahead_;  // Read from a journal, and not yet expanded.
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;

@@ -7,7 +7,6 @@
 #include "base/event_loop.h"
 #include "base/offload.h"
 #include "base/scope.h"
-#include "base/trial.h"
 #include "net/tls_session.h"
 
 namespace varve {
@@ -16,7 +15,7 @@ namespace {
 using Need = TlsSession::Need;
 
 // From this size on, encrypting and copying take longer than a hop to another thread and back.
-#define kOffLoopSize (size_t)TUNE(OFF, 96 * kKiB)
+constexpr size_t kOffLoopSize = 96 * kKiB;
 
 // What is sent in one go. The other direction waits that long.
 constexpr size_t kPortionSize = 512 * kKiB;

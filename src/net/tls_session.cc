@@ -26,7 +26,6 @@ Bytes take_front(std::deque<Bytes>& pieces, size_t most) {
 
 }  // namespace
 
-// Not OpenSSL's own read-ahead, which moves all that is left in its buffer for every record.
 TlsSession::TlsSession(const TlsContext& context, int socket, bool as_server)
     : ssl_(context.new_session(as_server)), gathered_(kRecordSize) {
   BIO* input = BIO_push(BIO_new(BIO_f_buffer()), BIO_new_socket(socket, BIO_NOCLOSE));

@@ -10,7 +10,6 @@
 
 #include "base/descriptor.h"
 #include "base/offload.h"
-#include "base/trial.h"
 
 namespace varve::splitter {
 namespace {
@@ -63,7 +62,7 @@ class FilePrimary : public Primary {
                            : fmt::format("file {} {}", facts.stx_ino, born.time_since_epoch().count());
     size_ = real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
-    if (TUNE(RANDOM, 1)) ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_RANDOM);
+    ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   std::string identity() const override { return identity_; }
@@ -117,7 +116,7 @@ class FilePrimary : public Primary {
 
   Task<> sync(bool with_stamp) override {
     return offload(Pool::kBlocking, [this, with_stamp] {
-      if (with_stamp && TUNE(TRICKLE, 1)) write_back_gently();
+      if (with_stamp) write_back_gently();
       // The kernel reports lost pages only once, and that call may have been cancelled.
       if (sync_errno_ == 0 && (with_stamp ? ::fsync : ::fdatasync)(file_.number()) != 0) sync_errno_ = errno;
       errno = sync_errno_;
