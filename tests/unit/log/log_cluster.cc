@@ -67,9 +67,13 @@ Task<LogStatus> LogCluster::status(std::string group) {
 }
 
 Task<std::shared_ptr<GroupLog>> LogCluster::log(std::string group) {
-  const LogStatus current =
-      co_await admin.call_leader(std::move(group), LogStatusRequest{.quick = true}, 20s);
-  co_return machine(current.leader).running->logs->find(current.group.id);
+  // A quick answer may come from a leader that is just being replaced.
+  while (true) {
+    const LogStatus current = co_await admin.call_leader(group, LogStatusRequest{.quick = true}, 20s);
+    for (const auto& led : machine(current.leader).running->logs->all()) {
+      if (led->group().id == current.group.id) co_return led;
+    }
+  }
 }
 
 Task<std::vector<Record>> LogCluster::read_all() {
