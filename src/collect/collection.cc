@@ -27,7 +27,7 @@ Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Se
       settings_(settings),
       doing_(doing),
       condemned_(parts.kv),
-      frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground),
+      frames_(parts.bucket, parts.options.read_memory, Urgency::kData),
       needed_(parts.options.mark_memory, seed_) {}
 
 Task<CollectReport> Collection::run() {

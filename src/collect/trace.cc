@@ -6,7 +6,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kPacksAtOnce = 32;
+constexpr size_t kPacksAtOnce = 128;
 
 class Tracer {
  public:
