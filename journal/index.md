@@ -1,0 +1,42 @@
+# An index of frames, sampled and in memory
+
+## The problem
+
+Thirty days of the customer's history are 117 billion chunks of 8 KB: 78 TB for each of twelve nodes. The index must fit 6 GB a
+node, and seldom read the disk. We started from Lillibridge et al., *Sparse Indexing* (FAST 2009): keep a sample of hooks, and
+let a hit load its neighbours. Since [matches are compared byte by byte](reduction.md), what a hit loads is the frame itself.
+There are no fingerprint tables to store, and the pack lists eight bytes for each 304 KiB.
+
+## Dense, sampled, or both
+
+With the default cache the six streams never need the index, and every option gives the same ratio. So we made them need it.
+Figures are geometric means at effort 4.
+
+| Index | Cache of 256 MiB | Cache emptied after the first copy | Memory for 78 TB | Disk reads |
+| --- | --- | --- | --- | --- |
+| None | 16.65 | 14.23 | | |
+| Dense: a hook for each 38 KiB | 18.73 | 20.94 | 21 GB, by scaling | none |
+| Sampled: one for each 304 KiB | 18.23 | 20.47 | 2.7 GB | none |
+| Dense on disk (not built) | as dense | as dense | 2.5 GB of Bloom filter | one for each hit, and compaction |
+
+Sampling costs 2.7% and 2.3%. Its worst stream is `pgtext` with the small cache, at 15% more bytes. We keep both by age: the
+dense table is 32 MB, and finds duplicates of a few tens of KiB between nodes while they are recent.
+
+Each generation is an open hash table with a log of its additions. Nothing is ever merged or rewritten, a restart replays the
+logs, and the limit on memory drops a whole generation. A lookup probes every generation, but only for one hook in eight.
+
+## Borrowing too much
+
+The first rule fetched any frame whose stored size was under eight times the bytes that it seemed to share. With a small
+cache that made `pg` worse than no index at all (19.3 against 21.6, at level 1): frames that shared little pushed out frames
+that shared much. One stricter rule for all cases made an empty cache fill too slowly, so that the dense index lost to the sampled
+one on `pgtext` (18.1 against 26.4). The rule now depends on whether the cache has room. With 256 MiB the index still loses 2
+to 5% on two database streams, and gains 45 to 50% on the two file streams.
+
+## The same data on several nodes at once
+
+A patch that reaches 400 hosts reaches every node before any has committed it. Routing data to a node by its hash would fix that,
+and send nearly every byte over the LAN once more (reasoned). Instead a lookup claims the sampled hooks that it misses. A node
+that meets an earlier claim on a sixteenth of its batch waits for that pack. Claims are ordered by time and node, so no two nodes
+wait for each other. In the simulator three nodes upload one patch 1.0 times. A wait that ends in nothing stops all waiting for a
+minute, so a node that has died or a store that is down delays the others once.

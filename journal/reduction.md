@@ -1,0 +1,85 @@
+# Differences from anything similar, instead of chunks
+
+## The problem
+
+On real block streams, dedup by chunks gives at most 2:1, and restic reaches a geometric mean of 5.1. The plan was
+content-defined chunks, cryptographic fingerprints, and deltas against a block's last version, estimated at 8.8 on other
+captures. The goal was twice restic.
+
+Two things were wrong with that plan before any code was written. A fingerprint table has to be uploaded and trusted, and at
+13:1 a 16-byte fingerprint is 5% of a stored 4 KiB chunk. And a database writes the same page in several places: in its log
+as a shifted image, in a doublewrite buffer, and at home. Addresses find only the last of these.
+
+## Options
+
+Ratios are of the reducer alone, on the six streams, with batches of 64 MiB, a cache of 768 MiB and zstd level 3. The rows
+from the prototype include an estimate of the timeline's bytes.
+
+| Option | pg | pgtext | pgcalm | maria | tree | batch | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| restic, for comparison | 11.3 | 4.5 | 10.2 | 2.6 | 3.9 | 3.6 | 5.1 |
+| Deltas by address only | 18.1 | 6.9 | 14.3 | 4.3 | 4.3 | 3.8 | 7.1 |
+| Deltas by anchors only | 35.5 | 36.1 | 43.9 | 37.4 | 8.7 | 7.6 | 22.8 |
+| **Both** | 39.4 | 39.1 | 50.3 | 38.1 | 8.7 | 7.6 | **24.1** |
+
+BASELINE
+
+Comparing bytes needs the old bytes, which seemed the price. It turned out to remove the fingerprints, their tables, and all
+trust in the index. The price is downlink, when the old bytes are not in the cache.
+
+**Where the base comes from.** The first row of deltas is what an old block from the splitter could give while the cache is
+warm, so we did not build that source. It would also read the primary before each write, and double what crosses the LAN. It
+would help where the cache is cold, which we have not measured.
+
+**The cache decides.** Half of these ratios come from the first copy still being in memory. That is true of a hot database
+and not of a cold one:
+
+| Cache, at effort 4 | Mean |
+| --- | --- |
+| 768 MiB, warm | 26.3 |
+| Emptied after the first copy, no index | 14.2 |
+| Emptied, and filled again through the index | 20.9 |
+| 256 MiB, no index | 16.7 |
+| 256 MiB, with the index | 18.7 |
+
+All six streams at once on one node give 10.1 with 768 MiB and 17.9 with 4 GiB, in total bytes. Keeping cached literals in
+LZ4 might double the cache's reach, and a cache on disk would compete with the journal's syncs; both are only reasoned.
+
+## What went wrong on the way
+
+- The first matcher gave 22.3 at 7.3 CPU s/GB, and made 9.4 million steps on `pg`. Any two pages of a table agree in dozens of
+  short runs of padding. Keys of 128 bytes instead of 32, and valuing a run by its changing bytes instead of its length,
+  brought that to 2.2 million steps, 24.1, and about 2 s/GB.
+- Sorting a batch by address, to put like with like, gave 22.3 against 22.4 in log order. We sort by volume only.
+- Looking for a closer version inside runs that had matched already gave 24.08 against 24.09 without. It is gone.
+- The batch's size hardly matters once bases cross batches: 24.1 at 16 MiB, 24.3 at 128 MiB.
+- With glibc's allocator a node grew to 4.2 GB, since buffers are freed on other threads than made them. jemalloc holds 1.1.
+
+## Bounding a read
+
+| Requests behind a frame | 2 | **4** | 6 | 40 |
+| --- | --- | --- | --- | --- |
+| Mean, first matcher | 19.9 | **22.3** | 23.3 | 24.1 |
+
+Four keeps a first read at six requests, 1.8 s at 300 ms each. Depth is counted for each byte, not for each frame, or one deep
+copy would spoil a whole frame as a base. Flattening a whole match when any part was too deep gave 21.2. Capping a write at 12
+source frames cost under 0.1%; a cap of 4 cost 3.4%.
+
+## Frames and effort
+
+| Literals in a frame, at level 9 | 256 KiB | 1 MiB | **4 MiB** | 8 MiB |
+| --- | --- | --- | --- | --- |
+| Mean | 24.1 | 25.5 | **26.2** | 26.4 |
+
+Small frames do not rescue a volume that random overwrites have aged. By our arithmetic a restore fetches about ln(blocks in a
+frame) + 0.6 times the live bytes, so under 3 needs frames of 32 KiB and tens of thousands of requests for each GB. Storing the
+stragglers again does it instead. Dictionaries were not tried: a frame of 4 MiB is its own.
+
+| zstd level | 1 | 3 | 7 | 9 | 12 | 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean | 22.7 | 24.3 | 26.0 | 26.2 | 26.4 | 27.6 |
+| zstd's CPU s/GB, on a busy machine | 0.6 | 0.8 | 2.8 | 3.7 | 12 | 63 |
+
+So the dial rests at level 6, and goes to 16 only while the uplink has a backlog. Resting there doubled a node's CPU on the
+lab's synthetic rows, from 17 to 32 s/GB, for 0.5%: on them level 6 is twenty times slower than level 1 and no smaller. Each frame now tries both on a sample of
+128 KiB. That brought the node back to 15 s/GB, and left the real streams at 26.3.
