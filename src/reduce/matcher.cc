@@ -117,7 +117,7 @@ void Matcher::keep_runs(ByteView content, Alignment alignment) {
   alignment.last_run = alignment.first_run;
   for (size_t i = alignment.first_run; i < runs_.size();) {
     Match run = runs_[i];
-    while (++i < runs_.size() && runs_[i].begin == run.end) run.end = runs_[i].end;
+    for (++i; i < runs_.size() && runs_[i].begin == run.end; ++i) run.end = runs_[i].end;
     if (run.size() < kShortestRun) continue;
     runs_[alignment.last_run++] = run;
     alignment.worth += worth_of(content, run);
