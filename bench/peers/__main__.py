@@ -7,6 +7,7 @@ its volumes are then restored from the store and compared with the primaries.
 It needs root, the packages in scripts/lib/peers-packages.txt, and 16 GB of disk.
 """
 
+import argparse
 import sys
 import tempfile
 from collections import defaultdict
@@ -25,14 +26,14 @@ TRIALS: dict[str, Callable[[Setting], Any]] = {"plugin": lambda setting: varve(s
 Row = tuple[float, float, float, float]
 
 
-def measure(subject: str, job_name: str, scratch: Path | None, seconds: float, most: int) -> Row:
-    job = JOBS[job_name]
+def measure(subject: str, job_name: str, options: argparse.Namespace) -> Row:
+    job, seconds, most = JOBS[job_name], options.seconds, options.megabytes * MB
     if job_name == "rand4k":
         most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=scratch)))
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=options.scratch)))
         served = (SUBJECTS | TRIALS)[subject](
-            Setting(stack, folder, job.volumes, most, job.direction == "read")
+            Setting(stack, folder, job.volumes, most, job.direction == "read", options.effort)
         )
         run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
         served.drain()
@@ -56,13 +57,14 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")
     parser.add_argument("--megabytes", type=int, default=3200, help="the most that a run writes")
+    parser.add_argument("--effort", default="1", help="of Varve's compression: 1 to 5, or auto")
     options = parser.parse_args()
 
     rows: dict[tuple[str, str], list[Row]] = defaultdict(list)
     for _ in range(options.rounds):
         for job in options.jobs:
             for subject in options.subjects:
-                row = measure(subject, job, options.scratch, options.seconds, options.megabytes * MB)
+                row = measure(subject, job, options)
                 rows[job, subject].append(row)
                 print(job, subject, *(f"{value:.1f}" for value in row), file=sys.stderr)
 

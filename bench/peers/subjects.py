@@ -20,6 +20,7 @@ class Setting:
     volumes: int
     most_written: int
     with_content: bool  # for reads
+    effort: str  # of Varve's compression
 
 
 @dataclass
@@ -119,7 +120,12 @@ def varve(setting: Setting, plugin: bool = False) -> Served:
     """With its defaults, but the peers ship nothing, so journals and uplink are sized not to be the limit."""
     journal_size = max(4 * GiB, 2 * setting.most_written)
     lab = setting.stack.enter_context(
-        Lab(setting.folder, journal_size=journal_size, store_bandwidth="10GB/s")
+        Lab(
+            setting.folder,
+            journal_size=journal_size,
+            store_bandwidth="10GB/s",
+            set=f"node.effort={setting.effort}",
+        )
     )
     groups = [f"g{number}" for number in range(setting.volumes)]
     for group in groups:

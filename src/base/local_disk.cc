@@ -46,6 +46,21 @@ struct LocalDisk::Directory : Descriptor {
     if (--unfinished == 0) last_change.clear();
   }
 
+  std::vector<std::string> names() const {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : fs::directory_iterator(path())) {
+        if (entry.is_regular_file() && entry.path().extension() != kUnfinished) {
+          names.push_back(entry.path().filename());
+        }
+      }
+    } catch (const fs::filesystem_error& error) {
+      throw Error(ErrorCode::kFailed, "cannot list {}: {}", path().string(), error.code().message());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
   uint64_t begin_change() {
     ++unfinished;
     return ++calls;
@@ -65,6 +80,7 @@ LocalDisk::LocalDisk(const fs::path& directory) {
     throw Error(ErrorCode::kExists, "{} is in use by another process", directory.string());
   }
   directory_->sync();  // A process that was killed may have renamed a file, and not synced that.
+  for (const std::string& name : directory_->names()) LocalFile::await_earlier_writes(directory / name);
 }
 
 Task<std::unique_ptr<File>> LocalDisk::open(std::string name) {
@@ -80,21 +96,7 @@ Task<std::unique_ptr<File>> LocalDisk::open(std::string name) {
 }
 
 Task<std::vector<std::string>> LocalDisk::list() {
-  co_return co_await in_background([directory = directory_] {
-    std::vector<std::string> names;
-    try {
-      for (const auto& entry : fs::directory_iterator(directory->path())) {
-        if (entry.is_regular_file() && entry.path().extension() != kUnfinished) {
-          names.push_back(entry.path().filename());
-        }
-      }
-    } catch (const fs::filesystem_error& error) {
-      throw Error(ErrorCode::kFailed, "cannot list {}: {}", directory->path().string(),
-                  error.code().message());
-    }
-    std::ranges::sort(names);
-    return names;
-  });
+  co_return co_await in_background([directory = directory_] { return directory->names(); });
 }
 
 Task<> LocalDisk::remove(std::string name) {

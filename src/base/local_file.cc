@@ -1,22 +1,19 @@
 #include "base/local_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include "base/aligned.h"
 #include "base/background.h"
-#include "base/defer.h"
 #include "base/error.h"
 #include "base/event_loop.h"
+#include "base/ring.h"
 
 namespace varve {
 namespace {
 
-// A lone write is small and quick, and finds the file at rest. A run of them is one host that waits for each
-// before it sends the next. Nobody else is waiting then, so the loop itself writes, which saves two wake-ups.
-constexpr size_t kMaxLoneSize = 32 * kKiB;
-constexpr Duration kLeastRest = 30us;
-constexpr Duration kMaxLoneTime = 2ms;
-constexpr size_t kLoneWritesForLoop = 16;
+// Up to this size, the copy into aligned memory is too short to be worth another thread.
+constexpr size_t kMaxRingWrite = 256 * kKiB;
 
 // Messages that this turn has queued leave first: their way is longer.
 Task<> end_of_turn() {
@@ -60,6 +57,8 @@ bool LocalFile::open_direct() {
   if (!direct_) {
     try {
       direct_ = std::make_shared<Descriptor>(file_->path(), O_RDWR | O_DIRECT | O_DSYNC);
+      flock((*direct_)->number(), LOCK_SH | LOCK_NB);
+      ring_ = Ring::shared();
     } catch (const Error&) {
       direct_ = nullptr;
     }
@@ -77,18 +76,17 @@ Task<> LocalFile::write_cached(uint64_t offset, Chain content, bool synced) {
 }
 
 Task<> LocalFile::write_direct(uint64_t offset, Chain content, size_t size) {
-  const Instant began = now();
-  const bool is_lone = writing_++ == 0 && size <= kMaxLoneSize && began - last_write_ended_ >= kLeastRest;
-  if (!is_lone) lone_writes_ = 0;
-  const Defer end([&] {
-    --writing_;
-    last_write_ended_ = now();
-    lone_writes_ = is_lone && last_write_ended_ - began <= kMaxLoneTime ? lone_writes_ + 1 : 0;
-  });
   co_await end_of_turn();
-  auto write = [file = *direct_, offset, content] { file->write(offset, {aligned_copy(content)}); };
-  if (lone_writes_ >= kLoneWritesForLoop) co_return write();
-  co_await in_background(std::move(write));
+  if (ring_ && size <= kMaxRingWrite)
+    co_return co_await ring_->write(*direct_, offset, aligned_copy(content));
+  co_await in_background([file = *direct_, offset, content = std::move(content)] {
+    file->write(offset, {aligned_copy(content)});
+  });
+}
+
+void LocalFile::await_earlier_writes(const std::filesystem::path& path) {
+  const Descriptor file(path, O_RDONLY);
+  flock(file.number(), LOCK_EX);
 }
 
 }  // namespace varve

@@ -2,15 +2,19 @@
 
 #include "base/descriptor.h"
 #include "base/disk.h"
-#include "base/time.h"
 
 namespace varve {
+
+class Ring;
 
 // A file of a LocalDisk. Once whole blocks of it have been given to write_synced(), such writes and all
 // reads bypass the page cache, if the file system allows that.
 class LocalFile : public File {
  public:
   explicit LocalFile(std::shared_ptr<Descriptor> file) : file_(std::move(file)), size_(file_->size()) {}
+
+  // A write through io_uring can outlive a killed process. It holds the file's lock until it ends.
+  static void await_earlier_writes(const std::filesystem::path& path);
 
   uint64_t size() const override { return size_; }
   Task<Bytes> read(uint64_t offset, size_t length) override;
@@ -26,10 +30,8 @@ class LocalFile : public File {
 
   std::shared_ptr<Descriptor> file_;
   std::optional<std::shared_ptr<Descriptor>> direct_;  // Null if it is not allowed.
+  std::shared_ptr<Ring> ring_;
   uint64_t size_;
-  size_t writing_ = 0;
-  size_t lone_writes_ = 0;  // In a row.
-  Instant last_write_ended_;
 };
 
 }  // namespace varve

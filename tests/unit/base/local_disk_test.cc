@@ -37,6 +37,28 @@ TEST_F(LocalDiskTest, WritesReadsAndResizes) {
   });
 }
 
+TEST_F(LocalDiskTest, WholeBlocksOfAnySizeAreReadBackAtAnyAlignment) {
+  const std::vector<size_t> sizes{4 * kKiB, 256 * kKiB, 260 * kKiB, 3 * kMiB};
+  const auto content = [&](size_t i) { return text(std::string(sizes[i], static_cast<char>('a' + i))); };
+  loop.run([&]() -> Task<> {
+    {
+      LocalDisk disk(path);
+      const auto file = co_await disk.open("data");
+      co_await file->resize((16 * kMiB) + 5);
+      co_await parallel_for(sizes.size(), sizes.size(), [&](size_t i) {
+        return file->write_synced(i * 4 * kMiB, {content(i).slice(0, 7), content(i).slice(7)});
+      });
+      EXPECT_EQ((co_await file->read((4 * kMiB) - 1, 3)).text(), std::string_view("\0bb", 3));
+      EXPECT_EQ((co_await file->read(16 * kMiB, 100)).size(), 5U);
+      EXPECT_TRUE((co_await file->read((16 * kMiB) + 9, 100)).empty());
+    }
+    LocalDisk disk(path);
+    const auto file = co_await disk.open("data");
+    for (size_t i = 0; i < sizes.size(); ++i)
+      EXPECT_TRUE(co_await file->read(i * 4 * kMiB, sizes[i]) == content(i));
+  });
+}
+
 TEST_F(LocalDiskTest, ACancelledSaveNeverOvertakesALaterOne) {
   LocalDisk disk(path);
   loop.run([&]() -> Task<> {
