@@ -125,6 +125,7 @@ def capture(archive, folder):
         client, digests, mark = write_history(lab, host)
         lab.set_store(errors=1)
         client.pwrite(b"only in the journals", 777)
+        client.pwrite(b"large enough to be compressed there " * 8000, 512 * KiB)
         mark("unshipped")
         host.kill()
         lab.kill(*DISKS)
