@@ -20,8 +20,8 @@ The windows need no knowledge of positions, epochs or gaps. With wild clocks the
 
 The hard part was gaps. A gap is a legal way to lose anything, so a judge that accepts every gap accepts a product
 that loses data and says so. Each seed therefore fixes in advance how much its faults may destroy, and a gap needs a
-cause. That rule catches all four planted bugs in replication: the product notices each loss by itself, records a gap,
-and restores no wrong byte. Only the gap's lack of a cause shows the bug.
+cause. That rule catches all four planted bugs in replication: in the first seed that failed on each, the product had
+noticed the loss and recorded a gap. Only the gap's lack of a cause showed the bug.
 
 ## What it found
 
@@ -64,7 +64,7 @@ magnitude, with fewer writes between faults and tcmalloc, brought it to 0.24 s w
 ## The model of failover
 
 The first Spin model had a step for each delivery, sync and opened copy, and passed 4 million states without finishing
-even with no restart. Letting a seal choose how much had arrived, and opening all copies in one step, brought that case
-to 136,000. Each restart still multiplies the states by 13 to 70, and each epoch by about 100. Run once, beyond CI's sizes:
+even with no restart. Letting a seal choose how much had arrived, opening all copies in one step, and allowing one record
+fewer in an epoch brought that case to 136,000. Each restart still multiplies the states by 13 to 70, and each epoch by about 100. Run once, beyond CI's sizes:
 three epochs with one restart (9.8 million states), and two writes with two restarts (13.3 million). Neither had an
 error. The model found no bug in the real protocol. It does show that each of five rules is needed.
