@@ -40,16 +40,14 @@ Task<> Refresher::look_at_groups() {
   for (const auto& [overdue, log] : due) {
     if (log->deposed() || !log->committed().is_protected() || budget() == 0) continue;
     try {
-      co_await refresh(*log);
+      co_await refresh(log->group(), log->committed());
     } catch (const Error& error) {
       spdlog::info("{} is not refreshed this time: {}", log->group().name, error.what());
     }
   }
 }
 
-Task<> Refresher::refresh(GroupLog& log) {
-  const GroupInfo group = log.group();
-  const GroupState state = log.committed();
+Task<> Refresher::refresh(GroupInfo group, GroupState state) {
   Archive archive(bucket_, kMemory);
   Source source(archive, group.name, &cluster_);
   const auto moment = co_await Moment::open(source, {state.time});

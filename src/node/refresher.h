@@ -20,7 +20,7 @@ class Refresher {
 
  private:
   Task<> look_at_groups();
-  Task<> refresh(GroupLog& log);
+  Task<> refresh(GroupInfo group, GroupState state);
   uint64_t budget() const;
 
   LedLogs& logs_;

@@ -167,17 +167,24 @@ def test_a_served_moment_outlives_its_retention(lab, folder, shipped):
 def test_an_interrupted_restore_goes_on_where_it_stopped(lab, folder):
     _, content = protect_random(lab, "resume", 96 * MiB)
     lab.wait("resume", "shipped")
-    lab.set_store(bandwidth="8MB/s")
+    lab.set_store(bandwidth="6MB/s")
     command = ("restore", "resume@full", "--to", folder / "out", "--cache=64MiB", "--from-store", lab.kit)
+    progress = folder / "out/.varve-restore/progress"
     with lab.start_varve(*command) as first:
-        wait_until((folder / "out/.varve-restore/progress").exists, "some progress")
+
+        def written():
+            return sum(path.stat().st_blocks * 512 for path in folder.glob("out/*/v.partial"))
+
+        wait_until(lambda: written() > 0.3 * len(content), "some of the image")
+        reached = time.time()
+        wait_until(lambda: progress.exists() and progress.stat().st_mtime > reached, "that to be saved")
         assert first.running()
     assert [path.name for path in (folder / "out").iterdir()] == [".varve-restore"]
 
     lab.set_store(bandwidth="400MB/s")
     before = lab.status()["store"]["downloaded_bytes"]
     lab.varve(*command)
-    assert lab.status()["store"]["downloaded_bytes"] - before < 0.9 * len(content)
+    assert lab.status()["store"]["downloaded_bytes"] - before < 0.85 * len(content)
     assert [path.name for path in (folder / "out").iterdir()] == ["v.img"]
     assert (folder / "out/v.img").read_bytes() == content
 
