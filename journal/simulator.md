@@ -30,6 +30,7 @@ Every one of these had passed its own part's tests.
 | Bug | Effect | About one seed in |
 | --- | --- | --- |
 | A copy left out bytes that live writes covered, and counted them as copied before those were saved | After a host crash, every later point was wrong there | 20,000 |
+| A bookmark's time was not recorded as served | After every copy was lost with the clocks behind, it restored later bytes | 50,000 |
 | A restore reopened its moment on a catalogue in which that moment had become a gap | Older bytes, and success | 1,000 |
 | A restore dropped ranges that shipping had turned into zeros | Old bytes stayed on a target that was not blank | 20 |
 | A splitter noted a resize before the primary was synced | After a power cut, saved writes were missing from the primary | 5,000 |

@@ -39,6 +39,10 @@ class GroupLog {
   // Commits a tick, and returns its time: after every write acknowledged before the call.
   virtual Task<Timestamp> tick() = 0;
 
+  // Records in etcd that `time` has been given out as a point. From then on no recovery uses that time again,
+  // or ends the log before it without a gap.
+  virtual Task<> note_served(Timestamp time) = 0;
+
   // The store alone can restore everything up to `shipped.position`, so the journals may free it.
   virtual Task<> release(GroupState shipped) = 0;
 };

@@ -31,8 +31,7 @@ class Leader : public GroupLog {
   Position append(Record record);
   Task<> wait_until_committed(Position position);
 
-  // Records in etcd that readers have seen the log up to `time`.
-  Task<> note_served(Timestamp time);
+  Task<> note_served(Timestamp time) override;
 
   // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});

@@ -92,6 +92,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request) {
   const GroupInfo group = log.group();
   Bookmark made{request.name, co_await log.tick(), request.pinned, request.scheduled, request.token};
   co_await require_restorable(log, made.time);
+  co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
   Bookmark result;
   co_await update(group, request.pinned || is_full, [&](BookmarkList& list, const Retention& kept) {

@@ -148,7 +148,10 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
   const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
-  require(!was_a_point || !(in_gap || too_early) || estate_.plan.harm == Harm::kBeyond,
+  // A splitter that comes back unsure of its primary also reopens a doubt that had expired.
+  const bool may_be_withdrawn =
+      estate_.plan.harm == Harm::kBeyond || (estate_.host_clock_jumped && estate_.host_restarted);
+  require(!was_a_point || !(in_gap || too_early) || may_be_withdrawn,
           "{}@{} was a point, and is none any more", group_.name, target.name);
 
   const auto error = co_await restore(target, from_store);

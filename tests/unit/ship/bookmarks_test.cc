@@ -28,6 +28,24 @@ TEST(Bookmarks, EveryRequestIsSafeToRepeat) {
   });
 }
 
+TEST(Bookmarks, KeepTheirTimeWhenEveryJournalIsLostAndTheClocksGoBack) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    store.faults().down = true;
+    co_await site.write("g", 0, "x");
+    const Bookmark made = co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "b"}, 5s);
+    for (auto& [name, machine] : site.machines) {
+      site.kill(name);
+      machine.journal.wipe();
+      machine.process.shift_wall_clock(-1h);
+      site.start(name);
+    }
+    const GroupState state = (co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience)).state;
+    EXPECT_GT(state.time, made.time);
+    EXPECT_TRUE(state.gaps.at(0).contains(made.time));
+  });
+}
+
 TEST(Bookmarks, NeedNoUplinkAndReachTheStoreSoon) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
