@@ -52,14 +52,15 @@ Refresh looks only every ten minutes, and never while the uplink is full, becaus
 
 The host's disk gets only what differs, but the store gives whole frames. A change of 1% in pieces of size *p* touches
 1 - e^(-0.01 *f* / *p*) of the frames of size *f*. With frames of 4 MiB that is under 5% only for pieces of about 1 MiB, and
-everything for scattered 8 KiB; the runs gave 6.6% and 99%. Frames of 32 KiB would meet 5% for those, at the price above. Having
+everything for scattered 8 KiB; runs gave 4.8% and 6.6% for the first, and 99% for the second. Frames of 32 KiB would meet 5% for those, at the price above. Having
 splitters journal the old bytes too would double the write path's traffic. Neither was built. A node first fetched 8 MiB of a volume at a
 time, which on an aged volume fetches the same frames again for each reply. It now gathers 64 MiB.
 
 ## The first read
 
 A recent moment that had been shipped took a median of 2.0 s through the cluster, on a busy machine: segments, then a directory
-and a frame for each level of deltas, each a round trip to the store. The leader now keeps its last uploads in memory. `restore`
+and a frame for each level of deltas, each a round trip to the store. The leader now keeps its last uploads in memory, and the median
+there fell to 0.55 s. `restore`
 and `drill` do not use them, so that they still find what is wrong in the store. A moment's shipped part is also opened only when
 a range needs it. That came from another need: a crashed host could not roll forward during an outage of the store, although
 all its changes were in the journals.
