@@ -31,8 +31,7 @@ install_packages() {
   for package in "${missing[@]}"; do
     case $package in
       etcd-server) as_root systemctl disable --now etcd ;;
-      fio | prometheus) as_root systemctl disable --now "$package" ;;
-      postgresql-[0-9]*) as_root systemctl disable --now postgresql ;;
+      fio | postgresql | prometheus) as_root systemctl disable --now "$package" ;;
     esac
   done
 }
