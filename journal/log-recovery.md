@@ -59,3 +59,6 @@ to the bucket. The cost: none can be made while etcd is down.
 | With every copy lost and most clocks behind, the new epoch reused times that had been served | The simulator, 1 seed in 15,600 | The note of how far it was read has the time too |
 | A damaged last record that the other copy never had, or an attachment in flight, opened a gap although nothing was lost | The simulator, 6 seeds in 14,400 | A believable copy that lacks it outweighs it, and the splitter has the last word |
 | One node answered in hundreds of milliseconds for 14 s, and was never a whole 1.2 s behind | Twelve separate machines | Time spent behind adds up |
+| After two total losses a count of sessions came out the same, and a running splitter was told that it had been fenced | The simulator, 2 seeds in 100,000 | Sessions are ordered by position, which never repeats |
+| With every copy lost and clocks behind, times that were shipped but not released were used again | The simulator, 1 seed in 100,000 | The shipper's commit notes its time |
+| A failover just after a healed partition took 1.03 s, for want of a connection that TCP had not yet retried (inferred from the logs) | Real processes, 1 fault in 330 | A call that is given up in silence retires its connection |

@@ -59,7 +59,7 @@ void attach(GroupState& state, const Record& record) {
   volume.host = details.host;
   volume.session = details.session;
   volume.attached = true;
-  ++volume.sessions;
+  volume.session_began = record.position;
   state.attachments = details.attachments;
 }
 
@@ -182,7 +182,7 @@ void GroupState::lose_history(Timestamp since) {
 
 void GroupState::lose_volume(VolumeId volume) {
   VolumeState& lost = volumes.at(volume);
-  if (lost.sessions == 0) {  // Even its attachment is lost, so its first copy may have ended.
+  if (lost.session_began == Position{}) {  // Even its attachment is lost, so its first copy may have ended.
     lost.phase = VolumePhase::kResync;
     lost.doubt = Doubt::kStrong;
   }

@@ -33,7 +33,7 @@ struct VolumeState {
   Doubt doubt = Doubt::kNone;
   Timestamp doubted_since;  // The last moment before the doubt.
   Timestamp doubted_at;     // When the recovery took place.
-  uint64_t sessions = 0;    // How many it has had.
+  Position session_began;
 };
 
 // Moments after `from` and before `to` cannot be restored. Both ends can, unless another outage has them.

@@ -37,7 +37,7 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
                 .doubted = attached.state.doubt != Doubt::kNone,
                 .on_overload = group_.policy.on_overload,
                 .max_stall = group_.policy.max_stall},
-      sessions_(attached.state.sessions) {
+      began_(attached.state.session_began) {
   tasks_.spawn(run());
 }
 
@@ -134,7 +134,7 @@ Task<> Attachment::send(Address leader, std::vector<Record> batch, Turn turn, Pr
   co_await turn.earlier_sent.get();
   turn.sent.set();
   try {
-    WriteRequest request{group_.id, volume_, session_, progress_.saved, std::move(batch), sessions_};
+    WriteRequest request{group_.id, volume_, session_, progress_.saved, std::move(batch), began_};
     accept(co_await cluster_.rpc().call(std::move(leader), std::move(request), kWriteTimeout, Lane::kWrites));
   } catch (const Error&) {
     ended.fail(std::current_exception());

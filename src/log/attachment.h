@@ -54,7 +54,7 @@ class Attachment {
   WriteReply progress_;
   std::deque<Record> unsaved_;
   size_t unsaved_bytes_ = 0;
-  uint64_t sessions_;
+  Position began_;
   size_t calls_ = 0;
   Instant quiet_since_;  // The last answer, or the first call after it.
   std::optional<Error> failure_;

@@ -143,7 +143,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   const bool met_damage =
       std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
   end.cut_short = end.cut_short || last < served.news || is_outdated;
-  end.served_until = served.time;
+  end.served_until = std::max(served.time, (co_await load<Timestamp>(context.kv, shipped_key(group))).value);
   end.believable = believable;
   if (!awaited) {
     end.doubt = believable >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;

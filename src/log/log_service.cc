@@ -71,6 +71,7 @@ class RunningLogService : public LogService {
     also.changes.push_back({group_key(group.name)});
     also.changes.push_back({released_key(group.id)});
     also.changes.push_back({served_key(group.id)});
+    also.changes.push_back({shipped_key(group.id)});
     also.changes.push_back(
         {placement_key(group.id), encode(Placement{.group = group.name, .deleted = true})});
     if (!co_await context_.kv.commit(std::move(also))) {

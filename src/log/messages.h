@@ -110,8 +110,8 @@ struct WriteRequest {
   Session session;
   WriteId acknowledged;  // If the log lacks this one it has lost saved writes, and the answer is kInGap.
   std::vector<Record> records;
-  uint64_t sessions =
-      0;  // The volume's count when this session began. It tells a lost session from a fenced one.
+  Position
+      began;  // Of the session. Positions are never used twice, so it tells a lost one from a fenced one.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

@@ -64,4 +64,8 @@ struct Served {
 
 inline std::string served_key(GroupId group) { return "served/" + id_text(group); }
 
+// The time of the last record in the store. It joins the transaction that commits it, which comes before the
+// release.
+inline std::string shipped_key(GroupId group) { return "shipped/" + id_text(group); }
+
 }  // namespace varve

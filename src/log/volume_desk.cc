@@ -115,8 +115,7 @@ const VolumeState& VolumeDesk::session_of(const Identity& caller, const WriteReq
     if (request.acknowledged > volume.last_write) throw lost();
     return volume;
   }
-  if (request.sessions > volume.sessions ||
-      (request.sessions == volume.sessions && volume.session == Session{})) {
+  if (request.began >= volume.session_began) {
     throw lost();
   }
   throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");

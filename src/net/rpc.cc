@@ -14,6 +14,8 @@ constexpr uint8_t kProtocolVersion = 1;
 constexpr size_t kMaxCallsInProgress = 4096;
 constexpr size_t kMaxUnsentBytes = 128 * kMiB;
 
+constexpr Duration kSuspiciousSilence = 400ms;
+
 // A message is the size of its header in one byte, the header, and the body.
 struct Header {
   uint8_t version = kProtocolVersion;
@@ -50,15 +52,18 @@ class RpcClient::Channel {
     if (failure_) std::rethrow_exception(failure_);
     const uint64_t id = ++calls_;
     Call& call = waiting_[id];
-    const Defer forget([&] { waiting_.erase(id); });
+    // TCP can take minutes to notice that a silent link has healed, and a new connection notices at once. So
+    // a call that timed out, or was given up, with nothing heard meanwhile is the channel's last.
+    const Defer forget([&, &clock = runtime(), began = now(), heard = replies_] {
+      retired_ =
+          retired_ || (heard == replies_ && clock.now() - began >= std::min(timeout, kSuspiciousSilence));
+      waiting_.erase(id);
+    });
     call.unsent = frame({.call = id, .method = std::string(method)}, std::move(body));
     if (connection_) connection_->send(std::exchange(call.unsent, {}));
-    const auto timer = runtime().at(now() + timeout, [&, heard = replies_] {
-      const auto error =
-          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_));
-      call.reply.fail(error);
-      // TCP can take minutes to notice that a silent link has healed, and a new connection notices at once.
-      retired_ = retired_ || heard == replies_;
+    const auto timer = runtime().at(now() + timeout, [&] {
+      call.reply.fail(
+          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_)));
     });
     co_return co_await call.reply.get();
   }

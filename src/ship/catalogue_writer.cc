@@ -1,5 +1,7 @@
 #include "ship/catalogue_writer.h"
 
+#include "log/placement.h"
+
 namespace varve {
 
 Task<Versioned<GroupInfo>> CatalogueWriter::load_group() {
@@ -75,7 +77,8 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
         co_await parts_.kv.commit({.expect = {{key, revision_},
                                               {bookmarks_key(next.group.id), list.revision},
                                               parts_.condemned.expectation()},
-                                   .changes = {{key, encode(CatalogueRecord{log_.term(), next})}}});
+                                   .changes = {{key, encode(CatalogueRecord{log_.term(), next})},
+                                               {shipped_key(next.group.id), encode(next.state.time)}}});
     if (committed) {
       revision_ = *committed;
       co_await publish(std::move(next));

@@ -322,6 +322,24 @@ TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
   });
 }
 
+TEST(Recovery, ASessionThatIsLostTwiceIsNotTakenForAFencedOne) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    for (int loss = 0; loss < 3; ++loss) {
+      co_await host.attach();
+      if (loss == 0) co_await cluster.drain();
+      co_await host.write();
+      for (const NodeName node : {"n1", "n2"}) {
+        cluster.kill(node);
+        cluster.machine(node).disk.wipe();
+      }
+      for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+      EXPECT_EQ(co_await failure_of(host.write()), ErrorCode::kInGap);
+    }
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
