@@ -32,7 +32,7 @@ def measure(subject: str, job_name: str, options: argparse.Namespace) -> Row:
         most //= 10  # more than its time allows, and the peers' logs are quicker to prepare
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="peers-", dir=options.scratch)))
-        served = (SUBJECTS | TRIALS)[subject](
+        served = SUBJECTS[subject](
             Setting(stack, folder, job.volumes, most, job.direction == "read", options.effort)
         )
         run_job(job, served.uris, folder, VOLUME_SIZE, 1, most // 10)  # to warm up
@@ -52,7 +52,7 @@ def span(values: tuple[float, ...]) -> str:
 
 def main() -> None:
     parser = parser_for(__doc__)
-    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS | TRIALS, default=list(SUBJECTS))
+    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
-from lab.harness.programs import BIN, GiB, MiB, run
+from lab.harness.programs import GiB, MiB, run
 
 VOLUME_SIZE = 512 * MiB
 
@@ -100,23 +100,7 @@ def qemu(setting: Setting) -> Served:
     return served
 
 
-def behind_nbdkit(setting: Setting, lab: Lab, volumes: list[str]) -> NbdServer:
-    socket = setting.folder / "plugin.sock"
-    server = NbdServer(
-        *("nbdkit", "-fU", socket, BIN / "nbdkit-varve.so", f"config={lab.host_config}"),
-        *(f"state={setting.folder}/state", *(f"volume={volume}={lab.primary(volume)}" for volume in volumes)),
-        address=socket,
-        volumes=volumes,
-        log=setting.folder / "servers.log",
-        env=lab.env | {"LD_PRELOAD": "libjemalloc.so.2"},
-    )
-    setting.stack.enter_context(server)
-    for volume in volumes:
-        lab.wait(volume.split("/")[0], "protected")
-    return server
-
-
-def varve(setting: Setting, plugin: bool = False) -> Served:
+def varve(setting: Setting) -> Served:
     """With its defaults, but the peers ship nothing, so journals and uplink are sized not to be the limit."""
     journal_size = max(4 * GiB, 2 * setting.most_written)
     lab = setting.stack.enter_context(
@@ -131,8 +115,7 @@ def varve(setting: Setting, plugin: bool = False) -> Served:
     for group in groups:
         lab.create_group(group)
         prefill(lab.primary(f"{group}/v"), VOLUME_SIZE, setting.with_content)
-    volumes = [f"{group}/v" for group in groups]
-    host = behind_nbdkit(setting, lab, volumes) if plugin else lab.protect(*volumes)
+    host = lab.protect(*(f"{group}/v" for group in groups))
 
     def drain() -> None:
         for group in groups:

@@ -260,3 +260,21 @@ def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, fo
     wait_until(lambda: trace.read_text().count("thaw") >= 6, "a scheduled bookmark")
     assert any(bookmark["scheduled"] for bookmark in lab.json("bookmark", "list", "app"))
     lab.varve("group", "set", "app", "--bookmark-every", "0")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_full_primary_fails_the_write_and_history_follows_it(shared_lab):
+    lab, disk = shared_lab, shared_lab.primary("full/v").parent
+    run("mount", "-t", "tmpfs", "-o", "size=1M", "tmpfs", disk)
+    try:
+        host = protect(lab, "full")
+        client = connect(host, "full/v")
+        with pytest.raises(nbd.Error) as error:
+            client.pwrite(random.randbytes(2 * MiB), 0)
+        assert error.value.errno == "ENOSPC"
+        client.trim(MiB // 2, 0)
+        client.pwrite(b"room again", 8 * MiB)
+        assert_mirrored(lab, "full")
+        assert len(lab.group("full")["gaps"]) == 1
+    finally:
+        run("umount", "--lazy", disk)
