@@ -22,7 +22,6 @@ from bench.peers.fio import JOBS, run_job
 from bench.peers.subjects import VOLUME_SIZE, Setting, nbdkit, qemu, varve
 
 SUBJECTS: dict[str, Callable[[Setting], Any]] = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
-TRIALS: dict[str, Callable[[Setting], Any]] = {"plugin": lambda setting: varve(setting, plugin=True)}
 Row = tuple[float, float, float, float]
 
 

@@ -10,7 +10,8 @@ struct Host {
   Disk& state;
   ClusterClient& cluster;
   CopyThrottle throttle;
-  Semaphore history_reads{2};  // Each reply takes megabytes.
+  size_t volumes = 1;
+  Semaphore history_reads{16};  // In MiB of replies.
 
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
 
@@ -18,7 +19,7 @@ struct Host {
   Task<> read_history(ReadVolumeRequest request, Duration patience,
                       std::function<Task<>(const VolumeRuns&)> use) {
     while (true) {
-      const auto room = co_await history_reads.acquire();
+      const auto room = co_await history_reads.acquire(request.ranges_only ? 1 : 8);
       const VolumeRuns reply = co_await cluster.call_any(request, patience, Lane::kBulk);
       for (const VolumeRun& run : reply.runs) {
         if (!run.content.empty() && checksum(run.content) != run.checksum)

@@ -5,18 +5,26 @@
 namespace varve::splitter {
 namespace {
 
-DirtyMap fine_map(uint64_t size) { return {size, 4 * kKiB, 1 << 22}; }
-DirtyMap coarse_map(uint64_t size) { return {size, 256 * kKiB, 1 << 18}; }
+constexpr uint64_t kCoarseGranules = 1 << 18;
+constexpr uint64_t kFineGranules = 1 << 22;
+constexpr uint64_t kHostsFineGranules = 1 << 26;
+
+DirtyMap coarse_map(uint64_t size) { return {size, 256 * kKiB, kCoarseGranules}; }
 
 }  // namespace
 
-Ledger::Ledger(Disk& disk, std::string file)
+Ledger::Ledger(Disk& disk, std::string file, size_t volumes)
     : disk_(disk),
       file_(std::move(file)),
+      volumes_(volumes),
       dirty_(fine_map(0)),
       coarse_(coarse_map(0)),
       saved_dirty_(coarse_) {
   saver_.spawn(keep_saving());
+}
+
+DirtyMap Ledger::fine_map(uint64_t size) const {
+  return {size, 4 * kKiB, std::clamp(kHostsFineGranules / volumes_, kCoarseGranules, kFineGranules)};
 }
 
 Task<> Ledger::load(uint64_t size) {

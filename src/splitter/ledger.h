@@ -11,7 +11,8 @@ namespace varve::splitter {
 // wait for a save.
 class Ledger {
  public:
-  Ledger(Disk& disk, std::string file);
+  // The host's `volumes` share one allowance for their maps.
+  Ledger(Disk& disk, std::string file, size_t volumes);
 
   // A missing or damaged note counts as an empty one. The dirty map is made for `size`.
   Task<> load(uint64_t size);
@@ -41,9 +42,11 @@ class Ledger {
  private:
   Task<> wait_until_saved(uint64_t version);
   Task<> keep_saving();
+  DirtyMap fine_map(uint64_t size) const;
 
   Disk& disk_;
   std::string file_;
+  size_t volumes_;
   Note note_;
   DirtyMap dirty_;
   DirtyMap coarse_;       // Covers dirty_.

@@ -20,7 +20,7 @@ Replica::Replica(Host& shared, VolumeName of, Primary& on)
     : host(shared),
       name(std::move(of)),
       primary(on),
-      ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume)),
+      ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume), host.volumes),
       path(primary, ledger) {}
 
 Task<> Replica::open() {
@@ -64,36 +64,34 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
                                     .at = view.position,
                                     .end = primary.size(),
                                     .ranges_only = note.ahead};
-    if (!co_await explains_changed_pages(request, patience)) co_return distrust(kChangedMeanwhile);
-    if (view.state.last_write > note.synced.write) {
-      co_await host.read_history(request, patience, [&](const VolumeRuns& changes) {
-        for (const VolumeRun& run : changes.runs) changed += run.length;
-        return roll_forward(changes);
-      });
-    }
+    if (view.state.last_write > note.synced.write) changed = co_await survey(request, patience);
+    const bool is_unexplained = changed == 0 && written_since_checkpoint_ && !note.resizing_to;
+    if (is_unexplained || !changed_pages_.empty()) co_return distrust(kChangedMeanwhile);
+    if (changed > 0)
+      co_await host.read_history(request, patience, std::bind_front(&Replica::roll_forward, this));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kDamaged) throw;
     distrust(fmt::format("its last writes cannot be read back: {}", error.what()));
     co_return;
   }
-  if (changed == 0 && written_since_checkpoint_ && !note.resizing_to) distrust(kChangedMeanwhile);
   if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
   reconciled_ = true;
 }
 
-// A page that changed although the log has no write to it shows that someone else has used the primary.
-Task<bool> Replica::explains_changed_pages(ReadVolumeRequest changes, Duration patience) {
-  if (changed_pages_.empty()) co_return true;
-  changes.offset = changed_pages_.front().offset;
-  changes.end = changed_pages_.back().end();
+// Returns how many bytes the log has changed, and leaves in changed_pages_ those that it has no write to.
+// It needs little memory, so many volumes can do it at once, and most have nothing to roll forward.
+Task<uint64_t> Replica::survey(ReadVolumeRequest changes, Duration patience) {
+  uint64_t changed = 0;
   changes.ranges_only = true;
-  co_await host.read_history(changes, patience, [this](const VolumeRuns& reply) -> Task<> {
-    for (const VolumeRun& run : reply.runs)
+  co_await host.read_history(changes, patience, [&](const VolumeRuns& reply) -> Task<> {
+    for (const VolumeRun& run : reply.runs) {
+      changed += run.length;
       std::erase_if(changed_pages_,
                     [&](Range page) { return page.within({run.offset, run.length}).length > 0; });
+    }
     co_return;
   });
-  co_return changed_pages_.empty();
+  co_return changed;
 }
 
 Task<> Replica::roll_forward(const VolumeRuns& changes) {

@@ -39,7 +39,7 @@ class Replica {
   WritePath path;
 
  private:
-  Task<bool> explains_changed_pages(ReadVolumeRequest changes, Duration patience);
+  Task<uint64_t> survey(ReadVolumeRequest changes, Duration patience);
   Task<> roll_forward(const VolumeRuns& changes);
 
   bool reconciled_ = false;
