@@ -12,8 +12,8 @@ as a shifted image, in a doublewrite buffer, and at home. Addresses find only th
 
 ## Options
 
-Ratios are of the reducer alone, on the six streams, with batches of 64 MiB, a cache of 768 MiB and zstd level 3. The rows
-from the prototype include an estimate of the timeline's bytes.
+Ratios are of the reducer alone, on the six streams, with batches of 64 MiB, a cache of 768 MiB and zstd level 3. They
+include an estimate of the timeline's bytes.
 
 | Option | pg | pgtext | pgcalm | maria | tree | batch | Mean |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,8 @@ from the prototype include an estimate of the timeline's bytes.
 | Deltas by anchors only | 35.5 | 36.1 | 43.9 | 37.4 | 8.7 | 7.6 | 22.8 |
 | **Both** | 39.4 | 39.1 | 50.3 | 38.1 | 8.7 | 7.6 | **24.1** |
 
-BASELINE
+We built chunks first (`e98ec01`: about 4 KiB, cut by content, in frames of 256 KiB). On a running cluster they gave 12.2, 4.8, 11.1,
+5.0, 7.6 and 5.3: a mean of 7.1, where the same benchmark now gives 25.9.
 
 Comparing bytes needs the old bytes, which seemed the price. It turned out to remove the fingerprints, their tables, and all
 trust in the index. The price is downlink, when the old bytes are not in the cache.
