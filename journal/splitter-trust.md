@@ -34,3 +34,7 @@ two syncs in front of a quiet volume's next write.
   a heal would have opened a gap. Resending now bypasses the map.
 - A second splitter fenced the first unconditionally. With a service manager that restarts the loser, the two would take
   turns for ever, each time with a full copy. It now asks the first through the leader, and refuses if that answers.
+- After a kill, the note's last write id was up to 10 s old. If both nodes then came back on old disks, the splitter saw
+  nothing amiss, and replayed older writes over newer ones. Distrusting every crashed splitter after the nodes restart would
+  cost a gap and saved writes at each site-wide power cut. Instead the last acknowledged id goes to a small unsynced file
+  within 5 ms. Old disks on every copy together with a host's power cut can still go unseen.

@@ -34,6 +34,9 @@ Task<> Ledger::load(uint64_t size) {
     if (error.code() != ErrorCode::kDamaged) throw;
     spdlog::warn("ignoring the damaged state file {}: {}", file_, error.what());
   }
+  const Session last = note_.sessions.empty() ? Session{} : note_.sessions.back();
+  const WriteId tallied = co_await tally_.open(disk_, file_ + ".tally", last);
+  note_.acknowledged = std::max(note_.acknowledged, tallied);
   dirty_ = fine_map(size);
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);
@@ -90,7 +93,7 @@ Task<> Ledger::keep_saving() {
     const uint64_t version = version_;
     note_.dirty = coarse_.store();
     Note saving = note_;
-    saving.saved_at = runtime().wall_time();
+    saving.saved_at = std::max(note_.saved_at, runtime().wall_time());  // The clock may have been set back.
     DirtyMap dirty = coarse_;
     saved_dirty_.mark(dirty);
     saved_ahead_ = saved_ahead_ || saving.ahead;

@@ -4,6 +4,7 @@
 #include "base/disk.h"
 #include "base/scope.h"
 #include "splitter/note.h"
+#include "splitter/tally.h"
 
 namespace varve::splitter {
 
@@ -20,6 +21,9 @@ class Ledger {
   // Changes to it last from the next save().
   Note& note() { return note_; }
   Task<> save();
+
+  // Of the newest session. It is in the note after the next load(), unless the power fails.
+  void tally(WriteId acknowledged) { tally_.record(note_.sessions.back(), acknowledged); }
 
   const DirtyMap& dirty() const { return dirty_; }
   void mark_dirty(Range range);
@@ -48,6 +52,7 @@ class Ledger {
   std::string file_;
   size_t volumes_;
   Note note_;
+  Tally tally_;
   DirtyMap dirty_;
   DirtyMap coarse_;       // Covers dirty_.
   DirtyMap saved_dirty_;  // These two cover whichever note a crash would leave.

@@ -7,6 +7,12 @@
 
 namespace varve::splitter {
 
+namespace {
+
+constexpr int kTriesWhenThinned = 10;
+
+}  // namespace
+
 VolumeName VolumeName::parse(std::string_view text) {
   const size_t slash = text.find('/');
   if (slash == std::string_view::npos) throw Error(ErrorCode::kUsage, "{:?} is not GROUP/VOLUME", text);
@@ -71,6 +77,9 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
       co_await host.read_history(request, patience, std::bind_front(&Replica::roll_forward, this));
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kDamaged) throw;
+    // If the moment of this attachment has been thinned away meanwhile, that of the next one will do.
+    if (error.code() == ErrorCode::kNotRetained && ++thinned_ < kTriesWhenThinned)
+      throw Error(ErrorCode::kInGap, "{}", error.what());
     distrust(fmt::format("its last writes cannot be read back: {}", error.what()));
     co_return;
   }
@@ -114,11 +123,13 @@ Task<> Replica::checkpoint() {
     const Watermark applied = path.applied();
     const std::optional<uint64_t> spell = path.spell_in_log();
     const uint64_t size = primary.size();
+    const Timestamp began = runtime().wall_time();
     const Stamp stamp = co_await primary.stamp();
     co_await path.sync(true);
     Note& note = ledger.note();
     note.size = size;
     note.stamp = stamp;
+    note.saved_at = began;
     if (applied.position != Position{}) note.synced = applied;
     if (spell && spell == path.spell_in_log()) note.ahead = false;
   }

@@ -43,6 +43,7 @@ class Replica {
   Task<> roll_forward(const VolumeRuns& changes);
 
   bool reconciled_ = false;
+  int thinned_ = 0;
   bool written_since_checkpoint_ = false;
   std::vector<Range> changed_pages_;  // Sampled ones that differed from the note at the start.
   Semaphore checkpointing_{1};

@@ -146,6 +146,7 @@ Task<> WritePath::apply_first(size_t count) {
     ledger_.mark_dirty(changed_by(queue_[i].edit.record));
     any_alone = true;
   }
+  if (log_ != nullptr) ledger_.tally(log_->progress().saved);
   std::exception_ptr error;
   try {
     if (any_alone && !ledger_.note().ahead)

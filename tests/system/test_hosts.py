@@ -278,3 +278,28 @@ def test_a_full_primary_fails_the_write_and_history_follows_it(shared_lab):
         assert len(lab.group("full")["gaps"]) == 1
     finally:
         run("umount", "--lazy", disk)
+
+
+def test_a_killed_splitter_notices_nodes_that_came_back_on_old_disks(lab):
+    host, nodes = protect(lab, "g"), lab.names("node")
+    write(host, "g/v", b"old")
+    lab.wait("g", "shipped")
+    lab.set_store(errors=1)
+    lab.pause(*nodes)
+    for node in nodes:
+        run("cp", "-a", "--sparse=always", lab.data_dir(node), lab.dir / node)
+    lab.resume(*nodes)
+    write(host, "g/v", b"new")
+    lost = Point.at("g", time.time_ns())
+    host.kill()
+    lab.kill(*nodes)
+    for node in nodes:
+        shutil.rmtree(lab.data_dir(node))
+        shutil.move(lab.dir / node, lab.data_dir(node))
+    lab.set_store(errors=0)
+    for node in nodes:
+        lab.start(node)
+    host.start()
+    assert connect(host, "g/v").pread(3, 0) == b"new"
+    assert_mirrored(lab, "g")
+    lab.try_restore(lost, lab.fresh_path("lost"), expect=4)

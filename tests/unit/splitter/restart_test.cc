@@ -226,7 +226,8 @@ TEST(Fencing, AnotherHostNeedsTheVolumeMovedToIt) {
 
 // Every node comes back with an old disk, so the log lacks writes that the primary has.
 TEST(LostWrites, AreCopiedAgainFromThePrimary) {
-  for (const bool host_stops : {false, true}) {
+  enum class Fate : uint8_t { kRuns, kStops, kIsKilled };
+  for (const Fate fate : {Fate::kRuns, Fate::kStops, Fate::kIsKilled}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost host(estate);
       co_await host.protect();
@@ -234,14 +235,15 @@ TEST(LostWrites, AreCopiedAgainFromThePrimary) {
       std::map<NodeName, sim::SimDisk::Image> old;
       for (auto& [name, machine] : estate.machines) old[name] = machine.journal.take_copy();
       co_await host.scribble(20);
-      if (host_stops) co_await host.stop();
+      if (fate == Fate::kStops) co_await host.stop();
+      if (fate == Fate::kIsKilled) host.kill();
       const Bytes content = host.primary->content();
       for (auto& [name, machine] : estate.machines) machine.node.reset();
       for (auto& [name, machine] : estate.machines) {
         machine.journal.put_back(old[name]);
         co_await estate.start_node(name);
       }
-      if (host_stops) co_await host.start();
+      if (fate != Fate::kRuns) co_await host.start();
       EXPECT_TRUE(host.primary->content() == content);
       co_await host.scribble(20);
       co_await host.expect_mirrored();
