@@ -8,8 +8,9 @@ namespace {
 constexpr size_t kClocksToRead = 5;
 constexpr Duration kLongestUsefulReading = 500ms;
 
-// This close to the others, a node's own clock is the best that it can know.
-constexpr Duration kAgreement = 250ms;
+// This close to the others, or as close as the readings can tell, a node's own clock is the best that it can
+// know.
+constexpr Duration kAgreement = 5ms;
 
 Duration own_offset() { return runtime().wall_time().time_since_epoch() - now().time_since_epoch(); }
 
@@ -36,6 +37,7 @@ Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
   std::vector<NodeName> nodes = directory_.sample(kClocksToRead);
   std::erase(nodes, self_);
   std::vector<Duration> offsets;
+  uncertainty_ = {};
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
       const Instant asked = now();
@@ -43,6 +45,7 @@ Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
           co_await rpc_.call(directory_.address_of(nodes[index]), HealthRequest{}, kLongestUsefulReading);
       const Duration took = now() - asked;
       if (took > kLongestUsefulReading) co_return;
+      uncertainty_ = std::max(uncertainty_, took / 2);
       offsets.push_back(health.wall_time.time_since_epoch() - (asked + (took / 2)).time_since_epoch());
     } catch (const Error&) {  // The other clocks decide.
     }
@@ -58,7 +61,7 @@ void ClusterClock::adjust(std::vector<Duration> offsets) {
   if (checked_ && offsets.size() % 2 == 0) offsets.push_back(offset_);
   std::ranges::sort(offsets);
   const Duration median = offsets[(offsets.size() - 1) / 2];
-  offset_ = std::chrono::abs(own - median) <= kAgreement ? own : median;
+  offset_ = std::chrono::abs(own - median) <= kAgreement + uncertainty_ ? own : median;
   checked_ = true;
   adjusted_.notify();
 }

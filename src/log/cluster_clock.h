@@ -25,7 +25,8 @@ class ClusterClock {
   NodeName self_;
   Directory& directory_;
   RpcClient& rpc_;
-  Duration offset_;  // From the monotonic clock.
+  Duration offset_;         // From the monotonic clock.
+  Duration uncertainty_{};  // Of the last readings.
   bool checked_ = false;
   Signal adjusted_;
   Scope tasks_;

@@ -142,7 +142,8 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
   const bool met_damage =
       std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
-  end.cut_short = end.cut_short || last < served.news || is_outdated;
+  const Position reached = (co_await load<Reached>(context.kv, reached_key(placement.leader()))).value[group];
+  end.cut_short = end.cut_short || last < std::max(served.news, reached) || is_outdated;
   end.served_until = std::max(served.time, (co_await load<Timestamp>(context.kv, shipped_key(group))).value);
   end.believable = believable;
   if (!awaited) {

@@ -6,6 +6,7 @@
 #include "log/balancer.h"
 #include "log/choose_nodes.h"
 #include "log/supervisor.h"
+#include "log/witness.h"
 
 namespace varve {
 namespace {
@@ -23,6 +24,7 @@ class RunningLogService : public LogService {
     serve_clients(parts.server);
     tasks_.spawn(repeat("freeing the journal", kTidyInterval, [this] { return tidy(); }));
     tasks_.spawn(keep_balanced(context_, supervisor_));
+    tasks_.spawn(keep_noting_progress(context_, supervisor_));
   }
 
   std::vector<std::shared_ptr<GroupLog>> all() const override {

@@ -68,4 +68,8 @@ inline std::string served_key(GroupId group) { return "served/" + id_text(group)
 // release.
 inline std::string shipped_key(GroupId group) { return "shipped/" + id_text(group); }
 
+// The last committed news of each log that a node leads, as of a moment ago. See witness.h.
+using Reached = std::map<GroupId, Position>;
+inline std::string reached_key(const NodeName& node) { return "reached/" + node; }
+
 }  // namespace varve

@@ -85,9 +85,9 @@ class Preparation {
         "--listen-client-urls=" + url_of(listen_address(endpoint)),
         "--advertise-client-urls=" + url_of(endpoint),
         "--listen-peer-urls=" + url_of(listen_address(config_.member)),
-        "--initial-advertise-peer-urls=" + url_of(config_.member), "--pre-vote", "--enable-v2=false",
-        "--auto-compaction-mode=revision", "--auto-compaction-retention=10000", "--snapshot-count=10000",
-        "--logger=zap",
+        "--initial-advertise-peer-urls=" + url_of(config_.member), "--pre-vote", "--heartbeat-interval=50",
+        "--election-timeout=500", "--enable-v2=false", "--auto-compaction-mode=revision",
+        "--auto-compaction-retention=10000", "--snapshot-count=10000", "--logger=zap",
         // At "warn" it logs a line for every request through its gateway.
         "--log-level=error",
         // The strict check refuses a rejoin for five seconds after any member has connected.

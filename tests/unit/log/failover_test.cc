@@ -187,6 +187,17 @@ TEST(Log, ADrainingNodeEndsUpEmpty) {
   });
 }
 
+TEST(Log, ALeaderThatIsALittleAheadKeepsTheOthersTime) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    const NodeName leader = (co_await cluster.status()).leader;
+    cluster.machine(leader).process.shift_wall_clock(80ms);
+    co_await sleep_for(3s);
+    EXPECT_LT(std::chrono::abs((co_await cluster.status()).state.time - cluster.world.true_time()), 5ms);
+    EXPECT_GT((co_await cluster.admin_rpc.call(leader + ":1", HealthRequest{}, 1s)).clock_error, 75ms);
+  });
+}
+
 TEST(Log, OneWildClockDoesNotMoveTheLog) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);

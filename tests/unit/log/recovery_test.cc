@@ -340,6 +340,30 @@ TEST(Recovery, ASessionThatIsLostTwiceIsNotTakenForAFencedOne) {
   });
 }
 
+TEST(Recovery, TwoOldDisksAreAGapEvenWithTheSplitterGone) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await sleep_for(1s);
+    std::map<NodeName, sim::SimDisk::Image> old_disks;
+    for (const NodeName node : {"n1", "n2"}) old_disks[node] = cluster.machine(node).disk.take_copy();
+    co_await host.write();
+    const Timestamp lost = cluster.world.true_time();
+    co_await sleep_for(25ms);
+    host.attachment.reset();
+    for (const auto& [node, disk] : old_disks) cluster.kill(node);
+    for (const auto& [node, disk] : old_disks) {
+      cluster.machine(node).disk.put_back(disk);
+      co_await cluster.start(node);
+    }
+    co_await sleep_for(1min);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_TRUE(state.gaps.at(0).contains(lost));
+    EXPECT_EQ(state.volumes.begin()->second.session, Session{});
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
