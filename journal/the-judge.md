@@ -45,3 +45,11 @@ Limits on a write's wait mean nothing on a shared machine. At a load average of 
 for faults that do not touch the write path at all: 5.1 s for "kill store", 4.8 s for "pause etcd member". A run of 32
 faults a few minutes earlier had at most 1.2 s for any single fault. Every restore of both was right. So CI requires that
 writes go on while a fault lasts, which needs no stopwatch, and the limits in seconds are judged on idle machines.
+
+The first long runs gave each node a 256 MiB journal, which looked ample for 6 MB/s. One of four stalled for good while
+the store was paused, and the other three had writes that waited 1.3 to 3 s, some with no fault at all. Our explanation,
+reasoned and not measured, is that every sync is padded to 4 KiB, so 3,500 small writes a second fill a journal three times as
+fast as their payload, and the hosts were rightly slowed. With 1 GiB, and the same limits, rate and seeds, those waits were gone.
+
+No fault here destroys more than the copies cover. So the check missed a wrong restore that a review found by hand: both copies
+of a log came back with old disks while the splitter was killed too. That case now has its own system test.
