@@ -30,8 +30,7 @@ class Tracer {
 
  private:
   Task<> visit(PackId pack, const Marks& level, bool follows) {
-    const Cells* seen = trace_.needed.cells(pack);
-    if (seen == nullptr || trace_.unreadable.contains(pack)) co_return;
+    if (trace_.unreadable.contains(pack)) co_return;
     std::shared_ptr<const PackTail> tail;
     try {
       tail = co_await frames_.tail(pack);
@@ -40,7 +39,8 @@ class Tracer {
     }
     if (!tail || !follows) co_return;
     Cells wanted = cells_of(level, pack, tail->directory);
-    wanted -= *seen;
+    // Cells that were dropped for want of memory no longer say what has been followed.
+    if (const Cells* followed = trace_.needed.cells(pack)) wanted -= *followed;
     co_await parallel_for(tail->directory.frames.size(), 4, [&](size_t index) -> Task<> {
       const FrameEntry& entry = tail->directory.frames[index];
       if (entry.bases.empty()) co_return;
