@@ -87,11 +87,13 @@ Task<> prune_catalogues(Kv& kv, Bucket bucket, const Roots& roots) {
 }
 
 Task<> PinReaper::reap() {
+  // While etcd does not answer nobody can renew, so a failure starts every count again.
+  const auto before = std::exchange(first_seen_, {});
   decltype(first_seen_) seen;
   for (const KvEntry& entry : (co_await kv_.list(std::string(kPinsPrefix))).entries) {
     const std::pair pin(entry.key, entry.revision);
-    const auto known = first_seen_.find(pin);
-    const Instant since = seen[pin] = known == first_seen_.end() ? now() : known->second;
+    const auto known = before.find(pin);
+    const Instant since = seen[pin] = known == before.end() ? now() : known->second;
     if (now() - since >= kPinLifetime)
       co_await kv_.commit({.expect = {pin}, .changes = {{entry.key, std::nullopt}}});
   }
