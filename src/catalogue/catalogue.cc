@@ -47,6 +47,11 @@ Task<std::vector<std::string>> find_group_names(const Bucket& bucket) {
   co_await require_our_bucket(bucket);
   const Series series = roster_series(bucket);
   const auto newest = co_await series.newest();
+  if (newest && newest->later_is_damaged) {
+    throw Error(ErrorCode::kDamaged,
+                "the newest list of groups, in {}, is damaged, and earlier ones lack groups: put it back",
+                series.folder());
+  }
   co_return newest ? decode<Roster>(newest->content).names : std::vector<std::string>{};
 }
 

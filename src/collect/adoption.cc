@@ -37,7 +37,14 @@ Task<std::vector<Catalogue>> read_catalogues(Bucket bucket, const std::vector<st
   std::vector<Catalogue> catalogues(names.size());
   co_await parallel_for(names.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const Series series = catalogue_series(bucket, names[index]);
-    if (const auto newest = co_await series.newest()) catalogues[index] = decode<Catalogue>(newest->content);
+    const auto newest = co_await series.newest();
+    if (newest && newest->later_is_damaged) {
+      throw Error(ErrorCode::kDamaged,
+                  "the newest catalogue of {}, in {}, is damaged: put it back, or delete it to give up the "
+                  "points that only it names",
+                  names[index], series.folder());
+    }
+    if (newest) catalogues[index] = decode<Catalogue>(newest->content);
   });
   std::erase_if(catalogues, [](const Catalogue& catalogue) { return catalogue.sequence == 0; });
   co_return catalogues;
@@ -117,7 +124,9 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, bool dry_run, std:
     co_return AdoptReport{.was_ours = true};
   }
   if (!is_ours) co_await require_no_groups(kv);
-  if (dry_run) co_return describe(co_await read_catalogues(bucket, co_await find_group_names(bucket)));
+  // Damage is refused before the old cluster is fenced.
+  const AdoptReport preview = describe(co_await read_catalogues(bucket, co_await find_group_names(bucket)));
+  if (dry_run) co_return preview;
 
   if (!is_ours) {
     doing = "fencing the old cluster";

@@ -1,4 +1,5 @@
 // The bucket against a second cluster, an old etcd, and a cluster that adopts it.
+#include "catalogue/layout.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -91,6 +92,36 @@ TEST(Adoption, KeepsAllHistoryFencesTheOldClusterAndUploadsLittle) {
     for (const KnownPoint& point : points) co_await third.expect_exact(point);
     EXPECT_TRUE((co_await third.check()).damage.empty());
   });
+}
+
+TEST(Adoption, RefusesADamagedRosterOrCatalogueBeforeItFencesAnyone) {
+  for (const bool of_roster : {true, false}) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("first");
+      co_await old.fill("first", 1);
+      co_await old.create("last");
+      co_await old.fill("last", 2);
+      const KnownPoint point = co_await old.fill("last", 3);
+      power_off(old);
+      co_await sleep_for(1s);
+      const auto direct = store.attach();
+      const Bucket bucket{*direct, old.key};
+      const Series series = of_roster ? roster_series(bucket) : catalogue_series(bucket, "last");
+      const auto newest = co_await series.newest();
+      const std::string key = fmt::format("{}{:016x}", series.folder(), newest.value().sequence);
+      const Bytes sound = store.objects().at(key);
+      store.damage(key, sound.size() - 1);
+      const auto before = store.objects();
+
+      Site site(world, store);
+      EXPECT_EQ(co_await failure_of(adopt(site)), ErrorCode::kDamaged);
+      EXPECT_TRUE(store.objects() == before);
+      store.objects()[key] = sound;
+      EXPECT_EQ((co_await adopt(site)).groups.size(), 2U);
+      co_await site.collect();
+      co_await site.expect_exact(point);
+    });
+  }
 }
 
 TEST(Adoption, IsFinishedAfterACrashAtAnyStep) {
