@@ -16,6 +16,11 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
   return std::ranges::any_of(outages, [&](const Outage& outage) { return outage.contains(time); });
 }
 
+// The plan allows more harm than the cluster withstands, and some has been done.
+bool is_harmed_beyond(const Estate& estate) {
+  return estate.plan.harm == Harm::kBeyond && estate.disk_harmed;
+}
+
 }  // namespace
 
 Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Application*> volumes)
@@ -26,7 +31,7 @@ Auditor::Target Auditor::at(Timestamp label) const {
 }
 
 Auditor::Target Auditor::latest(bool from_store) const {
-  const bool may_go_back = estate_.plan.harm == Harm::kBeyond && estate_.disk_harmed;
+  const bool may_go_back = is_harmed_beyond(estate_);
   return {
       "latest", Latest{}, {from_store ? (may_go_back ? Timestamp::min() : shipped_) : world_.true_time()}};
 }
@@ -91,7 +96,7 @@ Task<> Auditor::check_reported_lag() {
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && may_have_expired(target)) ||
               ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
-               estate_.plan.harm == Harm::kBeyond),
+               is_harmed_beyond(estate_)),
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
 }
 
@@ -150,7 +155,7 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
   // A splitter that comes back unsure of its primary also reopens a doubt that had expired.
   const bool may_be_withdrawn =
-      estate_.plan.harm == Harm::kBeyond || (estate_.host_clock_jumped && estate_.host_restarted);
+      is_harmed_beyond(estate_) || (estate_.host_clock_jumped && estate_.host_restarted);
   require(!was_a_point || !(in_gap || too_early) || may_be_withdrawn,
           "{}@{} was a point, and is none any more", group_.name, target.name);
 
