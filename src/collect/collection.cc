@@ -55,9 +55,9 @@ Task<CollectReport> Collection::run() {
   Stocktake stock(parts_.bucket);
   co_await stock.list(needed_);
   co_await ask_open_objects();  // A node may have started since.
-  ObjectSet doomed = stock.unneeded(needed_, open_);
+  ObjectSet doomed = is_blind_ ? ObjectSet{} : stock.unneeded(needed_, open_);
   Hollower hollower(parts_, live_nodes_, settings_.saved_up, report_);
-  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_);
+  if (settings_.looks_inside_packs && !is_blind_) co_await hollower.choose(frames_, needed_, open_);
   ObjectSet swept_before = condemned_before;
   for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
     swept_before.remove(pack);
@@ -72,7 +72,8 @@ Task<CollectReport> Collection::run() {
       // From here on no commit can begin to need any of those. Some may have begun since the first mark.
       roots = co_await load_roots(kv);
       co_await mark(roots);
-      std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
+      std::erase_if(garbage,
+                    [&](const StoredObject& object) { return is_blind_ || needed_.contains(object.id); });
       co_await hollower.prepare(doomed);
       co_await secure_roots(kv, parts_.bucket, roots);
       doing_ = "sweeping";
@@ -86,7 +87,7 @@ Task<CollectReport> Collection::run() {
       keys.insert(keys.end(), notes.begin(), notes.end());
       if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
       doing_ = "hollowing half-dead packs";
-      co_await hollower.hollow(needed_);
+      if (!is_blind_) co_await hollower.hollow(needed_);
     }
     co_await note_unlisted(stock);
     co_await prune_catalogues(kv, parts_.bucket, roots);
@@ -202,9 +203,14 @@ Task<> Collection::mark(const Roots& roots) {
         co_await offload(Pool::kCompute, [&] { named.add(marks); });
       });
 
-  const Trace trace = co_await trace_bases(
-      frames_, named, [&](PackId base) { return is_sparse(base, named); },
-      settings_.looks_inside_packs ? kMaxOpenedBytes : 0);
+  // A lost pack should hold up the sweep only while some needed byte really copies from it.
+  const auto damaged = co_await load_damage(parts_.kv);
+  const auto wants_exact = [&](PackId base) -> Task<bool> {
+    if (damaged.contains(base)) co_return true;
+    co_return co_await is_sparse(base, named);
+  };
+  const Trace trace =
+      co_await trace_bases(frames_, named, wants_exact, settings_.looks_inside_packs ? kMaxOpenedBytes : 0);
   co_await accept_unreadable(trace, named);
   report_.downloaded_bytes += trace.opened_bytes;
   co_await offload(Pool::kCompute, [&] { needed_.add(trace.needed); });
@@ -221,7 +227,8 @@ Task<bool> Collection::is_sparse(PackId pack, const Marks& named) {
 }
 
 // The bases of a pack whose directory cannot be read are unknown. That is fine for one that an earlier
-// collection deleted, or that is known to be lost. Anything else may be a passing fault.
+// collection deleted. One that is known to be lost may yet be put back, so nothing is swept meanwhile.
+// Anything else may be a passing fault.
 Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
   if (trace.unreadable.empty()) co_return;
   co_await condemned_.refresh();
@@ -230,7 +237,14 @@ Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
   for (const auto& [pack, why] : trace.unreadable) unreadable.add(pack);
   unreadable -= unreadable_;
   co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
-    if (damaged.contains(pack)) co_return;
+    if (damaged.contains(pack)) {
+      if (!std::exchange(is_blind_, true)) {
+        report_.problems.push_back(fmt::format(
+            "no space is freed until {} is put back or no point needs it, as its bases are unknown",
+            pack_key(pack)));
+      }
+      co_return;
+    }
     const bool may_be_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack);
     if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) co_return;
     try {

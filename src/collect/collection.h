@@ -50,6 +50,7 @@ class Collection {
   std::set<std::string> marked_;  // Encoded timelines.
   Marks needed_;
   ObjectSet unreadable_;
+  bool is_blind_ = false;  // A needed pack is lost, so any other may be its base.
   CollectReport report_;
 };
 
