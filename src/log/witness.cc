@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kLookEvery = 10ms;
 constexpr Duration kBetweenNotes = 200ms;
+constexpr Duration kBetweenAllNodesNotes = 10ms;  // So that a large cluster does not load etcd more.
 
 bool advance(Reached& reached, const Supervisor& supervisor) {
   bool advanced = false;
@@ -37,7 +38,8 @@ Task<> keep_noting_progress(LogContext& context, Supervisor& supervisor) {
       const std::optional<Revision> noted = co_await replace(context.kv, key, revision, reached);
       if (!noted) co_return;
       revision = *noted;
-      co_await sleep_for(kBetweenNotes);
+      const auto nodes = static_cast<int64_t>(context.directory.nodes().all().size());
+      co_await sleep_for(std::max(kBetweenNotes, nodes * kBetweenAllNodesNotes));
     }
   });
 }
