@@ -33,3 +33,11 @@ hurts the other nets to about zero, so noise chose its sign. When load stops, th
 Now each move pays a toll of 12% of the mean, and a log moves only while its 2 s and 10 s rates agree. A first test, with
 4% noise on ideal rates, passed with or without the fix, so it was dropped. A test with bursty writers on simulated nodes
 fails without the fix and passes with it.
+
+## On separate machines
+
+With twelve nodes and 204 groups the busiest node carried 1.07 times the mean, after 14 to 16 moves, in each of two runs. In the first,
+one node was slow for 14 s and kept its groups, which put the p99 of most host machines above a second; that led to the rule for
+sluggish copies in [log-recovery.md](log-recovery.md). The balancer moves nothing onto a journal that is over half full, so during an
+overload it cannot even out the journals, and the fullest one slows everybody. That is part of why the `slow` night misses its
+share of the drain rate, and is the next thing to try.
