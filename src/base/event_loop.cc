@@ -30,6 +30,7 @@ thread_local EventLoop* this_threads_loop = nullptr;
 
 void prepare_process() {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;

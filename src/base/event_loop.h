@@ -14,7 +14,7 @@ class io_context;
 namespace varve {
 
 // It is its thread's runtime() for as long as it lives. Declare it before everything that runs on it.
-// It makes the process ignore SIGPIPE, and lifts its soft limit on open files.
+// It makes the process ignore SIGPIPE and SIGXFSZ, and lifts its soft limit on open files.
 class EventLoop : public Runtime {
  public:
   EventLoop();

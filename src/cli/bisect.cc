@@ -58,10 +58,18 @@ Task<> search(Invocation& invocation, const Options& options, Source& source, Ti
                    text);
 }
 
+// Takes POINT or GROUP@POINT.
+Point parse_end(std::string_view text, const std::string& group) {
+  if (text.find('@') == std::string_view::npos) return parse_point(text);
+  const GroupPoint end = parse_group_point(text);
+  if (end.group != group) throw Error(ErrorCode::kUsage, "{} is not a point of the group {}", text, group);
+  return end.point;
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
   check_name("group", options.group);
-  const Point good = parse_point(options.good);
-  const Point bad = parse_point(options.bad);
+  const Point good = parse_end(options.good, options.group);
+  const Point bad = parse_end(options.bad, options.group);
   co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
     const Timestamp from = co_await resolve_point(source, good);
     co_await search(invocation, options, source, from, co_await resolve_point(source, bad));

@@ -75,8 +75,8 @@ const Registration kBookmark([](CLI::App& varve) {
   add_examples(command, {"varve bookmark create orders before-upgrade --pin"});
   add("list", "List a group's bookmarks", list);
   add("pin", "Keep a bookmark's moment until it is unpinned", pin<true>);
-  add("unpin", "Let a bookmark's moment expire with the rest", pin<false>);
-  add("delete", "Delete a bookmark that is not pinned", remove);
+  accept_yes(add("unpin", "Let a bookmark's moment expire with the rest", pin<false>).first);
+  accept_yes(add("delete", "Delete a bookmark that is not pinned", remove).first);
 });
 
 }  // namespace

@@ -156,6 +156,10 @@ CLI::Option* add_setting(CLI::App& command, const std::string& name, const std::
       fmt::format("{} ({})", find_setting(setting).help, setting));
 }
 
+void accept_yes(CLI::App& command) {
+  command.add_flag("-y,--yes")->description("Has no effect: this command does not ask");
+}
+
 void add_examples(CLI::App& command, const std::vector<std::string>& examples) {
   command.footer(fmt::format("Examples:\n  {}", fmt::join(examples, "\n  ")));
 }

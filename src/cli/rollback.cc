@@ -81,6 +81,7 @@ const Registration kRollback([](CLI::App& varve) {
   auto [command, options] =
       add_command(varve, "rollback", "Take a group's live volumes back to a moment", run);
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
+  accept_yes(command);
   add_examples(command, {"varve rollback shop@before-upgrade"});
 });
 

@@ -50,8 +50,22 @@ Task<Timestamp> wait_until_shipped(ClusterClient& cluster, const std::string& gr
   // Fixed first, so that a failover does not move the goal.
   const LogStatus status =
       co_await cluster.call_leader(group, LogStatusRequest{}, left_until(deadline) + kOneAnswer);
-  const WaitShippedRequest request{.patience = left_until(deadline), .until = status.state.time};
-  co_return co_await cluster.call_leader(group, request, request.patience + kOneAnswer);
+  WaitShippedRequest request{
+      .group = status.group.id, .patience = left_until(deadline), .until = status.state.time};
+  try {
+    if (request.patience > 0s) co_return co_await cluster.call_leader(group, request, request.patience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+  // Time is up. The leader is asked why just once, since call_leader would take its "not yet" for a fault.
+  try {
+    const Location at = co_await cluster.locate(group, kOneAnswer);
+    request.patience = left_until(deadline);
+    co_return co_await cluster.rpc().call(at.leader, request, kOneAnswer);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kNotLeader) throw;
+    throw Error(ErrorCode::kUnavailable, "timed out: {}", error.what());
+  }
 }
 
 Task<> run(Invocation& invocation, const Options& options) {

@@ -77,6 +77,11 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
   const auto* name = std::get_if<std::string>(&point);
   if (name == nullptr) return std::nullopt;
   if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
+  if (catalogue.later_is_damaged) {
+    throw Error(ErrorCode::kDamaged,
+                "the newest catalogue of {} is damaged, and an older one has no bookmark {}",
+                catalogue.group.name, *name);
+  }
   if (catalogue.may_lack_bookmarks)
     throw Error(ErrorCode::kUnavailable, "etcd does not answer, and the store has no bookmark {} yet", *name);
   throw Error(

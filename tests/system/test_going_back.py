@@ -94,7 +94,8 @@ def test_bisect_finds_the_very_write(shared_lab):
     for point, count in ((found["last_good"], 136), (found["first_bad"], 137)):
         assert (lab.restore(f"count@{point}") / "v.img").read_bytes()[0] == count
 
-    ends = ("bisect", "count", "--good", "start", "--bad", "latest", "--")
+    ends = ("bisect", "count", "--good", "count@start", "--bad", "count@latest", "--")
+    assert "not a point of" in lab.varve(*ends[:3], "other@start", *ends[4:], "true", expect=2).stderr
     assert "fails at --good" in lab.varve(*ends, "false", expect=1).stderr
     assert "passes at --bad" in lab.varve(*ends, "true", expect=1).stderr
     assert "cannot run" in lab.varve(*ends, "no-such-program", expect=1).stderr
@@ -120,8 +121,10 @@ def test_rollback_moves_only_what_differs_and_can_be_undone(lab):
     assert [path.read_bytes() for path in primaries] == good
     assert lab.varve("diff", point, "back@latest").stdout == ""
     undo = next(mark for mark in lab.json("bookmark", "list", "back") if mark["name"] in result)
-    assert lab.json("rollback", f"back@{undo['name']}")["changed_bytes"] < 2 * MiB
+    assert lab.json("rollback", f"back@{undo['name']}", "--yes")["changed_bytes"] < 2 * MiB
     assert [path.read_bytes() for path in primaries] == bad
+    for verb in ("unpin", "delete"):
+        lab.varve("bookmark", verb, "back", undo["name"], "--yes")
 
 
 @needs_root

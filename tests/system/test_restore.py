@@ -2,6 +2,7 @@
 
 import filecmp
 import random
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ import pytest
 
 from lab.harness.load import AWKWARD
 from lab.harness.points import SECOND, Point, parse_time, violations
-from lab.harness.programs import MiB, wait_until
+from lab.harness.programs import MiB, run, wait_until
 
 GROUPS = ("orders", "billing", "mail")
 
@@ -121,6 +122,7 @@ def test_lag_grows_through_an_outage_and_journals_are_freed_after_it(make_lab):
     time.sleep(3)
     asked = time.time_ns()
     assert lab.group("g")["lag_seconds"] >= (asked - saved) / SECOND
+    assert "g is not shipped yet" in lab.varve("wait", "g", "--shipped", "--timeout", "1s", expect=3).stderr
     lab.set_store(errors=0)
     lab.load(host, bytes="400MB").wait()  # three journals' worth
     lab.wait("g", "shipped")
@@ -165,4 +167,31 @@ def test_a_damaged_pack_exits_with_6_and_leaves_no_image(lab, bucket_of, damage)
 
     target = lab.fresh_path("damaged")
     assert lab.try_restore("g@latest", target, from_store=True, expect=6).stderr
+    assert list(target.glob("*")) == []
+
+
+def test_a_bookmark_in_a_damaged_catalogue_exits_with_6(lab, bucket_of):
+    lab.set_store(errors=0, list_delay="0s")  # so that the listing below has the newest
+    lab.create_group("g")
+    host = lab.protect("g/v")
+    lab.wait("g", "shipped")
+    host.kill()
+    lab.kill(*lab.names("node"))
+    target = lab.fresh_path("damaged")
+    lab.try_restore("g@unknown", target, from_store=True, expect=1)
+    versions = [
+        found for found in bucket_of(lab).objects.all() if re.search(r"catalogues/\w{24}/\w{16}$", found.key)
+    ]
+    max(versions, key=lambda found: found.key).put(Body=b"damaged")
+    assert "no bookmark unknown" in lab.try_restore("g@unknown", target, from_store=True, expect=6).stderr
+
+
+def test_a_limit_on_file_size_is_an_error_and_leaves_no_image(shared_lab):
+    lab = shared_lab
+    lab.create_group("limited")
+    lab.protect("limited/v", size=8 * MiB)
+    lab.wait("limited", "shipped")
+    target = lab.fresh_path("limited")
+    restore = ("varve", "restore", "limited@latest", "--from-store", lab.kit, "--to", target)
+    assert "File too large" in run("prlimit", f"--fsize={MiB}", *restore, expect=1).stderr
     assert list(target.glob("*")) == []
