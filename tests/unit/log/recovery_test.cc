@@ -364,6 +364,25 @@ TEST(Recovery, TwoOldDisksAreAGapEvenWithTheSplitterGone) {
   });
 }
 
+TEST(Recovery, DamageFromBeforeAnEpochCastsNoStrongDoubtOnIt) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 20; ++i) co_await host.write();
+    while (!cluster.machine("n2").running->journal->may_have_lost_records()) {
+      cluster.kill("n2");
+      cluster.machine("n2").disk.flip_bit();
+      co_await cluster.start("n2");
+      co_await host.write();
+    }
+    host.attachment.reset();
+    for (const NodeName node : {"n1", "n2"}) cluster.kill(node);
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+    EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.doubt, Doubt::kSlight);
+  });
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
