@@ -1,6 +1,7 @@
 #include "lab/estate/ports.h"
 
 #include <boost/asio/ip/tcp.hpp>
+#include <fstream>
 #include <random>
 
 #include "base/error.h"
@@ -10,9 +11,13 @@ namespace varve::lab {
 namespace ip = boost::asio::ip;
 
 uint16_t PortClaims::claim_free_port() {
+  // Below the ports of outgoing connections, one of which could take it while its process is down.
+  int first_ephemeral = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral;
+  const auto last = static_cast<uint16_t>(std::clamp(first_ephemeral - 1, 14000, 32000));
   std::random_device random;
   for (int attempt = 0; attempt < 1000; ++attempt) {
-    const auto port = std::uniform_int_distribution<uint16_t>(12000, 32000)(random);
+    const auto port = std::uniform_int_distribution<uint16_t>(12000, last)(random);
     ip::udp::socket claim(context_, ip::udp::v4());
     ip::tcp::acceptor probe(context_, ip::tcp::v4());
     boost::system::error_code taken;
@@ -24,7 +29,7 @@ uint16_t PortClaims::claim_free_port() {
     claims_.emplace(port, std::move(claim));
     return port;
   }
-  throw Error(ErrorCode::kFailed, "no loopback port from 12000 to 32000 is free");
+  throw Error(ErrorCode::kFailed, "no loopback port from 12000 to {} is free", last);
 }
 
 void PortClaims::share(const std::vector<uint16_t>& ports) {
