@@ -35,13 +35,10 @@ Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
   co_return answers;
 }
 
-// A wiped journal means "unknown", never "empty". So does a damaged one, unless it has all that the leader
-// noted.
-bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan& open, Position released,
-                   Position reached) {
-  if (answer.journal != holder.journal) return false;
-  if (answer.may_have_lost_records) return answer.extent && answer.extent->last >= reached;
-  return answer.extent || released >= open.first;
+// A wiped or damaged journal means "unknown", never "empty".
+bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan& open, Position released) {
+  return answer.journal == holder.journal && !answer.may_have_lost_records &&
+         (answer.extent || released >= open.first);
 }
 
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
@@ -116,13 +113,12 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     co_return LogEnd{.tail = std::move(*answer.live)};
   }
 
-  const Position reached = (co_await load<Reached>(context.kv, reached_key(placement.leader()))).value[group];
   size_t believable = 0;
   std::optional<Position> shortest;  // Of the believable copies.
   std::optional<NodeName> awaited;
   for (const Holder& holder : open.holders) {
     if (const auto answer = answers.find(holder.node); answer != answers.end()) {
-      if (!is_believable(holder, answer->second, open, released.position, reached)) continue;
+      if (!is_believable(holder, answer->second, open, released.position)) continue;
       ++believable;
       const Position last = answer->second.extent ? answer->second.extent->last : released.position;
       shortest = std::min(shortest.value_or(last), last);
@@ -146,6 +142,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
   const bool met_damage =
       std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
+  const Position reached = (co_await load<Reached>(context.kv, reached_key(placement.leader()))).value[group];
   end.cut_short = end.cut_short || last < std::max(served.news, reached) || is_outdated;
   end.served_until = std::max(served.time, (co_await load<Timestamp>(context.kv, shipped_key(group))).value);
   end.believable = believable;

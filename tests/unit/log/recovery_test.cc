@@ -364,24 +364,6 @@ TEST(Recovery, TwoOldDisksAreAGapEvenWithTheSplitterGone) {
   });
 }
 
-TEST(Recovery, DamageFromBeforeAnEpochCastsNoStrongDoubtOnIt) {
-  simulate([](LogCluster& cluster) -> Task<> {
-    co_await cluster.begin(2);
-    TestHost host(cluster);
-    co_await host.attach();
-    for (int i = 0; i < 20; ++i) co_await host.write();
-    cluster.kill("n2");
-    cluster.machine("n2").disk.flip_bit("journal-000001.segment", (16 * kKiB) + 3);  // The fifth batch.
-    co_await cluster.start("n2");
-    EXPECT_TRUE(cluster.machine("n2").running->journal->may_have_lost_records());
-    co_await host.write();
-    host.attachment.reset();
-    for (const NodeName node : {"n1", "n2"}) cluster.kill(node);
-    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
-    EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.doubt, Doubt::kSlight);
-  });
-}
-
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
