@@ -64,4 +64,5 @@ to the bucket. The cost: none can be made while etcd is down.
 | A failover just after a healed partition took 1.03 s, for want of a connection that TCP had not yet retried (inferred from the logs) | Real processes, 1 fault in 330 | A call that is given up in silence retires its connection |
 | With both disks old and the splitter down, slight doubt expired and a restore lacked a saved write; a killed splitter then rolled older bytes over it. We had taken two old disks for too unlikely | An independent review, as a user | Leaders note their progress in etcd, so old disks show. Never letting doubt expire would block every group whose host died in a power cut |
 | A leader 92 ms ahead used its own clock, as anything under 250 ms counted as agreement, and reported no error | The promise check on separate machines | Agreement is 5 ms plus what the readings cannot tell |
+| The same leader, by then 107 ms ahead, went back to its own clock for a second after a partition healed: the slowest reading set the tolerance for all. Two restores were 110 ms early, and no write was lost | The promise check on separate machines; a unit test then gave 108 ms | Only the median reading's round trip counts |
 | Bits that had flipped 20 s earlier made a copy unbelievable when everything was then killed, which cost a gap and a full copy | Real processes, 1 fault in 220 | Not fixed. `5330ad6` believed a damaged journal that had all that the leader noted, and 185 more faults passed. Review showed that the note is up to 200 ms old, so two damaged tails could then lose a write without a gap. We took it out: a needless gap is the lesser harm. The way forward is to believe a journal only if its damage lies in segments before the stream's last record |

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kClocksToRead = 5;
 constexpr Duration kLongestUsefulReading = 500ms;
 
-// This close to the others, or as close as the readings can tell, a node's own clock is the best that it can
+// This close to the others, or as close as their median can tell, a node's own clock is the best that it can
 // know.
 constexpr Duration kAgreement = 5ms;
 
@@ -27,17 +27,16 @@ Task<> ClusterClock::wait_until_checked() {
 
 Task<> ClusterClock::run() {
   while (true) {
-    std::vector<Duration> offsets = co_await read_other_clocks();
-    if (!offsets.empty()) adjust(std::move(offsets));
+    std::vector<Reading> readings = co_await read_other_clocks();
+    if (!readings.empty()) adjust(std::move(readings));
     co_await sleep_for(checked_ ? 1s : 50ms);
   }
 }
 
-Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
+Task<std::vector<ClusterClock::Reading>> ClusterClock::read_other_clocks() {
   std::vector<NodeName> nodes = directory_.sample(kClocksToRead);
   std::erase(nodes, self_);
-  std::vector<Duration> offsets;
-  uncertainty_ = {};
+  std::vector<Reading> readings;
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
       const Instant asked = now();
@@ -45,23 +44,23 @@ Task<std::vector<Duration>> ClusterClock::read_other_clocks() {
           co_await rpc_.call(directory_.address_of(nodes[index]), HealthRequest{}, kLongestUsefulReading);
       const Duration took = now() - asked;
       if (took > kLongestUsefulReading) co_return;
-      uncertainty_ = std::max(uncertainty_, took / 2);
-      offsets.push_back(health.wall_time.time_since_epoch() - (asked + (took / 2)).time_since_epoch());
+      readings.push_back(
+          {health.wall_time.time_since_epoch() - (asked + (took / 2)).time_since_epoch(), took / 2});
     } catch (const Error&) {  // The other clocks decide.
     }
   });
-  co_return offsets;
+  co_return readings;
 }
 
-void ClusterClock::adjust(std::vector<Duration> offsets) {
+void ClusterClock::adjust(std::vector<Reading> readings) {
   const Duration own = own_offset();
-  offsets.push_back(own);
+  readings.push_back({own});
   // A tie goes to the time kept so far, or at first to the earlier clock: a log never comes back from the
   // future.
-  if (checked_ && offsets.size() % 2 == 0) offsets.push_back(offset_);
-  std::ranges::sort(offsets);
-  const Duration median = offsets[(offsets.size() - 1) / 2];
-  offset_ = std::chrono::abs(own - median) <= kAgreement + uncertainty_ ? own : median;
+  if (checked_ && readings.size() % 2 == 0) readings.push_back({offset_});
+  std::ranges::sort(readings, {}, &Reading::offset);
+  const Reading median = readings[(readings.size() - 1) / 2];
+  offset_ = std::chrono::abs(own - median.offset) <= kAgreement + median.uncertainty ? own : median.offset;
   checked_ = true;
   adjusted_.notify();
 }

@@ -18,15 +18,19 @@ class ClusterClock {
   Task<> wait_until_checked();
 
  private:
+  struct Reading {
+    Duration offset;
+    Duration uncertainty{};
+  };
+
   Task<> run();
-  Task<std::vector<Duration>> read_other_clocks();
-  void adjust(std::vector<Duration> offsets);
+  Task<std::vector<Reading>> read_other_clocks();
+  void adjust(std::vector<Reading> readings);
 
   NodeName self_;
   Directory& directory_;
   RpcClient& rpc_;
-  Duration offset_;         // From the monotonic clock.
-  Duration uncertainty_{};  // Of the last readings.
+  Duration offset_;  // From the monotonic clock.
   bool checked_ = false;
   Signal adjusted_;
   Scope tasks_;

@@ -221,5 +221,27 @@ TEST(Log, OneWildClockDoesNotMoveTheLog) {
   });
 }
 
+TEST(Log, OneSlowClockReadingDoesNotMoveTheLog) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus start = co_await cluster.status();
+    cluster.machine(start.leader).process.shift_wall_clock(110ms);
+    co_await sleep_for(3s);
+    for (const NodeName node : {"n1", "n2", "n3", "n4"}) {
+      if (std::ranges::count(start.copies, node) != 0) continue;
+      for (int i = 0; i < 30; ++i) {
+        cluster.machine(node).process.pause();
+        co_await sleep_for(400ms);
+        cluster.machine(node).process.resume();
+        co_await sleep_for(30ms);
+        co_await host.write();
+        EXPECT_LT(std::chrono::abs((co_await cluster.status()).state.time - cluster.world.true_time()), 10ms);
+      }
+    }
+  });
+}
+
 }  // namespace
 }  // namespace varve
