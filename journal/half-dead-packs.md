@@ -48,3 +48,9 @@ nothing expired, and the allowance of the pause after it was lost.
 
 With writes of mixed sizes a 2 MiB volume kept 4.4 MB. That is not the collector: a piece is verified whole, so one of 192 KiB stays
 until all of it is overwritten.
+
+## What it costs the hosts
+
+One machine showed collection moving the p99 of writes by 13.5%, within the runs' spread, and we took that for noise. Six
+more machines showed 30% to 69%, or 1 to 2 ms, so it is real. It has not been profiled. The bench collects every few
+seconds, and its store shares the journals' disk, so the first thing to try is a store on another machine.

@@ -57,6 +57,14 @@ The rates are rough: each is from a handful of failures, on the generator of the
 - We tried putting all of etcd back a few seconds, which a rescue of a lone member can do. In 800 seeds one restored
   wrong bytes. That rescue was removed, in favour of adopting the bucket, and the fault is not in the simulator.
 
+## The seed that still fails
+
+At `6c385ee`, seed 86987 alone of 100,008 fails: "the primary came back without saved writes". A host lost power during
+a first copy, with two writes in flight, and stayed down for longer than its one second of history. We printed the
+difference. The primary has every saved write and the second of the two, and lacks the first. Neither was acknowledged, so
+a disk may do that, but the judge accepts only a prefix of the writes sent. We left the judge as it is: a looser one needs
+someone else to check that it is still as strict about saved writes.
+
 ## Cost
 
 A seed first took 0.44 CPU s, with a flat profile: no function had over 6%. Drawing the storm's length evenly by order of
