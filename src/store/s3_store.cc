@@ -106,6 +106,8 @@ Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
   S3Call call{.query = {{"list-type", "2"}, {"prefix", session_->prefix() + prefix}},
               .urgency = Urgency::kBackground};
   bool more = true;
+  constexpr int kMostRepeats = 20;  // An empty page may leave the token as it was.
+  int repeats = 0;
   call.accept = [&](const HttpResponse& response, const std::string& /*error*/) {
     pugi::xml_document document;
     const pugi::xml_node page = parse(document, response, "ListBucketResult");
@@ -116,7 +118,8 @@ Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
     }
     more = page.child("IsTruncated").text().as_bool();
     const std::string token = page.child_value("NextContinuationToken");
-    if (more && (token.empty() || std::exchange(call.query["continuation-token"], token) == token)) {
+    repeats = std::exchange(call.query["continuation-token"], token) == token ? repeats + 1 : 0;
+    if (more && (token.empty() || repeats > kMostRepeats)) {
       throw Error(ErrorCode::kFailed, "the store cut a listing short, and does not say how to go on");
     }
   };
