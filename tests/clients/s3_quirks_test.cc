@@ -227,6 +227,18 @@ TEST_F(S3QuirksTest, TheCapHoldsAndUrgentUploadsPass) {
   });
 }
 
+TEST_F(S3QuirksTest, AListingOutlastsEmptyPagesButNotEndlessOnes) {
+  const auto empty = answer(200,
+                            "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                            "<NextContinuationToken>t</NextContinuationToken></ListBucketResult>");
+  run([&](S3Store& store) -> Task<> {
+    script({empty, empty, empty, answer(200, "<ListBucketResult/>")});
+    EXPECT_FALSE(co_await error_of(store.list("")));
+    script({empty});
+    EXPECT_EQ(co_await code_of(store.list("")), ErrorCode::kFailed);
+  });
+}
+
 TEST_F(S3QuirksTest, IgnoresProxyVariables) {
   const ReservedPort closed;
   setenv("http_proxy", closed.address().c_str(), 1);
