@@ -70,7 +70,7 @@ def test_a_second_copy_of_a_running_member_changes_nothing(lab):
     lab.create_group("g")
 
 
-def test_with_a_majority_of_disks_lost_the_same_cluster_starts_empty_and_adopts_its_bucket(lab):
+def test_with_a_majority_of_disks_lost_the_same_cluster_begins_empty_and_adopts_its_bucket(lab):
     lab.create_group("g")
     host = lab.protect("g/v")
     lab.load(host, bytes="1MB").wait()
