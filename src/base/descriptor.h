@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/bytes.h"
+#include "base/range.h"
 
 namespace varve {
 
@@ -24,6 +25,12 @@ class Descriptor {
   size_t read_into(std::span<uint8_t> room, uint64_t offset) const;
   void write(uint64_t offset, const Chain& content) const;
   void resize(uint64_t size) const;
+
+  // The range then reads as zeros. Its space is given back where that is possible, unless `keep_allocated`.
+  void zero(Range range, bool keep_allocated) const;
+
+  // Takes the kind of lock that QEMU takes and heeds, until the file is closed. Throws kExists if it is held.
+  void lock() const;
 
   // After one failure, every later sync fails: the kernel reports lost pages only once.
   void sync();

@@ -14,17 +14,12 @@ namespace {
 constexpr uint64_t kPage = 4096;
 constexpr uint64_t kShortestDirect = kMiB;
 
-void write_zeros(const Descriptor& file, uint64_t offset, uint64_t end) {
-  static const Bytes kZeros{std::vector<uint8_t>(kMiB)};
-  for (; offset < end; offset += kZeros.size())
-    file.write(offset, {kZeros.slice(0, std::min(kZeros.size(), end - offset))});
-}
-
 }  // namespace
 
 Image::Image(const std::filesystem::path& path, uint64_t size)
     : is_device_(std::filesystem::is_block_file(path)),
       file_(path, O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
+  file_.lock();
   if (!is_device_) {
     if (::ftruncate(file_.number(), static_cast<off_t>(size)) != 0)
       throw_errno(fmt::format("cannot make {} {} long", path.string(), format_size(size)));
@@ -80,19 +75,6 @@ void Image::write_run(uint64_t offset, const Chain& run) const {
   file_.write(offset, {whole.slice(0, head)});
   direct_->write(offset + head, {whole.slice(head, body)});
   file_.write(offset + head + body, {whole.slice(head + body)});
-}
-
-// A device zeroes only whole sectors, and some file systems nothing at all.
-void Image::zero(uint64_t offset, uint64_t length) const {
-  const uint64_t end = offset + length;
-  const uint64_t first = std::min(end, (offset + kPage - 1) / kPage * kPage);
-  const uint64_t last = std::max(first, end / kPage * kPage);
-  const int mode = FALLOC_FL_KEEP_SIZE | (is_device_ ? FALLOC_FL_ZERO_RANGE : FALLOC_FL_PUNCH_HOLE);
-  write_zeros(file_, offset, first);
-  if (first < last &&
-      ::fallocate(file_.number(), mode, static_cast<off_t>(first), static_cast<off_t>(last - first)) != 0)
-    write_zeros(file_, first, last);
-  write_zeros(file_, last, end);
 }
 
 }  // namespace varve

@@ -10,7 +10,8 @@ namespace varve {
 
 class Image {
  public:
-  // A file is created if it is missing, and made `size` long. A device must be that large, and not in use.
+  // A file is created if it is missing, and made `size` long. A device must be that large. Throws if it is
+  // in use, as a primary is while a splitter or a QEMU has it.
   Image(const std::filesystem::path& path, uint64_t size);
 
   Descriptor& file() { return file_; }
@@ -19,7 +20,7 @@ class Image {
   // In order of address. Into a file that `is_blank` there, pages of zeros are not written.
   void write(std::span<const Filled> parts, bool is_blank) const;
 
-  void zero(uint64_t offset, uint64_t length) const;
+  void zero(uint64_t offset, uint64_t length) const { file_.zero({offset, length}, is_device_); }
 
  private:
   void write_run(uint64_t offset, const Chain& run) const;

@@ -204,3 +204,19 @@ def test_one_volume_restores_alone_and_onto_a_used_device(shared_lab, folder, lo
     assert set(device.read_bytes() + small.read_bytes()) == {0xFF}
     lab.varve("restore", "device@latest", "--onto", f"a={device}", "--yes")
     assert device.read_bytes() == lab.primary("device/a").read_bytes() + b"\xff" * 300
+
+
+def test_a_primary_that_a_splitter_holds_is_never_overwritten(shared_lab, folder):
+    lab = shared_lab
+    lab.create_group("held")
+    host = lab.protect("held/a", size=8 * MiB)
+    lab.bookmark("held", "empty")
+    lab.load(host, bytes="4MB").wait()
+    primary = lab.primary("held/a")
+    content = primary.read_bytes()
+    for command in (
+        ("restore", "held@empty", "--onto", f"a={primary}"),
+        ("serve", "held@empty", "--listen", f"unix:{folder}/s", "--fill", f"a={primary}", "--state", folder),
+    ):
+        assert "is in use" in lab.varve(*command, "--yes", expect=1, timeout=60).stderr
+    assert primary.read_bytes() == content
