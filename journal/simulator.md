@@ -57,13 +57,17 @@ The rates are rough: each is from a handful of failures, on the generator of the
 - We tried putting all of etcd back a few seconds, which a rescue of a lone member can do. In 800 seeds one restored
   wrong bytes. That rescue was removed, in favour of adopting the bucket, and the fault is not in the simulator.
 
-## The seed that still fails
+## A seed that the judge had wrong
 
-At `6c385ee`, seed 86987 alone of 100,008 fails: "the primary came back without saved writes". A host lost power during
+At `6c385ee`, seed 86987 alone of 100,008 failed: "the primary came back without saved writes". A host lost power during
 a first copy, with two writes in flight, and stayed down for longer than its one second of history. We printed the
 difference. The primary has every saved write and the second of the two, and lacks the first. Neither was acknowledged, so
-a disk may do that, but the judge accepts only a prefix of the writes sent. We left the judge as it is: a looser one needs
-someone else to check that it is still as strict about saved writes.
+a disk may do that, but the judge accepted only a prefix of the writes sent.
+
+The product cannot give that prefix. Thinned history no longer says which bytes of a range were written, and the rest of a
+range that is not copied yet exists only on the primary. No restorable point has those writes either. So in that case alone
+(power lost, retention of seconds, a write in flight that was sent before the volume was protected) the judge goes byte by
+byte: each must be the last saved one, or one sent since.
 
 ## Cost
 

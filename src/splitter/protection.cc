@@ -207,7 +207,7 @@ Task<> Protection::resend(std::vector<Range> ranges) {
 }
 
 Task<> Protection::wait_until_mirrored() {
-  while (!is_mirrored() || log_awaits_copy_) {
+  while (!is_protected()) {
     if (const auto& failure = replica_.path.failure()) throw Error(*failure);
     co_await sleep_for(kGlance);
   }

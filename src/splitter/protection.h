@@ -33,6 +33,9 @@ class Protection {
   // Whether writes are logged, and history holds all of the primary.
   bool is_mirrored() const { return replica_.path.spell_in_log() && !replica_.ledger.dirty().any(); }
 
+  // And no copy is unfinished, on this host's disk either.
+  bool is_protected() const { return is_mirrored() && !log_awaits_copy_; }
+
   VolumeId volume() const { return claim_.volume(); }
   Session session() const { return claim_.session(); }
 

@@ -21,6 +21,7 @@ class Volume : public nbd::Export {
 
   const VolumeName& name() const { return replica_.name; }
   Session session() const { return protection_.session(); }
+  bool is_protected() const { return protection_.is_protected(); }
 
   uint64_t size() const override { return replica_.primary.size(); }
   bool writable() const override { return true; }

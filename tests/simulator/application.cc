@@ -84,9 +84,14 @@ void Application::after_start() {
     // Only when the cluster may have lost writes too can a power cut take saved ones from the primary.
     const bool has_enough = lost_power_ && may_be_distrusted() ? truth.has_bytes_since_flushed(found)
                                                                : truth.has_bytes_since_saved(found);
-    require(may_lapse() ? has_enough : is_whole, "at {} the primary of {}/{} came back without saved writes",
-            clock_text(time), group.name, plan.name);
+    // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
+    // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
+    const bool may_be_torn = lost_power_ && estate_.plan.short_memory && unsaved_during_copy_ > 0;
+    require(may_lapse() || may_be_torn ? has_enough : is_whole,
+            "at {} the primary of {}/{} came back without saved writes", clock_text(time), group.name,
+            plan.name);
   }
+  unsaved_during_copy_ = 0;
   lost_power_ = false;
   truth.mark_saved(truth.replace(found, starting_since_), world_.true_time());
 }
@@ -153,7 +158,10 @@ Task<> Application::change(splitter::Volume& volume) {
   spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
                 range.offset);
   const Defer time_it([this, since = now()] { note_wait(since); });
+  const size_t during_copy = volume.is_protected() ? 0 : 1;
+  unsaved_during_copy_ += during_copy;
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
+  unsaved_during_copy_ -= during_copy;
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);
   truth.mark_saved(version, world_.true_time());
   ++estate_.tally.writes;

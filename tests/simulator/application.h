@@ -50,6 +50,7 @@ class Application {
       estate_.plan.harm != Harm::kBeyond && !estate_.plan.short_memory && world_.chance(0.3);
   std::optional<std::pair<Position, Image>> keepsake_;
   Timestamp starting_since_;
+  size_t unsaved_during_copy_ = 0;  // Writes in flight that were sent before the volume was protected.
   bool has_started_ = false;
   bool lost_power_ = false;
   bool stopping_ = false;
