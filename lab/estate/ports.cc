@@ -1,49 +1,86 @@
 #include "lab/estate/ports.h"
 
-#include <boost/asio/ip/tcp.hpp>
-#include <fstream>
-#include <random>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
 
+#include <fstream>
+
+#include "base/descriptor.h"
 #include "base/error.h"
 
 namespace varve::lab {
+namespace {
 
 namespace ip = boost::asio::ip;
 
-uint16_t PortClaims::claim_free_port() {
-  // Below the ports of outgoing connections, one of which could take it while its process is down.
+constexpr int kFirstPort = 12000;
+
+// Below the ports of outgoing connections, where there is room.
+int count_ports() {
   int first_ephemeral = 0;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral;
-  const auto last = static_cast<uint16_t>(std::clamp(first_ephemeral - 1, 14000, 32000));
-  std::random_device random;
-  for (int attempt = 0; attempt < 1000; ++attempt) {
-    const auto port = std::uniform_int_distribution<uint16_t>(12000, last)(random);
-    ip::udp::socket claim(context_, ip::udp::v4());
-    ip::tcp::acceptor probe(context_, ip::tcp::v4());
+  return std::clamp(first_ephemeral - kFirstPort, 2000, 20000);
+}
+
+// Counts up, across all of this user's labs.
+uint32_t draw_ticket() {
+  Descriptor counter(fmt::format("/tmp/varve-lab-ports-{}", getuid()), O_RDWR | O_CREAT | O_NOFOLLOW);
+  flock(counter.number(), LOCK_EX);
+  uint32_t ticket = 0;
+  const std::span bytes(reinterpret_cast<uint8_t*>(&ticket), sizeof ticket);
+  counter.read_into(bytes, 0);
+  ++ticket;
+  counter.write(0, {Bytes::copy_of(bytes)});
+  return ticket;
+}
+
+}  // namespace
+
+PortClaims::Claim::Claim(boost::asio::io_context& context)
+    : from_labs(context, ip::udp::v4()), from_outgoing_connections(context, ip::tcp::v4()) {}
+
+// Another lab's first bind, which lacks this option, is still refused.
+void PortClaims::Claim::let_the_lab_bind() {
+  from_labs.set_option(ip::udp::socket::reuse_address(true));
+  from_outgoing_connections.set_option(ip::tcp::socket::reuse_address(true));
+}
+
+uint16_t PortClaims::claim_free_port() {
+  const int count = count_ports();
+  for (int attempt = 0; attempt < count; ++attempt) {
+    const auto port = static_cast<uint16_t>(kFirstPort + draw_ticket() % count);
+    Claim claim(context_);
     boost::system::error_code taken;
-    if (claim.bind({ip::address_v4::loopback(), port}, taken) ||
-        probe.bind({ip::address_v4::loopback(), port}, taken))
+    if (claim.from_labs.bind({ip::address_v4::loopback(), port}, taken) ||
+        claim.from_outgoing_connections.bind({ip::address_v4::loopback(), port}, taken))
       continue;
-    // Only now: share() may bind beside this claim, and another lab's first bind still may not.
-    claim.set_option(ip::udp::socket::reuse_address(true));
+    claim.let_the_lab_bind();
     claims_.emplace(port, std::move(claim));
     return port;
   }
-  throw Error(ErrorCode::kFailed, "no loopback port from 12000 to {} is free", last);
+  throw Error(ErrorCode::kFailed, "no loopback port from {} to {} is free", kFirstPort,
+              kFirstPort + count - 1);
 }
 
 void PortClaims::share(const std::vector<uint16_t>& ports) {
   for (const uint16_t port : ports) {
     if (claims_.contains(port)) continue;
-    auto& claim = claims_.try_emplace(port, context_, ip::udp::v4()).first->second;
-    claim.set_option(ip::udp::socket::reuse_address(true));
-    claim.bind({ip::address_v4::loopback(), port});
+    Claim& claim = claims_.try_emplace(port, context_).first->second;
+    claim.let_the_lab_bind();
+    claim.from_labs.bind({ip::address_v4::loopback(), port});
+    boost::system::error_code its_process_listens;
+    std::ignore =
+        claim.from_outgoing_connections.bind({ip::address_v4::loopback(), port}, its_process_listens);
   }
 }
 
 std::vector<int> PortClaims::descriptors() {
   std::vector<int> descriptors;
-  for (auto& [port, claim] : claims_) descriptors.push_back(claim.native_handle());
+  for (auto& [port, claim] : claims_) {
+    descriptors.push_back(claim.from_labs.native_handle());
+    descriptors.push_back(claim.from_outgoing_connections.native_handle());
+  }
   return descriptors;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <cstdint>
 #include <map>
@@ -8,10 +9,10 @@
 
 namespace varve::lab {
 
-// Keeps a lab's TCP ports from other labs, also while the process that listens on one is stopped.
+// Keeps a lab's TCP ports for it, also while the process that listens on one is stopped.
 //
-// The claim on a port is a bound UDP socket with the same number. Every process of the lab inherits them all,
-// so the claims last as long as any of it runs. The numbers lie below the kernel's ephemeral range.
+// Every process of the lab inherits all the claims, so they last as long as any of it runs. For when none
+// does, a user's labs take ports in rotation, so a number comes round again only after all the others.
 class PortClaims {
  public:
   uint16_t claim_free_port();
@@ -22,8 +23,17 @@ class PortClaims {
   std::vector<int> descriptors();
 
  private:
+  // Two sockets that are bound to the port's number, and never used.
+  struct Claim {
+    explicit Claim(boost::asio::io_context& context);
+    void let_the_lab_bind();
+
+    boost::asio::ip::udp::socket from_labs;
+    boost::asio::ip::tcp::socket from_outgoing_connections;
+  };
+
   boost::asio::io_context context_;
-  std::map<uint16_t, boost::asio::ip::udp::socket> claims_;
+  std::map<uint16_t, Claim> claims_;
 };
 
 bool accepts_connections(uint16_t port);

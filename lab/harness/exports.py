@@ -54,7 +54,13 @@ class NbdServer(Background):
         return [self.uri(volume) for volume in self.volumes]
 
 
+_port_claims: list[socket.socket] = []
+
+
 def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    """For a server that sets SO_REUSEADDR. It stays bound here, so that no outgoing connection takes it."""
+    claim = socket.socket()
+    claim.bind(("127.0.0.1", 0))
+    claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    _port_claims.append(claim)
+    return int(claim.getsockname()[1])
