@@ -53,7 +53,6 @@ Task<> NodeMachine::live() {
   parts.collect = {.mark_memory = kMiB, .read_memory = 8 * kMiB};
   parts.ship.span_segments = 2 + world().below(4);
   parts.ship.block_entries = 4 + world().below(30);
-  parts.ship.journal_size = parts.journal_size;
   const auto node = co_await Node::start(parts);
   co_await node->wait_until_removed();
 }
