@@ -1,11 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <compare>
 #include <cstdint>
 
 namespace varve {
 
-// Some consecutive bytes of a volume.
+// Some consecutive bytes of a volume or an object.
 struct Range {
   uint64_t offset = 0;
   uint64_t length = 0;
@@ -18,7 +19,7 @@ struct Range {
   Range within(Range other) const {
     return between(std::max(offset, other.offset), std::min(end(), other.end()));
   }
-  bool operator==(const Range&) const = default;
+  auto operator<=>(const Range&) const = default;
 };
 
 }  // namespace varve

@@ -35,7 +35,7 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
   Shapes volumes = to.volumes();
   volumes.insert(from.volumes().begin(), from.volumes().end());
   std::map<VolumeId, Difference> found;
-  co_await diff(from, to, options.quick, [&](VolumeId volume, ByteRange range) {
+  co_await diff(from, to, options.quick, [&](VolumeId volume, Range range) {
     Difference& difference = found[volume];
     difference.bytes += range.length;
     ++difference.count;

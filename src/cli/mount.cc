@@ -47,7 +47,7 @@ class Mounts {
 
  private:
   // The copy is writable, so that the file system can replay its journal. Then the mount turns read-only.
-  Task<bool> add(std::string image, ByteRange range, fs::path place) {
+  Task<bool> add(std::string image, Range range, fs::path place) {
     const std::string type = co_await ask(
         {"blkid", "--probe", "--usages", "filesystem", "--offset", std::to_string(range.offset), "--size",
          std::to_string(range.length), "--match-tag", "TYPE", "--output", "value", image});

@@ -11,7 +11,7 @@ class Served::Volume : public nbd::Export {
   bool writable() const override { return overlay_ != nullptr; }
 
   Task<Bytes> read(uint64_t offset, size_t length) override {
-    const auto changed = overlay_ ? overlay_->held(offset, length) : std::vector<ByteRange>();
+    const auto changed = overlay_ ? overlay_->held(offset, length) : std::vector<Range>();
     const auto original = gaps_between(changed, {offset, length});
     std::map<uint64_t, Bytes> parts;
     // One read of the moment covers all that it shows through the changes.
@@ -19,13 +19,13 @@ class Served::Volume : public nbd::Export {
       const uint64_t first = original.front().offset;
       const Bytes below =
           co_await noting_failure(served_.reader_.read(id_, first, original.back().end() - first));
-      for (const ByteRange& range : original)
+      for (const Range& range : original)
         parts[range.offset] = below.slice(range.offset - first, range.length);
     }
     if (!changed.empty()) {
       const uint64_t first = changed.front().offset;
       const Bytes above = co_await overlay_->read({first, changed.back().end() - first});
-      for (const ByteRange& range : changed)
+      for (const Range& range : changed)
         parts[range.offset] = above.slice(range.offset - first, range.length);
     }
     Chain ordered;
@@ -46,14 +46,14 @@ class Served::Volume : public nbd::Export {
   Task<std::vector<nbd::Extent>> extents(uint64_t offset, uint64_t length) override {
     const Scan scan =
         co_await noting_failure(served_.reader_.moment().scan(range_of(id_, offset, offset + length)));
-    const ByteRange known{offset, scan.end.offset - offset};
-    std::vector<ByteRange> data;
+    const Range known{offset, scan.end.offset - offset};
+    std::vector<Range> data;
     for (const Extent& extent : scan.extents) data.push_back({extent.offset, extent.length});
     std::vector<nbd::Extent> extents;
     uint64_t at = offset;
-    for (const ByteRange& empty : gaps_between(data, known)) {
-      const auto changed = overlay_ ? overlay_->held(empty.offset, empty.length) : std::vector<ByteRange>();
-      for (const ByteRange& hole : gaps_between(changed, empty)) {
+    for (const Range& empty : gaps_between(data, known)) {
+      const auto changed = overlay_ ? overlay_->held(empty.offset, empty.length) : std::vector<Range>();
+      for (const Range& hole : gaps_between(changed, empty)) {
         if (at < hole.offset) extents.push_back({hole.offset - at, false});
         extents.push_back({hole.length, true});
         at = hole.end();

@@ -149,10 +149,10 @@ Taint& Checker::taint_of(PackId pack) {
   return taints_.try_emplace(pack, frames_, std::set{pack}, unreadable_).first->second;
 }
 
-Task<std::map<std::string, std::vector<ByteRange>>> Checker::spoiled_ranges(std::string group, PackId pack) {
+Task<std::map<std::string, std::vector<Range>>> Checker::spoiled_ranges(std::string group, PackId pack) {
   Source source(archive_, std::move(group));
   const auto moment = co_await Moment::open(source, {(co_await source.catalogue())->state.time});
-  std::map<std::string, std::vector<ByteRange>> by_volume;
+  std::map<std::string, std::vector<Range>> by_volume;
   co_await moment->scan_all({}, [&](Extents extents) -> Task<> {
     for (const Extent& extent : extents) {
       if (!co_await taint_of(pack).touches(range_of(extent.piece))) continue;

@@ -27,7 +27,7 @@ class Checker {
   const ObjectSet& needed_packs() const { return needed_; }
 
   // By volume: the ranges of the newest shipped moment that may need `pack`.
-  Task<std::map<std::string, std::vector<ByteRange>>> spoiled_ranges(std::string group, PackId pack);
+  Task<std::map<std::string, std::vector<Range>>> spoiled_ranges(std::string group, PackId pack);
 
  private:
   struct Wanted {

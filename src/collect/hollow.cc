@@ -73,7 +73,7 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
 
 Task<HollowPack> HollowPack::fetch(Bucket bucket, PackId pack) {
   PackTail tail = co_await fetch_tail(bucket, pack, Urgency::kBackground);
-  const ByteRange whole{0, tail.directory.stored_size};
+  const Range whole{0, tail.directory.stored_size};
   std::optional<Bytes> stored = tail.find(whole);
   if (!stored) stored = co_await fetch_range(bucket, pack, whole, Urgency::kBackground, tail.version);
   co_return HollowPack(bucket.key, pack, std::move(tail), *std::move(stored));

@@ -7,7 +7,7 @@ namespace varve {
 
 constexpr uint64_t kDiffGrain = 512;
 
-using DiffSink = std::function<void(VolumeId volume, ByteRange range)>;
+using DiffSink = std::function<void(VolumeId volume, Range range)>;
 
 // Gives maximal ranges, in order. Past its end, and at a moment that lacks it, a volume counts as zeros.
 // Only what was written in between is looked at. It is fetched and compared in sectors, unless `quick` is

@@ -37,7 +37,7 @@ Task<> fill_overlays(Moment& moment, std::map<VolumeId, Overlay*> overlays, File
   // Fewer in flight than a restore has: the clients' reads share the link.
   RestoreOptions options{.progress = std::move(progress), .batch_bytes = 16 * kMiB, .batches_in_flight = 6};
   for (const auto& [volume, overlay] : overlays) {
-    const ByteRange whole{0, moment.volumes().at(volume).size};
+    const Range whole{0, moment.volumes().at(volume).size};
     if (!gaps_between(overlay->held(0, whole.length), whole).empty()) options.volumes.insert(volume);
   }
   FillTarget target(overlays);

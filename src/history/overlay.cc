@@ -41,9 +41,9 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
   }
 }
 
-std::vector<ByteRange> Overlay::held(uint64_t offset, uint64_t length) const {
+std::vector<Range> Overlay::held(uint64_t offset, uint64_t length) const {
   const std::lock_guard lock(ranges_);
-  std::vector<ByteRange> parts;
+  std::vector<Range> parts;
   for (auto [next, end] = changed_.equal_range(interval_of(offset, length)); next != end; ++next) {
     const uint64_t from = std::max(offset, next->lower());
     parts.push_back({from, std::min(offset + length, next->upper()) - from});
@@ -51,7 +51,7 @@ std::vector<ByteRange> Overlay::held(uint64_t offset, uint64_t length) const {
   return parts;
 }
 
-Task<Bytes> Overlay::read(ByteRange range) {
+Task<Bytes> Overlay::read(Range range) {
   return offload(Pool::kBlocking, [this, range] { return image_.file().read(range.offset, range.length); });
 }
 
@@ -99,7 +99,7 @@ Task<> Overlay::fill(std::vector<Filled> parts) {
     std::ranges::sort(parts, {}, &Filled::spot);
     for (const auto& [spot, content] : parts) {
       const std::lock_guard lock(writing_);
-      for (const ByteRange& range : unchanged(spot.offset, content.size()))
+      for (const Range& range : unchanged(spot.offset, content.size()))
         image_.file().write(range.offset, {content.slice(range.offset - spot.offset, range.length)});
     }
   });
@@ -112,7 +112,7 @@ Task<> Overlay::fill_zeros(Extents holes) {
     for (uint64_t at = hole.offset; at < hole.end(); at += step) {
       co_await offload(Pool::kBlocking, [&] {
         const std::lock_guard lock(writing_);
-        for (const ByteRange& range : unchanged(at, std::min(step, hole.end() - at)))
+        for (const Range& range : unchanged(at, std::min(step, hole.end() - at)))
           image_.zero(range.offset, range.length);
       });
     }
@@ -124,7 +124,7 @@ Task<> Overlay::finish_filling() {
   co_await flush();
 }
 
-void Overlay::claim(ByteRange range) {
+void Overlay::claim(Range range) {
   const std::lock_guard lock(ranges_);
   const auto interval = interval_of(range.offset, range.length);
   if (boost::icl::contains(changed_, interval)) return;
@@ -132,14 +132,14 @@ void Overlay::claim(ByteRange range) {
   if (log_) unlogged_ += interval;
 }
 
-std::vector<ByteRange> Overlay::unchanged(uint64_t offset, uint64_t length) const {
+std::vector<Range> Overlay::unchanged(uint64_t offset, uint64_t length) const {
   return gaps_between(held(offset, length), {offset, length});
 }
 
-std::vector<ByteRange> gaps_between(const std::vector<ByteRange>& parts, ByteRange whole) {
-  std::vector<ByteRange> gaps;
+std::vector<Range> gaps_between(const std::vector<Range>& parts, Range whole) {
+  std::vector<Range> gaps;
   uint64_t at = whole.offset;
-  for (const ByteRange& part : parts) {
+  for (const Range& part : parts) {
     if (at < part.offset) gaps.push_back({at, part.offset - at});
     at = part.end();
   }

@@ -9,7 +9,7 @@
 namespace varve {
 
 // What the sorted `parts` leave of `whole`.
-std::vector<ByteRange> gaps_between(const std::vector<ByteRange>& parts, ByteRange whole);
+std::vector<Range> gaps_between(const std::vector<Range>& parts, Range whole);
 
 class Overlay {
  public:
@@ -17,9 +17,9 @@ class Overlay {
   Overlay(const std::filesystem::path& image, uint64_t size, const std::optional<std::filesystem::path>& log);
 
   // The parts of a range that the image holds, in order.
-  std::vector<ByteRange> held(uint64_t offset, uint64_t length) const;
+  std::vector<Range> held(uint64_t offset, uint64_t length) const;
 
-  Task<Bytes> read(ByteRange range);
+  Task<Bytes> read(Range range);
   Task<> write(uint64_t offset, Bytes content);
   Task<> zero(uint64_t offset, uint64_t length);
   Task<> flush();
@@ -34,8 +34,8 @@ class Overlay {
  private:
   using Ranges = boost::icl::interval_set<uint64_t>;
 
-  void claim(ByteRange range);
-  std::vector<ByteRange> unchanged(uint64_t offset, uint64_t length) const;
+  void claim(Range range);
+  std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
 
   Image image_;
   uint64_t size_;

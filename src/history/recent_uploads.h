@@ -16,7 +16,7 @@ class RecentUploads : public ObjectStore {
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
     return store_.get(std::move(key), urgency);
   }
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override {
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
     return store_.get_range(std::move(key), range, urgency);
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {

@@ -24,7 +24,7 @@ Task<std::optional<Bytes>> RelayedStore::get(std::string key, Urgency urgency) {
   return read({.key = std::move(key), .urgency = urgency});
 }
 
-Task<std::optional<Bytes>> RelayedStore::get_range(std::string key, ByteRange range, Urgency urgency) {
+Task<std::optional<Bytes>> RelayedStore::get_range(std::string key, Range range, Urgency urgency) {
   return read({std::move(key), ReadObjectRequest::Part::kRange, range.offset, range.length, urgency});
 }
 

@@ -16,7 +16,7 @@ class RelayedStore : public ObjectStore {
   Task<> prefer_leader_of(std::string group);
 
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override;
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override;
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
 
   // These throw kDenied.

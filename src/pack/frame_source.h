@@ -34,7 +34,7 @@ class FrameSource {
   SharedCache<PackId, PackTail> tails_;
   // Stored frames are several times smaller than open ones, so a base that is needed again is seldom
   // fetched again.
-  SharedCache<std::pair<PackId, ByteRange>, Bytes> stored_;
+  SharedCache<std::pair<PackId, Range>, Bytes> stored_;
   SharedCache<PackRange, Frame> open_;
   Semaphore requests_;
   Semaphore bytes_in_flight_;

@@ -12,13 +12,13 @@ namespace varve {
 
 struct FrameEntry {
   PackRange content;
-  ByteRange stored;
+  Range stored;
   std::vector<PackRange> bases;  // Whole frames, of this pack or of others, that it copies from.
 };
 
 struct PackDirectory {
   std::vector<FrameEntry> frames;
-  ByteRange hooks;           // Where the sample for the index is stored.
+  Range hooks;               // Where the sample for the index is stored.
   uint64_t stored_size = 0;  // Of the whole object.
   uint64_t kept_bytes = 0;   // Of its content, if it has been hollowed.
 

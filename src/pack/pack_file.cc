@@ -120,7 +120,7 @@ Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_
   return object;
 }
 
-std::optional<Bytes> PackTail::find(ByteRange range) const {
+std::optional<Bytes> PackTail::find(Range range) const {
   const uint64_t start = directory.stored_size - bytes.size();
   if (range.offset < start) return std::nullopt;
   return bytes.slice(range.offset - start, range.length);
@@ -140,7 +140,7 @@ Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency) {
   }
 }
 
-Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency, uint32_t version) {
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, Range range, Urgency urgency, uint32_t version) {
   Bytes bytes = co_await present(pack, bucket.store.get_range(pack_key(pack, version), range, urgency));
   if (bytes.size() != range.length) throw PackError(pack, "it is cut short");
   co_return bytes;
@@ -162,7 +162,7 @@ Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
   const PackDirectory& directory = whole.directory;
   if (whole.bytes.size() != directory.stored_size)
     throw PackError(pack, "it is shorter than its directory says");
-  const auto part = [&](ByteRange range) { return whole.bytes.slice(range.offset, range.length); };
+  const auto part = [&](Range range) { return whole.bytes.slice(range.offset, range.length); };
   open_hooks(bucket.key, pack, part(directory.hooks));
   co_await parallel_for(directory.frames.size(), 4, [&](size_t index) {
     const FrameEntry& entry = directory.frames[index];

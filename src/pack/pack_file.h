@@ -45,11 +45,11 @@ struct PackTail {
   Bytes bytes;
   uint32_t version = 0;
 
-  std::optional<Bytes> find(ByteRange range) const;
+  std::optional<Bytes> find(Range range) const;
 };
 
 Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency);
-Task<Bytes> fetch_range(Bucket bucket, PackId pack, ByteRange range, Urgency urgency, uint32_t version = 0);
+Task<Bytes> fetch_range(Bucket bucket, PackId pack, Range range, Urgency urgency, uint32_t version = 0);
 
 // Those of each frame.
 Task<std::vector<std::vector<uint64_t>>> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/range.h"
 #include "base/task.h"
 
 namespace varve {
@@ -17,12 +18,7 @@ namespace varve {
 // Who goes first when the link is busy.
 enum class Urgency : uint8_t { kMetadata, kData, kBackground };
 
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  uint64_t end() const { return offset + length; }
-  auto operator<=>(const ByteRange&) const = default;
-};
+using ByteRange = Range;
 
 struct ListedObject {
   std::string key;
@@ -38,7 +34,7 @@ class ObjectStore {
 
   // Each returns nothing only if the store says that the key is absent. A part is cut at the object's end.
   virtual Task<std::optional<Bytes>> get(std::string key, Urgency urgency) = 0;
-  virtual Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) = 0;
+  virtual Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) = 0;
   virtual Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) = 0;
 
   // Any number of keys. An absent one is no error.

@@ -31,7 +31,7 @@ Bytes print(const pugi::xml_document& document) {
 }
 
 // Of an object of `size` bytes. Without an offset, its last bytes.
-ByteRange part_of(uint64_t size, std::optional<uint64_t> offset, uint64_t length) {
+Range part_of(uint64_t size, std::optional<uint64_t> offset, uint64_t length) {
   const uint64_t start = offset ? std::min(*offset, size) : size - std::min(length, size);
   return {start, std::min(length, size - start)};
 }
@@ -46,7 +46,7 @@ Bytes requested_part(const HttpResponse& response, std::optional<uint64_t> offse
     range.ignore(64, '/') >> size;
     if (!range) throw Error(ErrorCode::kUnavailable, "the store sent a part without its range");
   }
-  const ByteRange wanted = part_of(size, offset, length);
+  const Range wanted = part_of(size, offset, length);
   if (wanted.length == 0) return {};
   if (wanted.offset < first || wanted.end() - first > response.body.size()) {
     throw Error(ErrorCode::kUnavailable, "the store sent the wrong part of an object");
@@ -93,7 +93,7 @@ Task<std::optional<Bytes>> S3Store::get(std::string key, Urgency urgency) {
   return read(std::move(key), 0, kWhole, urgency);
 }
 
-Task<std::optional<Bytes>> S3Store::get_range(std::string key, ByteRange range, Urgency urgency) {
+Task<std::optional<Bytes>> S3Store::get_range(std::string key, Range range, Urgency urgency) {
   return read(std::move(key), range.offset, range.length, urgency);
 }
 

@@ -38,7 +38,7 @@ class S3Store : public ObjectStore {
 
   Task<> put(std::string key, Chain content, Urgency urgency) override;
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override;
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override;
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override;
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override;
   Task<std::vector<ListedObject>> list(std::string prefix) override;

@@ -52,7 +52,7 @@ Task<BlockCache::Blocks> BlockCache::get(std::vector<BlockRef> refs, uint8_t hei
 
 Task<BlockCache::Blocks> BlockCache::fetch(std::span<const BlockRef> adjacent, uint8_t height) {
   const uint32_t start = adjacent.front().offset;
-  const ByteRange range{start, adjacent.back().offset + adjacent.back().length - start};
+  const Range range{start, adjacent.back().offset + adjacent.back().length - start};
   const Bytes content = co_await get_object(bucket_, adjacent.front().object, range);
   co_return co_await offload(Pool::kCompute, [&] {
     Blocks blocks;

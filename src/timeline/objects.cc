@@ -35,7 +35,7 @@ Bytes open_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& 
   return expand_column(envelope.content, kGiB);
 }
 
-Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<ByteRange> range) {
+Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range) {
   const std::string key = timeline_key(id);
   const auto content = co_await (range ? bucket.store.get_range(key, *range, Urgency::kMetadata)
                                        : bucket.store.get(key, Urgency::kMetadata));

@@ -14,7 +14,7 @@ namespace varve {
 Bytes seal_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& content, bool compress);
 Bytes open_block(const Key& key, ObjectId object, uint32_t offset, const Bytes& sealed);
 
-Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<ByteRange> range = {});
+Task<Bytes> get_object(Bucket bucket, ObjectId id, std::optional<Range> range = {});
 
 // An object that is one plain struct.
 template <class T>

@@ -22,13 +22,13 @@ Point point_of(const WebRequest& request) {
 }
 
 // Only `bytes=FIRST-` and `bytes=FIRST-LAST`. Any other header is ignored, as HTTP allows.
-std::optional<ByteRange> range_of(const std::string& header, uint64_t size) {
+std::optional<Range> range_of(const std::string& header, uint64_t size) {
   static const std::regex kPattern(R"(bytes=(\d{1,18})-(\d{0,18}))");
   std::smatch match;
   if (!std::regex_match(header, match, kPattern)) return std::nullopt;
   const uint64_t first = std::stoull(match[1]);
   const uint64_t end = match.length(2) == 0 ? size : std::min<uint64_t>(size, std::stoull(match[2]) + 1);
-  return ByteRange{first, std::max(first, end) - first};
+  return Range{first, std::max(first, end) - first};
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ struct HistoryApi::Reading {
   std::optional<Source> source;
   std::unique_ptr<Moment> moment;
   VolumeId volume;
-  ByteRange unsent;
+  Range unsent;
 
   Task<> open(Point point) {
     moment = co_await Moment::open(*source, {co_await resolve_point(*source, point)});
@@ -123,7 +123,7 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
   }
   co_await audit_once(who, fmt::format("download {}/{}@{}", group, volume, time));
   reading->volume = found->first;
-  reading->unsent = range.value_or(ByteRange{0, size});
+  reading->unsent = range.value_or(Range{0, size});
   response.length = reading->unsent.length;
   response.next_piece = [reading] { return reading->next_piece(); };
   co_return response;

@@ -106,7 +106,7 @@ class SimStore::Client : public ObjectStore {
   Task<std::optional<Bytes>> get(std::string key, Urgency /*urgency*/) override {
     return read(std::move(key), 0, UINT64_MAX);
   }
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency /*urgency*/) override {
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency /*urgency*/) override {
     return read(std::move(key), range.offset, range.length);
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency /*urgency*/) override {

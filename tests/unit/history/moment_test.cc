@@ -115,9 +115,9 @@ TEST(Diff, CoversAResizeAndSkipsWhatWasWrittenAgain) {
     co_await host.make(make_zero(1030, 600));
     co_await estate.order({.kind = OrderKind::kResize, .size = 60 * kKiB});
     const auto after = co_await reader.open(Latest{});
-    std::vector<ByteRange> ranges;
-    co_await diff(*before, *after, false, [&](VolumeId, ByteRange range) { ranges.push_back(range); });
-    EXPECT_THAT(ranges, testing::ElementsAre(ByteRange{1030, 600}, ByteRange{60 * kKiB, 4 * kKiB}));
+    std::vector<Range> ranges;
+    co_await diff(*before, *after, false, [&](VolumeId, Range range) { ranges.push_back(range); });
+    EXPECT_THAT(ranges, testing::ElementsAre(Range{1030, 600}, Range{60 * kKiB, 4 * kKiB}));
   });
 }
 

@@ -94,7 +94,7 @@ class HookedStore : public ObjectStore, Hooked {
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
     return store_->get(key, urgency);
   }
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency urgency) override {
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
     return store_->get_range(key, range, urgency);
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
