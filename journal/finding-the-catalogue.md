@@ -39,3 +39,21 @@ usual, at a period that grows with their number. 400 of them uploaded 1.35 KB/s 
 - To report honest lag at once, a new leader read its first unshipped record before it released what its predecessor had
   published. If that record was lost, the read failed for ever, since the log records a loss only after that release. Three seeds in
   a few thousand hung. It now releases first.
+
+## A lost newest catalogue
+
+As first built, deleting the newest version made `latest` succeed with the moment before it: a wrong answer, with no sign. The hint
+could not tell, as it trailed on purpose. These were reasoned about:
+
+| | Why not |
+| --- | --- |
+| List the folder | A listing forgets a deleted key within a minute. |
+| A small receipt, after each version | A round trip more in each commit, and it only notices the loss. |
+| A small receipt, beside each version | If the cluster dies when only the receipt has landed, `latest` is refused for no reason, at the worst time. |
+| Two numbered keys for each version | It survives one loss, but losing both is silent again, and a search needs twice the probes. |
+| **The hint holds the whole version** | Built. |
+
+etcd has decided the content, so the copy is right even if the numbered key never lands. One loss is survived. Losing both takes
+away a key that must always exist, which shows. The price is 2 PUTs for each commit in place of 1.25, and that losing only the copy
+also refuses `latest` until it is stored again: the two cases look the same, and the refusal names the point that works. What stays
+unseen is a bucket that is put back, as a whole, to an earlier state.

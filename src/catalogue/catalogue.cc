@@ -1,6 +1,7 @@
 #include "catalogue/catalogue.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/names.h"
 #include "catalogue/layout.h"
@@ -13,6 +14,20 @@ Task<> require_our_bucket(const Bucket& bucket) {
   if (!co_await read_label(bucket, 0)) {
     throw Error(ErrorCode::kFailed,
                 "the store holds no Varve history here: check the bucket and the prefix in its address");
+  }
+}
+
+// Each catalogue has its group's name, so a listing makes up for a roster that is lost.
+Task<> add_listed(const Bucket& bucket, std::set<std::string>& names) {
+  std::set<std::string> folders;
+  for (const ListedObject& object : co_await bucket.store.list(std::string(kCataloguesFolder)))
+    folders.insert(object.key.substr(0, object.key.rfind('/') + 1));
+  folders.erase(roster_series(bucket).folder());
+  for (const std::string& name : names) folders.erase(catalogue_series(bucket, name).folder());
+  for (const std::string& folder : folders) {
+    const Series series(bucket, folder);
+    if (const auto newest = co_await series.newest())
+      names.insert(decode<Catalogue>(newest->content).group.name);
   }
 }
 
@@ -36,23 +51,24 @@ Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {
     throw Error(ErrorCode::kNotFound, "the store has no group {}", group);
   }
   auto catalogue = decode<Catalogue>(newest->content);
-  catalogue.later_is_damaged = newest->later_is_damaged;
+  catalogue.later_is_damaged = newest->later != Series::Later::kNone;
   if (catalogue.deleted && catalogue.later_is_damaged)
-    throw Error(ErrorCode::kDamaged, "the catalogue of {} is damaged", group);
+    throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing", group);
   if (catalogue.deleted) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group);
   co_return catalogue;
 }
 
 Task<std::vector<std::string>> find_group_names(const Bucket& bucket) {
-  co_await require_our_bucket(bucket);
   const Series series = roster_series(bucket);
-  const auto newest = co_await series.newest();
-  if (newest && newest->later_is_damaged) {
-    throw Error(ErrorCode::kDamaged,
-                "the newest list of groups, in {}, is damaged, and earlier ones lack groups: put it back",
-                series.folder());
+  const auto roster = co_await series.survey();
+  std::set<std::string> names;
+  if (roster.readable) {
+    for (std::string& name : decode<Roster>(roster.readable->content).names) names.insert(std::move(name));
+  } else {
+    co_await require_our_bucket(bucket);
   }
-  co_return newest ? decode<Roster>(newest->content).names : std::vector<std::string>{};
+  if (!roster.readable || roster.readable->later != Series::Later::kNone) co_await add_listed(bucket, names);
+  co_return std::vector(names.begin(), names.end());
 }
 
 }  // namespace varve

@@ -33,7 +33,7 @@ struct Catalogue {
   std::optional<Timestamp> last_change;  // Of the records that change a volume's content.
   RetentionClock clock;
   bool may_lack_bookmarks = false;  // A node read it from the store, for want of etcd.
-  bool later_is_damaged = false;    // So this is not the newest. Its points are exact all the same.
+  bool later_is_damaged = false;    // Or may be lost. Its points are exact all the same.
 
   const Bookmark* find_bookmark(std::string_view name) const;
 };

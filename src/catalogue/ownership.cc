@@ -7,9 +7,8 @@ namespace {
 
 // `stored` must have been read before `decided`, or a commit in between would look like this.
 // What a cluster of an earlier era has gone on writing does not count.
-void require_current(const std::optional<Series::Version>& stored, uint64_t decided, uint32_t era,
-                     std::string_view what) {
-  if (stored && stored->sequence > decided && stored->sequence >= era * kEraLength) {
+void require_current(const Series::Survey& stored, uint64_t decided, uint32_t era, std::string_view what) {
+  if (stored.highest > decided && stored.highest >= era * kEraLength) {
     throw Error(ErrorCode::kFailed,
                 "the bucket has a newer {} than etcd knows, so etcd is an old copy or another cluster has "
                 "taken over; nothing is written or collected: start a new cluster and run `varve adopt`",
@@ -53,10 +52,10 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
 }
 
 Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group,
-                                                     uint64_t* published) {
+                                                     Series::Survey* survey) {
   const Series series = catalogue_series(bucket, group);
-  const auto stored = co_await series.newest_unopened();
-  if (published != nullptr) *published = stored ? stored->sequence : 0;
+  const auto stored = co_await series.survey();
+  if (survey != nullptr) *survey = stored;
   auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
   const uint32_t era = (co_await load_owner(kv)).value.era;
   require_current(stored, record.value.catalogue.sequence, era, fmt::format("catalogue of {}", group));
@@ -65,11 +64,11 @@ Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucke
 
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names) {
   const Series series = roster_series(bucket);
-  const auto stored = co_await series.newest_unopened();
+  const auto stored = co_await series.survey();
   while (true) {
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
     require_current(stored, roster.sequence, era, "list of groups");
-    if (roster.sequence > (stored ? stored->sequence : 0))
+    if (roster.sequence > 0 && !stored.has(roster.sequence))
       co_await series.publish(roster.sequence, encode(roster));
     std::set<std::string> all(roster.names.begin(), roster.names.end());
     all.insert(names.begin(), names.end());
@@ -77,6 +76,14 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
     co_await replace(kv, std::string(kRosterKey), revision,
                      Roster{next_sequence(roster.sequence, era), {all.begin(), all.end()}});
   }
+}
+
+Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string group) {
+  Series::Survey stored;
+  const auto record = co_await load_checked_record(kv, bucket, std::move(group), &stored);
+  const Catalogue& catalogue = record.value.catalogue;
+  if (catalogue.sequence > 0 && !stored.has(catalogue.sequence)) co_await publish(bucket, catalogue);
+  co_return stored;
 }
 
 Task<size_t> publish(const Bucket& bucket, const Catalogue& catalogue) {

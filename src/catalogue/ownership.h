@@ -26,11 +26,15 @@ Task<Versioned<Owner>> load_owner(Kv& kv);
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
 
 // A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it
-// does when etcd was restored from a backup. `published` gets the sequence that the store has.
+// does when etcd was restored from a backup. `survey` gets what the store has.
 Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group,
-                                                     uint64_t* published = nullptr);
+                                                     Series::Survey* survey = nullptr);
 
-// Returns once the bucket's roster has all of `names`, with that roster.
+// Checks as that does, and publishes the committed catalogue unless the store has it whole. Returns what the
+// store had.
+Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string group);
+
+// Returns once the bucket's roster is whole and has all of `names`, with that roster.
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);
 
 // Copies a committed catalogue to the bucket. Safe to repeat, by anyone. Returns the bytes that it took.

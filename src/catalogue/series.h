@@ -5,7 +5,8 @@
 //  - a number is published before the next is decided, so there are no holes;
 //  - the versions that lead from any older number to the newest are never deleted.
 //
-// See docs/design/shipping.md.
+// The newest is also stored under one fixed key. That copy shortens the search, and stands in for a version
+// that is lost. See docs/design/shipping.md.
 #pragma once
 
 #include <optional>
@@ -22,10 +23,26 @@ inline uint64_t next_sequence(uint64_t last, uint32_t era) { return std::max(las
 
 class Series {
  public:
+  // What the bucket shows of versions after the one that was found.
+  enum class Later : uint8_t {
+    kNone,
+    kPossible,  // The copy is gone, as it would be if both objects of a later version were.
+    kDamaged,   // There was one, and neither of its objects can be read.
+  };
+
   struct Version {
     uint64_t sequence = 0;
     Bytes content;
-    bool later_is_damaged = false;
+    Later later = Later::kNone;
+  };
+
+  struct Survey {
+    uint64_t highest = 0;             // Of which there is any trace.
+    std::optional<Version> readable;  // The newest that is.
+    bool is_whole = false;            // Both objects of `highest` are sound.
+
+    // Whether publishing that version would add nothing.
+    bool has(uint64_t sequence) const { return highest > sequence || (highest == sequence && is_whole); }
   };
 
   Series(const Bucket& bucket, std::string folder) : bucket_(bucket), folder_(std::move(folder)) {}
@@ -35,20 +52,29 @@ class Series {
   // Safe to repeat, by anyone, at any later time. Returns the bytes that it took.
   Task<size_t> publish(uint64_t sequence, Bytes content) const;
 
-  // At least as new as any that was published before the call. If that one is damaged, one of the
-  // few before it. Throws kDamaged if they are too.
+  // At least as new as any that was published before the call, unless it says otherwise. Throws kDamaged if
+  // none of the last few can be read.
   Task<std::optional<Version>> newest() const;
 
-  // The same, with its content as it is stored.
-  Task<std::optional<Version>> newest_unopened() const;
+  Task<Survey> survey() const;
 
   // Whether `key` is a version that no reader needs once `newest` is published.
   bool is_superseded(std::string_view key, uint64_t newest) const;
 
  private:
+  struct Stored {
+    uint64_t sequence = 0;
+    Bytes sealed;
+  };
+
   std::string key_of(uint64_t sequence) const;
-  Task<uint64_t> read_hint() const;
-  Task<std::optional<Version>> search_from(uint64_t start) const;
+  std::string copy_key() const { return folder_ + "newest"; }
+  std::optional<uint64_t> sequence_of(std::string_view key) const;
+  std::optional<Bytes> open(const std::string& key, const std::optional<Bytes>& sealed) const;
+  Task<std::optional<Version>> read_copy() const;
+  Task<std::optional<Stored>> search_from(uint64_t start) const;
+  Task<uint64_t> highest_listed() const;
+  Task<std::optional<Version>> read_before(uint64_t sequence) const;
 
   Bucket bucket_;
   std::string folder_;

@@ -30,7 +30,7 @@ Task<CheckReport> check_store(Bucket bucket, const Options& options) {
       try {
         Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
         if (catalogue.later_is_damaged)
-          throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged", names[index]);
+          throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing", names[index]);
         catalogues.push_back(std::move(catalogue));
       } catch (const Error& error) {
         if (error.code() != ErrorCode::kNotFound || !options.group.empty()) throw;

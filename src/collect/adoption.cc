@@ -38,9 +38,10 @@ Task<std::vector<Catalogue>> read_catalogues(Bucket bucket, const std::vector<st
   co_await parallel_for(names.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const Series series = catalogue_series(bucket, names[index]);
     const auto newest = co_await series.newest();
-    if (newest && newest->later_is_damaged) {
+    if (newest && newest->later == Series::Later::kDamaged) {
       throw Error(ErrorCode::kDamaged,
-                  "the newest catalogue of {}, in {}, is damaged: put it back, or delete it to give up the "
+                  "the newest catalogue of {}, in {}, is damaged or missing: put it back, or delete it and "
+                  "wait a minute to give up the "
                   "points that only it names",
                   names[index], series.folder());
     }

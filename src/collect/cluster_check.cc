@@ -27,7 +27,7 @@ class ClusterCheck {
 
   Task<CheckReport> run(std::string only, bool read_data, std::set<PackId> suspects) {
     doing_ = "reading catalogues";
-    co_await confirm_ownership(parts_.kv, parts_.bucket);
+    co_await enrol(parts_.kv, parts_.bucket, co_await confirm_ownership(parts_.kv, parts_.bucket), {});
     std::vector<std::string> groups = {only};
     if (only.empty()) {
       groups.clear();
@@ -74,18 +74,16 @@ class ClusterCheck {
     }
     pins_.push_back(pin);
     catalogues_.push_back(catalogue);
-    if (catalogue.state.position == Position{}) co_return;
-    try {
-      const Catalogue stored = co_await find_catalogue(parts_.bucket, group);
-      if (stored.later_is_damaged) throw Error(ErrorCode::kDamaged, "its newest version is damaged");
-      if (stored.sequence + 1 < catalogue.sequence)
-        throw Error(ErrorCode::kDamaged, "the store has lost its newest catalogues");
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDamaged && error.code() != ErrorCode::kNotFound) throw;
+    // The committed one may be on its way, so only what came before it can be said to be lost.
+    const Series::Survey stored = co_await mend_catalogue(parts_.kv, parts_.bucket, group);
+    const uint64_t readable = stored.readable ? stored.readable->sequence : 0;
+    const bool has_predecessor = catalogue.sequence % kEraLength > 1;
+    const bool lacks_copy = stored.readable && stored.readable->later == Series::Later::kPossible;
+    if (readable < stored.highest || (has_predecessor && (lacks_copy || readable + 1 < catalogue.sequence))) {
       damaged_catalogues_.push_back(
           {.key = catalogue_series(parts_.bucket, group).folder(),
-           .what = fmt::format("the catalogue of {}: {}; the group's next commit replaces it", group,
-                               error.what())});
+           .what =
+               fmt::format("the newest catalogue of {} was damaged or missing, and is stored again", group)});
     }
   }
 

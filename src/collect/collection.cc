@@ -88,6 +88,8 @@ Task<CollectReport> Collection::run() {
       if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
       doing_ = "hollowing half-dead packs";
       if (!is_blind_) co_await hollower.hollow(needed_);
+    } else {
+      co_await secure_roots(kv, parts_.bucket, roots);  // It mends what the store has lost of them.
     }
     co_await note_unlisted(stock);
     co_await prune_catalogues(kv, parts_.bucket, roots);

@@ -62,10 +62,7 @@ Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots) {
   const uint32_t era = co_await confirm_ownership(kv, bucket);
   co_await enrol(kv, bucket, era, {});
   co_await parallel_for(roots.catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    const Catalogue& catalogue = roots.catalogues[index];
-    uint64_t published = 0;
-    co_await load_checked_record(kv, bucket, catalogue.group.name, &published);
-    if (published < catalogue.sequence) co_await publish(bucket, catalogue);
+    co_await mend_catalogue(kv, bucket, roots.catalogues[index].group.name);
   });
   // A cluster that adopts the bucket after this finds these catalogues, or later ones.
   co_await confirm_ownership(kv, bucket);

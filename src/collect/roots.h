@@ -16,8 +16,9 @@ Task<Roots> load_roots(Kv& kv);
 // Commits an empty catalogue for each group that is no longer listed. Returns their names.
 Task<std::vector<std::string>> bury_deleted_groups(Kv& kv, Bucket bucket, uint32_t era, bool dry_run);
 
-// Returns once the bucket has these catalogues or later ones, so that no reader of the store alone is sent
-// to what they do not name. Throws kFailed unless the bucket is this cluster's, and etcd knows all of it.
+// Returns once the bucket has these catalogues or later ones, whole, so that no reader of the store alone is
+// sent to what they do not name. Throws kFailed unless the bucket is this cluster's, and etcd knows all of
+// it.
 Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots);
 
 // Deletes the versions of catalogues that no reader needs to find these.

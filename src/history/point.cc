@@ -79,7 +79,7 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
   if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
   if (catalogue.later_is_damaged) {
     throw Error(ErrorCode::kDamaged,
-                "the newest catalogue of {} is damaged, and an older one has no bookmark {}",
+                "the newest catalogue of {} is damaged or missing, and an older one has no bookmark {}",
                 catalogue.group.name, *name);
   }
   if (catalogue.may_lack_bookmarks)
@@ -101,13 +101,14 @@ Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time,
 Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
   const auto catalogue = co_await source.catalogue();
   Timestamp time = point_at_or_before(Timestamp::max(), catalogue->state, {}).value_or(catalogue->state.time);
-  if (catalogue->later_is_damaged && std::holds_alternative<Latest>(point)) {
-    throw Error(ErrorCode::kDamaged,
-                "the newest catalogue of {0} is damaged. The nearest point that works is {0}@{1}.",
-                source.group(), format_time(time));
-  }
+  const Timestamp newest = time;
   if (const auto* ago = std::get_if<Duration>(&point)) time = runtime().wall_time() - *ago;
   time = fixed_time(point, *catalogue).value_or(time);
+  if (catalogue->later_is_damaged && (std::holds_alternative<Latest>(point) || time > newest)) {
+    throw Error(ErrorCode::kDamaged,
+                "the newest catalogue of {0} is damaged or missing. The nearest point that works is {0}@{1}.",
+                source.group(), format_time(newest));
+  }
   co_await check_against(source, *catalogue, time, catalogue->state, true);
   co_return time;
 }

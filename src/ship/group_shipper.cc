@@ -14,9 +14,9 @@ constexpr uint64_t kMaxQueueMemory = 64 * kMiB;
 constexpr uint64_t kWindowWithoutWrites = 16 * kMiB;
 constexpr Duration kNewsWithoutWritesWaits = 2s;
 
-// What all of a cluster's idle groups may upload to move their time on, and what a request adds.
-constexpr double kIdleBytesPerSecond = 6000;
-constexpr size_t kRequestOverhead = 900;
+// What all of a cluster's idle groups may upload to move their time on, and what a commit's two requests add.
+constexpr double kIdleBytesPerSecond = 8000;
+constexpr size_t kRequestOverhead = 1800;
 constexpr Duration kLeastIdlePeriod = 5s;
 
 }  // namespace

@@ -1,6 +1,9 @@
 """Retention, collection and checks, on a running cluster."""
 
 import time
+from pathlib import Path
+
+import pytest
 
 from lab.harness.points import Point
 from lab.harness.programs import MiB, wait_until
@@ -8,9 +11,15 @@ from lab.harness.programs import MiB, wait_until
 FAST_STORE = {"store_latency": "2ms-10ms"}
 
 
-def objects(lab, folder):
+def objects(lab, folder, pattern="*"):
     store = lab.data_dir(lab.names("store")[0])
-    return sorted((store / "objects" / "varve" / folder).glob("*"), key=lambda path: -path.stat().st_size)
+    return sorted((store / "objects" / "varve" / folder).glob(pattern), key=lambda path: -path.stat().st_size)
+
+
+def flip_a_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
 
 
 def pack_bytes(lab):
@@ -90,9 +99,7 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     overwrite(lab, host, "g", "8MiB", seed=7)
     spoiled = lab.bookmark("g", "spoiled")
     pack = objects(lab, "packs")[0]
-    content = bytearray(pack.read_bytes())
-    content[len(content) // 2] ^= 1
-    pack.write_bytes(content)
+    flip_a_bit(pack)
 
     (damage,) = lab.json("check", "g", "--read-data", expect=6)["damage"]
     assert damage["key"].removeprefix("packs/") in pack.name
@@ -166,3 +173,31 @@ def test_a_new_cluster_adopts_the_bucket_and_protects_again(make_lab):
     for point in (before, after):
         new.assert_exact(point, from_store=True)
     new.varve("check", "--read-data")
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, flip_a_bit])
+def test_a_lost_catalogue_never_gives_an_older_moment_for_the_latest(make_lab, harm):
+    lab = make_lab(**FAST_STORE, store_errors=0)
+    lab.create_group("g")
+    host = lab.protect("g/v", size=2 * MiB)
+    overwrite(lab, host, "g", "1MiB")
+    early = lab.bookmark("g", "early")
+    overwrite(lab, host, "g", "1MiB")
+    host.kill()
+    lab.kill(*lab.names("node"))
+    target = lab.fresh_path("to")
+    lab.try_restore("g@unknown", target, True, expect=1)
+    *_, version, copy = sorted(objects(lab, "catalogues", "?" * 24 + "/*"))
+
+    harm(version)
+    assert (lab.restore("g@latest", True) / "v.img").read_bytes() == lab.primary("g/v").read_bytes()
+    harm(copy)
+    for point in ("g@latest", "g@unknown", "g@-1ms"):
+        assert "damaged or missing" in lab.try_restore(point, target, True, expect=6).stderr
+    lab.varve("check", "--from-store", lab.kit, expect=6)
+
+    lab.lab("up")
+    lab.wait("g", "shipped")
+    lab.varve("check", "--from-store", lab.kit)
+    lab.assert_exact(early, from_store=True)
+    assert (lab.restore("g@latest", True) / "v.img").read_bytes() == lab.primary("g/v").read_bytes()

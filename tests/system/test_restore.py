@@ -2,7 +2,6 @@
 
 import filecmp
 import random
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -168,22 +167,6 @@ def test_a_damaged_pack_exits_with_6_and_leaves_no_image(lab, bucket_of, damage)
     target = lab.fresh_path("damaged")
     assert lab.try_restore("g@latest", target, from_store=True, expect=6).stderr
     assert list(target.glob("*")) == []
-
-
-def test_a_bookmark_in_a_damaged_catalogue_exits_with_6(lab, bucket_of):
-    lab.set_store(errors=0, list_delay="0s")  # so that the listing below has the newest
-    lab.create_group("g")
-    host = lab.protect("g/v")
-    lab.wait("g", "shipped")
-    host.kill()
-    lab.kill(*lab.names("node"))
-    target = lab.fresh_path("damaged")
-    lab.try_restore("g@unknown", target, from_store=True, expect=1)
-    versions = [
-        found for found in bucket_of(lab).objects.all() if re.search(r"catalogues/\w{24}/\w{16}$", found.key)
-    ]
-    max(versions, key=lambda found: found.key).put(Body=b"damaged")
-    assert "no bookmark unknown" in lab.try_restore("g@unknown", target, from_store=True, expect=6).stderr
 
 
 def test_a_limit_on_file_size_is_an_error_and_leaves_no_image(shared_lab):

@@ -31,6 +31,7 @@ TEST_F(SeriesTest, FindsTheNewestInTwoRoundTripsWithNoListing) {
   store_.faults().least = store_.faults().most = 300ms;
   world_.run([&]() -> Task<> {
     EXPECT_FALSE(co_await series_.newest());
+    store_.counters() = {};
     for (uint64_t sequence = 1; sequence < 1100; ++sequence) {
       co_await publish(sequence);
       prune(sequence);
@@ -43,7 +44,7 @@ TEST_F(SeriesTest, FindsTheNewestInTwoRoundTripsWithNoListing) {
   });
 }
 
-TEST_F(SeriesTest, OldVersionsAndHintsThatLandLateHideNothing) {
+TEST_F(SeriesTest, OldVersionsAndCopiesThatLandLateHideNothing) {
   world_.run([&]() -> Task<> {
     for (uint64_t sequence = 1; sequence < 2200; ++sequence) {
       co_await publish(sequence);
@@ -51,8 +52,8 @@ TEST_F(SeriesTest, OldVersionsAndHintsThatLandLateHideNothing) {
       if (!world_.chance(0.2)) continue;
       co_await publish(1 + world_.below(sequence));
       if (world_.chance(0.5)) prune(sequence);
-      if (world_.chance(0.1)) store_.objects().erase("s/hint");
-      if (world_.chance(0.1) && store_.objects().contains("s/hint")) store_.damage("s/hint");
+      if (world_.chance(0.1)) store_.objects().erase("s/newest");
+      if (world_.chance(0.1) && store_.objects().contains("s/newest")) store_.damage("s/newest");
       EXPECT_EQ(co_await newest(), sequence);
     }
   });
@@ -70,13 +71,44 @@ TEST_F(SeriesTest, ALaterEraWinsWhateverAnEarlierOneGoesOnWriting) {
   });
 }
 
-TEST_F(SeriesTest, ADamagedNewestVersionGivesTheOneBeforeAndSaysSo) {
+TEST_F(SeriesTest, AnyOneObjectMayBeLostAndTwoAreNeverPassedOverInSilence) {
+  const auto spoil = [&](const std::string& key, bool deletes) {
+    if (deletes) store_.objects().erase(key);
+    if (!deletes) store_.damage(key);
+  };
+  world_.run([&]() -> Task<> {
+    for (uint64_t sequence = 1; sequence <= 70; ++sequence) {
+      co_await publish(sequence);
+      prune(sequence);
+      const auto sound = store_.objects();
+      for (const auto& [key, content] : sound) {
+        for (const bool deletes : {false, true}) {
+          spoil(key, deletes);
+          const Series::Version found = (co_await series_.newest()).value();
+          EXPECT_EQ(decode<uint64_t>(found.content), sequence) << key;
+          EXPECT_EQ(found.later != Series::Later::kNone, key == "s/newest") << key;
+          if (key != "s/newest" && sequence > 1) {
+            spoil("s/newest", deletes);
+            const Series::Survey survey = co_await series_.survey();
+            EXPECT_FALSE(survey.has(sequence));
+            EXPECT_NE(survey.readable.value().later, Series::Later::kNone) << key;
+          }
+          store_.objects() = sound;
+        }
+      }
+    }
+  });
+}
+
+TEST_F(SeriesTest, AListingThatStillShowsALostVersionRaisesTheAlarm) {
+  store_.faults().list_delay = 30s;
   world_.run([&]() -> Task<> {
     for (uint64_t sequence = 1; sequence <= 5; ++sequence) co_await publish(sequence);
-    EXPECT_FALSE((co_await series_.newest()).value().later_is_damaged);
-    store_.damage("s/0000000000000005");
+    co_await publish(2);  // It lands late.
+    co_await sleep_for(1min);
+    co_await client_->remove(std::vector<std::string>(1, "s/0000000000000005"));
     EXPECT_EQ(co_await newest(), 4U);
-    EXPECT_TRUE((co_await series_.newest()).value().later_is_damaged);
+    EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kDamaged);
   });
 }
 

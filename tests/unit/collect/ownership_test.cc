@@ -94,7 +94,7 @@ TEST(Adoption, KeepsAllHistoryFencesTheOldClusterAndUploadsLittle) {
   });
 }
 
-TEST(Adoption, RefusesADamagedRosterOrCatalogueBeforeItFencesAnyone) {
+TEST(Adoption, OutlivesALostRosterAndRefusesADamagedCatalogueBeforeItFencesAnyone) {
   for (const bool of_roster : {true, false}) {
     simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
       co_await old.create("first");
@@ -111,12 +111,15 @@ TEST(Adoption, RefusesADamagedRosterOrCatalogueBeforeItFencesAnyone) {
       const std::string key = fmt::format("{}{:016x}", series.folder(), newest.value().sequence);
       const Bytes sound = store.objects().at(key);
       store.damage(key, sound.size() - 1);
+      store.objects().erase(series.folder() + "newest");
       const auto before = store.objects();
 
       Site site(world, store);
-      EXPECT_EQ(co_await failure_of(adopt(site)), ErrorCode::kDamaged);
-      EXPECT_TRUE(store.objects() == before);
-      store.objects()[key] = sound;
+      if (!of_roster) {
+        EXPECT_EQ(co_await failure_of(adopt(site)), ErrorCode::kDamaged);
+        EXPECT_TRUE(store.objects() == before);
+        store.objects()[key] = sound;
+      }
       EXPECT_EQ((co_await adopt(site)).groups.size(), 2U);
       co_await site.collect();
       co_await site.expect_exact(point);
