@@ -61,10 +61,11 @@ class Restore {
     }
   }
 
-  // The journals come first in the order, so an earlier run that got past them wrote what has been shipped
-  // since, whichever piece holds it now.
+  // What is in the journals is always written again: an earlier run may have seen a newer catalogue, in which
+  // a pack that it never reached held those bytes.
   bool was_written(const Extent& extent) const {
-    return options_.resume_after && extent.piece <= *options_.resume_after;
+    return options_.resume_after && extent.piece.pack != kJournalPack &&
+           extent.piece <= *options_.resume_after;
   }
 
   Task<> copy() {

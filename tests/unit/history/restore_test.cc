@@ -71,6 +71,22 @@ TEST(Restore, GoesOnAfterAPowerCutWhileItsTailIsShipped) {
   });
 }
 
+// As when etcd stops answering in between, and the store's catalogue is behind.
+TEST(Restore, GoesOnFromAnOlderCatalogueThanItBeganWith) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    co_await host.scribble(100);
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    MemoryTarget target(splitter::kSize);
+    target.done = Piece{.pack = {0, 2}};  // After the journals, and before every pack.
+    co_await restore_in_small_steps(estate, *moment, target);
+    EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+  });
+}
+
 TEST(Restore, FetchesNothingTwice) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
