@@ -25,6 +25,7 @@ struct EntryHeader {
 struct Fields {
   StreamId stream;
   Record record;  // Without its payload.
+  bool is_filled_in = false;
 };
 
 struct ParsedEntry {
@@ -44,30 +45,34 @@ std::optional<ParsedEntry> parse_entry(uint64_t salt, uint64_t offset, const Byt
   return ParsedEntry{std::move(fields), static_cast<uint32_t>(size)};
 }
 
-Label label_of(StreamId stream, const Record& record) {
-  return {stream, record.position, record.kind == RecordKind::kSnapshot};
+Label label_of(StreamId stream, const Record& record, bool is_filled_in) {
+  return {stream, record.position, record.kind == RecordKind::kSnapshot, is_filled_in};
 }
 
 void find_entries(uint64_t salt, const Bytes& segment, uint64_t end, FoundBatch& batch) {
   for (uint64_t at = batch.offset + kBatchHeaderSize; at < end;) {
     const auto entry = parse_entry(salt, at, segment.slice(at));
-    if (entry && entry->fields.record.is_intact()) {
-      batch.intact.emplace_back(label_of(entry->fields.stream, entry->fields.record),
-                                Place{static_cast<uint32_t>(at), entry->size});
-    } else {
-      batch.whole = false;
+    if (!entry) {
+      batch.breaks_off = true;
+      return;
     }
-    if (!entry) return;
+    const auto& [stream, record, is_filled_in] = entry->fields;
+    const Label label = label_of(stream, record, is_filled_in);
+    if (record.is_intact()) {
+      batch.intact.emplace_back(label, Place{static_cast<uint32_t>(at), entry->size});
+    } else {
+      batch.spoilt.push_back(label);
+    }
     at += entry->size;
   }
 }
 
 }  // namespace
 
-Entry::Entry(StreamId stream, Record record)
-    : label(label_of(stream, record)),
+Entry::Entry(StreamId stream, Record record, bool is_filled_in)
+    : label(label_of(stream, record, is_filled_in)),
       payload(std::exchange(record.payload, {})),
-      fields(encode(Fields{stream, std::move(record)})) {}
+      fields(encode(Fields{stream, std::move(record), is_filled_in})) {}
 
 uint64_t Entry::size() const { return sizeof(EntryHeader) + fields.size() + payload.size(); }
 

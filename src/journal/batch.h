@@ -28,11 +28,12 @@ struct Label {
   StreamId stream;
   Position position;
   bool is_snapshot = false;
+  bool is_filled_in = false;  // Later records of its stream may lie before it.
 };
 
 // A record that is ready to join a batch.
 struct Entry {
-  Entry(StreamId stream, Record record);
+  Entry(StreamId stream, Record record, bool is_filled_in = false);
   uint64_t size() const;
 
   Label label;
@@ -58,8 +59,11 @@ struct FoundBatch {
   uint64_t end = 0;
   SyncMark synced;
   bool only_marks = false;
-  bool whole = true;
   std::vector<std::pair<Label, Place>> intact;
+  std::vector<Label> spoilt;  // Only their payloads are damaged.
+  bool breaks_off = false;    // What came after those cannot be told.
+
+  bool is_whole() const { return spoilt.empty() && !breaks_off; }
 };
 
 // Every batch with a sound header, in order, whatever lies between them.

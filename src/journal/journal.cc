@@ -39,13 +39,11 @@ class DiskJournal : public Journal {
   }
 
   Task<> append(StreamId stream, std::vector<Record> records, Room room) override {
-    throw_if_failed();
-    enqueue(stream, std::move(records), room);
-    const uint64_t ticket = entries_queued_;
-    while (entries_synced_ < ticket) {
-      throw_if_failed();
-      co_await progress_.wait();
-    }
+    return add(stream, std::move(records), room, false);
+  }
+
+  Task<> fill_in(StreamId stream, std::vector<Record> records, Room room) override {
+    return add(stream, std::move(records), room, true);
   }
 
   Task<std::vector<Record>> read(StreamId stream, Position from, size_t max_bytes) override {
@@ -76,9 +74,8 @@ class DiskJournal : public Journal {
   bool holds(StreamId stream, Position first, Position last) const override {
     return map_.holds(stream, first, last);
   }
-  bool may_have_lost_records() const override { return pool_.may_have_lost_records(); }
   bool failed() const override { return failure_.has_value(); }
-  uint64_t identity() const override { return pool_.identity(); }
+  uint64_t identity(StreamId stream) const override { return pool_.identity(stream); }
   uint64_t capacity() const override { return pool_.capacity(); }
   uint64_t used() const override { return pool_.sealed_bytes() + head_end_ + queued_bytes_; }
 
@@ -96,11 +93,21 @@ class DiskJournal : public Journal {
     uint64_t entries_queued;
   };
 
-  void enqueue(StreamId stream, std::vector<Record> records, Room room) {
+  Task<> add(StreamId stream, std::vector<Record> records, Room room, bool fills_in) {
+    throw_if_failed();
+    enqueue(stream, std::move(records), room, fills_in);
+    const uint64_t ticket = entries_queued_;
+    while (entries_synced_ < ticket) {
+      throw_if_failed();
+      co_await progress_.wait();
+    }
+  }
+
+  void enqueue(StreamId stream, std::vector<Record> records, Room room, bool fills_in) {
     std::vector<Entry> entries;
     entries.reserve(records.size());
     uint64_t bytes = 0;
-    for (Record& record : records) bytes += entries.emplace_back(stream, std::move(record)).size();
+    for (Record& record : records) bytes += entries.emplace_back(stream, std::move(record), fills_in).size();
     const uint64_t limit = capacity() + (room == Room::kEmergency ? pool_.emergency_room() : 0);
     if (bytes > 0 && used() + bytes > limit) throw Error(ErrorCode::kNoSpace, "the journal is full");
     std::ranges::move(entries, std::back_inserter(queue_));
@@ -196,7 +203,7 @@ class DiskJournal : public Journal {
   void publish(const Batch& batch) {
     uint64_t offset = batch.offset + kBatchHeaderSize;
     for (const Entry& entry : batch.entries) {
-      const auto& [stream, position, is_snapshot] = entry.label;
+      const auto& [stream, position, is_snapshot, is_filled_in] = entry.label;
       head_->add(entry.label, {static_cast<uint32_t>(offset), static_cast<uint32_t>(entry.size())});
       if (!was_trimmed(entry.label))
         map_.add({stream, position, position, is_snapshot ? position : Position{}}, head_);

@@ -38,13 +38,16 @@ class Journal {
 
   virtual ~Journal() = default;
 
-  // `records` have consecutive positions, and may also fill a hole or replace a damaged copy. They are
+  // `records` have consecutive positions, and are the newest that the stream's writer has sent. They are
   // queued when the task starts, and it returns once they and all before them are synced. Cancelling it
   // does not withdraw them. Throws kNoSpace, having queued nothing, or kFailed once the disk has failed.
   virtual Task<> append(StreamId stream, std::vector<Record> records, Room room) = 0;
   Task<> append(StreamId stream, std::vector<Record> records) {
     return append(stream, std::move(records), Room::kOrdinary);
   }
+
+  // The same for records from another copy, which may fill a hole or replace damaged ones.
+  virtual Task<> fill_in(StreamId stream, std::vector<Record> records, Room room) = 0;
 
   // Synced and verified records from exactly `from`, in order: at least one, and then up to about
   // `max_bytes`, the end or a hole. Throws kNotFound, or kDamaged, if it cannot give the first.
@@ -59,14 +62,12 @@ class Journal {
   // The records up to `through` are no longer needed. They may come back after a restart.
   virtual void trim(StreamId stream, Position through) = 0;
 
-  // Damage met by open() may hide the last records of a stream, so no extent is sure to be complete.
-  virtual bool may_have_lost_records() const = 0;
-
   // A write or a sync has failed. That is final for this process.
   virtual bool failed() const = 0;
 
-  // Drawn at random when the directory is first used, so a wiped disk shows.
-  virtual uint64_t identity() const = 0;
+  // Random. It changes when the stream's last records may be gone without a trace: with a wiped disk, and
+  // when open() meets damage after which nothing was appended to the stream.
+  virtual uint64_t identity(StreamId stream) const = 0;
 
   virtual uint64_t capacity() const = 0;
 

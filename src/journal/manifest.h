@@ -2,10 +2,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
-#include "base/disk.h"
+#include "journal/journal.h"
 
 namespace varve::journal {
 
@@ -22,7 +23,7 @@ struct Manifest {
   uint64_t revision = 0;
   uint64_t identity = 0;
   uint64_t next_sequence = 1;
-  uint64_t doubted_through = 0;  // Records may have been lost, until the segments up to this one are freed.
+  std::map<StreamId, uint64_t> other_identities;  // For these streams, in place of `identity`.
   std::vector<SegmentInfo> segments;
 };
 

@@ -9,24 +9,59 @@ namespace {
 
 constexpr size_t kTablesInFlight = 16;
 
-// Returns whether all was there, up to `synced`.
-bool adopt(Segment& segment, const std::vector<FoundBatch>& batches, uint64_t synced) {
-  bool complete = true;
+// What some segments show of the streams' ends.
+struct Evidence {
+  struct Last {
+    Position intact;
+    Position spoilt;
+  };
+
+  void meet_unknown_damage() { *this = {.is_damaged = true, .is_after_unknown_damage = true}; }
+
+  void meet(const FoundBatch& batch) {
+    for (const auto& [label, place] : batch.intact) {
+      if (!label.is_filled_in) meet(label.stream, {.intact = label.position});
+    }
+    for (const Label& label : batch.spoilt) meet(label.stream, {.spoilt = label.position});
+    is_damaged = is_damaged || !batch.spoilt.empty();
+    if (batch.breaks_off) meet_unknown_damage();
+  }
+
+  void meet(StreamId stream, Last more) {
+    Last& last = streams[stream];
+    last = {std::max(last.intact, more.intact), std::max(last.spoilt, more.spoilt)};
+  }
+
+  void meet(const Evidence& later) {
+    if (later.is_after_unknown_damage) meet_unknown_damage();
+    for (const auto& [stream, last] : later.streams) meet(stream, last);
+  }
+
+  std::map<StreamId, Last> streams;  // Since the last damage that could be any stream's.
+  bool is_damaged = false;
+  bool is_after_unknown_damage = false;
+};
+
+// All up to `synced` should be there.
+Evidence adopt(Segment& segment, const std::vector<FoundBatch>& batches, uint64_t synced) {
+  Evidence evidence;
   uint64_t end = 0;
   for (const FoundBatch& batch : batches) {
     if (batch.only_marks) continue;
-    if (batch.offset >= synced && (batch.offset != std::max(end, synced) || !batch.whole)) break;
-    complete = complete && batch.offset == end && batch.whole;
+    if (batch.offset >= synced && (batch.offset != std::max(end, synced) || !batch.is_whole())) break;
+    if (batch.offset != end) evidence.meet_unknown_damage();
+    evidence.meet(batch);
     for (const auto& [label, place] : batch.intact) segment.add(label, place);
     end = batch.end;
   }
+  if (end < synced || segment.file().size() < segment.info().length) evidence.meet_unknown_damage();
   segment.seal(std::max(end, synced));
-  return complete && end >= synced;
+  return evidence;
 }
 
 }  // namespace
 
-Task<bool> recover(std::list<Segment>& segments) {
+Task<HiddenEnds> recover(std::list<Segment>& segments) {
   // A segment's first batch says where the one before it ends.
   std::vector<Segment*> newest_first;
   for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment)
@@ -35,7 +70,7 @@ Task<bool> recover(std::list<Segment>& segments) {
   co_await parallel_for(segments.size(), kTablesInFlight,
                         [&](size_t i) -> Task<> { has_table[i] = co_await newest_first[i]->load_table(); });
 
-  bool damaged = false;
+  std::vector<Evidence> found;
   std::map<uint64_t, uint64_t> synced;
   for (size_t i = 0; i < newest_first.size(); ++i) {
     if (has_table[i]) continue;
@@ -46,13 +81,16 @@ Task<bool> recover(std::list<Segment>& segments) {
     for (const FoundBatch& batch : batches) {
       synced[batch.synced.sequence] = std::max(synced[batch.synced.sequence], batch.synced.end);
     }
-    if (!adopt(segment, batches, info.sealed ? info.length : synced[info.sequence]) ||
-        segment.file().size() < info.length) {
+    found.push_back(adopt(segment, batches, info.sealed ? info.length : synced[info.sequence]));
+    if (found.back().is_damaged)
       spdlog::error("journal segment {} is damaged: its intact records are kept", info.file);
-      damaged = true;
-    }
   }
-  co_return damaged;
+
+  Evidence all;
+  std::for_each(found.rbegin(), found.rend(), [&](const Evidence& next) { all.meet(next); });
+  HiddenEnds hidden{.of_unlisted = all.is_after_unknown_damage};
+  for (const auto& [stream, last] : all.streams) hidden.of_stream[stream] = last.spoilt > last.intact;
+  co_return hidden;
 }
 
 }  // namespace varve::journal

@@ -7,11 +7,17 @@
 
 namespace varve::journal {
 
-// Fills in the table of every segment, seals it and makes it durable. Returns whether damage was met.
+// Whether damage may hide a stream's last records. It cannot if an intact one was appended after it.
+struct HiddenEnds {
+  std::map<StreamId, bool> of_stream;
+  bool of_unlisted = false;
+};
+
+// Fills in the table of every segment, seals it and makes it durable.
 //
 // | A bad or missing batch lies                    | It is     | So                                   |
 // | before a sealed length, or before any SyncMark | damage    | the intact records after it are kept |
 // | anywhere else                                  | torn tail | the segment ends there               |
-Task<bool> recover(std::list<Segment>& segments);
+Task<HiddenEnds> recover(std::list<Segment>& segments);
 
 }  // namespace varve::journal

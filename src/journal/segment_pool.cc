@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "journal/recovery.h"
-
 namespace varve::journal {
 namespace {
 
@@ -57,25 +55,43 @@ Task<> SegmentPool::open_files(std::vector<SegmentInfo> listed) {
 Task<std::vector<Pin>> SegmentPool::open() {
   const std::optional<Manifest> manifest = co_await manifest_files_.load(disk_);
   co_await open_files(manifest.value_or(Manifest{}).segments);
-  const bool manifest_lost = !manifest && !free_.empty();
-  if (manifest_lost) spdlog::error("both copies of the journal's manifest are damaged: its records are lost");
+  if (!manifest && !free_.empty())
+    spdlog::error("both copies of the journal's manifest are damaged: its records are lost");
   identity_ = manifest ? manifest->identity : runtime().random();
-  if (manifest) next_sequence_ = manifest->next_sequence;
-  const bool damaged = co_await recover(segments_);
-  may_have_lost_records_ = damaged || manifest_lost || (manifest && manifest->doubted_through != 0);
-  if (may_have_lost_records_) doubted_through_ = next_sequence_;
+  if (manifest) {
+    next_sequence_ = manifest->next_sequence;
+    other_identities_ = manifest->other_identities;
+  }
+  disown(co_await recover(segments_));
 
   // No segment is written again after a restart, so nothing beyond a torn tail can ever come to life.
   co_await save_manifest();
   std::vector<Pin> pins;
   for (Segment& segment : segments_) {
     const uint64_t length = segment.info().length;
-    if (length > 0 && segment.needs_table() && segment.file().size() > length)
+    if (length > 0 && segment.needs_table() && segment.file().size() > length) {
       co_await segment.file().resize(length);
+      co_await segment.file().sync();  // Once it has a table, it is not cut again.
+    }
     sealed_bytes_ += segment.file().size();
     pins.push_back(pin(segment));
   }
   co_return pins;
+}
+
+uint64_t SegmentPool::identity(StreamId stream) const {
+  const auto other = other_identities_.find(stream);
+  return other == other_identities_.end() ? identity_ : other->second;
+}
+
+// Gives those streams a new identity, and keeps that of the others.
+void SegmentPool::disown(const HiddenEnds& hidden) {
+  std::map<StreamId, uint64_t> others = hidden.of_unlisted ? decltype(others){} : other_identities_;
+  for (const auto& [stream, is_hidden] : hidden.of_stream) {
+    if (is_hidden != hidden.of_unlisted) others[stream] = is_hidden ? runtime().random() : identity(stream);
+  }
+  other_identities_ = std::move(others);
+  if (hidden.of_unlisted) identity_ = runtime().random();
 }
 
 Pin SegmentPool::pin(Segment& segment) {
@@ -154,7 +170,7 @@ Task<> SegmentPool::maintain() {
 
 Task<> SegmentPool::save_manifest() {
   Manifest manifest{
-      .identity = identity_, .next_sequence = next_sequence_, .doubted_through = doubted_through_};
+      .identity = identity_, .next_sequence = next_sequence_, .other_identities = other_identities_};
   for (const Segment& segment : segments_) manifest.segments.push_back(segment.info());
   co_await manifest_files_.save(std::move(manifest));
 }
@@ -169,10 +185,6 @@ Task<> SegmentPool::free_unpinned() {
     return true;
   });
   unpinned_.clear();
-  if (next_sequence_ > doubted_through_ &&
-      (segments_.empty() || segments_.front().info().sequence > doubted_through_)) {
-    doubted_through_ = 0;
-  }
   co_await save_manifest();
   std::ranges::move(freed, std::back_inserter(free_));
 }

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/sync.h"
-#include "journal/segment.h"
+#include "journal/recovery.h"
 
 namespace varve::journal {
 
@@ -28,10 +28,9 @@ class SegmentPool {
   // All its batches are synced.
   void seal(Segment& segment, uint64_t length);
 
-  uint64_t identity() const { return identity_; }
+  uint64_t identity(StreamId stream) const;
   uint64_t segment_size() const { return segment_size_; }
   uint64_t sealed_bytes() const { return sealed_bytes_; }
-  bool may_have_lost_records() const { return may_have_lost_records_; }
 
   // Less than was asked for while the disk is full.
   uint64_t capacity() const { return ceiling_ ? std::min(*ceiling_, capacity_) : capacity_; }
@@ -43,6 +42,7 @@ class SegmentPool {
   uint64_t allocated() const;
   void note_full_disk();
   Task<> open_files(std::vector<SegmentInfo> listed);
+  void disown(const HiddenEnds& hidden);
   Task<> save_manifest();
   Task<> free_unpinned();
   Task<> prepare_spare();
@@ -55,9 +55,8 @@ class SegmentPool {
   const uint64_t segment_size_;
   ManifestFiles manifest_files_;
   uint64_t identity_ = 0;
+  std::map<StreamId, uint64_t> other_identities_;
   uint64_t next_sequence_ = 1;
-  uint64_t doubted_through_ = 0;
-  bool may_have_lost_records_ = false;
 
   std::list<Segment> segments_;  // Those of the manifest, in order.
   std::set<uint64_t> unpinned_;  // Their sequence numbers.

@@ -37,7 +37,7 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   live->committed.apply(request.snapshot);
   live->queued = live->synced = request.snapshot.position;
   live_[request.stream] = live;
-  co_return OpenReply{journal_.identity(), life_};
+  co_return OpenReply{journal_.identity(request.stream), life_};
 }
 
 Task<AppendReply> Copies::handle(AppendRequest request) {
@@ -84,7 +84,7 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
 }
 
 Task<SealReply> Copies::handle(SealRequest request) {
-  SealReply reply{.journal = journal_.identity(), .may_have_lost_records = journal_.may_have_lost_records()};
+  SealReply reply{.journal = journal_.identity(request.stream)};
   if (const auto live = live_.find(request.stream); live != live_.end()) {
     live->second->sealed = true;
     reply.live = {live->second->committed, {live->second->tail.begin(), live->second->tail.end()}};
@@ -108,7 +108,7 @@ Task<uint64_t> Copies::handle(StoreRequest request) {
   verify(request.records);
   need_room(request.records, kSpareCopyLimit);
   co_await persist_missing(request.stream, std::move(request.records));
-  co_return journal_.identity();
+  co_return journal_.identity(request.stream);
 }
 
 Task<bool> Copies::handle(HoldsRequest request) {
@@ -175,15 +175,19 @@ void Copies::need_room(const std::vector<Record>& records, double limit) const {
   }
 }
 
-Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Room room) {
+Task<> Copies::timed(Task<> syncing) {
   const auto began = syncing_since_.insert(now());
   const Defer end([&] { syncing_since_.erase(began); });
-  co_await journal_.append(stream, std::move(records), room);
+  co_await syncing;
+}
+
+Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Room room) {
+  return timed(journal_.append(stream, std::move(records), room));
 }
 
 Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room) {
   if (records.empty() || journal_.holds(stream, records.front().position, records.back().position)) co_return;
-  co_await persist(stream, std::move(records), room);
+  co_await timed(journal_.fill_in(stream, std::move(records), room));
 }
 
 }  // namespace varve

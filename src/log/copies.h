@@ -46,6 +46,7 @@ class Copies {
 
   std::vector<StreamId> streams_of(GroupId group) const;
   void need_room(const std::vector<Record>& records, double limit) const;
+  Task<> timed(Task<> syncing);
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 

@@ -35,10 +35,10 @@ Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
   co_return answers;
 }
 
-// A wiped or damaged journal means "unknown", never "empty".
+// A journal that was wiped, or whose damage may hide the stream's end, has a new identity. That means
+// "unknown", never "empty".
 bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan& open, Position released) {
-  return answer.journal == holder.journal && !answer.may_have_lost_records &&
-         (answer.extent || released >= open.first);
+  return answer.journal == holder.journal && (answer.extent || released >= open.first);
 }
 
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.

@@ -48,7 +48,6 @@ struct SealReply {
       live;  // Set if the node has not restarted in this epoch. Only then is its word final.
   std::optional<StreamExtent> extent;
   uint64_t journal = 0;
-  bool may_have_lost_records = false;
   bool has_later_records = false;  // Of a later epoch, which was chosen: the placement has gone back in time.
 };
 

@@ -34,7 +34,8 @@ TEST_F(JournalDamage, InTheMiddleIsNotTakenForATornTail) {
       disk.flip_bit(kFirstSegment, (4 * kBlock) + offset);
       for (int restart = 0; restart < 3; ++restart) {
         co_await cut_power();
-        EXPECT_TRUE(journal->may_have_lost_records());
+        EXPECT_FALSE(disowns(kFirstStream));
+        EXPECT_EQ(disowns(kSecondStream), offset != 2000);
         EXPECT_FALSE(journal->holds(kFirstStream, {5}, {5}));
         co_await expect_records(kFirstStream, 1, 4);
         co_await expect_records(kFirstStream, 6, 10);
@@ -44,22 +45,41 @@ TEST_F(JournalDamage, InTheMiddleIsNotTakenForATornTail) {
   }
 }
 
-TEST_F(JournalDamage, ToTheLastBatchIsReportedUntilItsRecordsAreLongGone) {
+TEST_F(JournalDamage, ToAStreamsLastRecordDisownsThatStreamForGood) {
+  for (const uint64_t offset : {3, 40, 60, 2000}) {
+    disk.wipe();
+    world.run([&]() -> Task<> {
+      co_await write_ten_blocks();
+      co_await append(kSecondStream, 1, 1, 3000);
+      disk.flip_bit(kFirstSegment, (9 * kBlock) + offset);
+      co_await cut_power();
+      EXPECT_TRUE(disowns(kFirstStream));
+      EXPECT_FALSE(disowns(kSecondStream));
+      const StreamId later{{3}, {1}};
+      const uint64_t identity = journal->identity(later);
+      co_await append(later, 1, 30, 100000);
+      for (const StreamId stream : {kFirstStream, kSecondStream, later}) journal->trim(stream, {30});
+      co_await sleep_for(1s);
+      co_await cut_power();
+      EXPECT_TRUE(disowns(kFirstStream));
+      EXPECT_EQ(journal->identity(later), identity);
+      journal.reset();
+    });
+  }
+}
+
+TEST_F(JournalDamage, ARecordThatWasFilledInAfterItDoesNotPassForTheLast) {
   world.run([&]() -> Task<> {
     co_await write_ten_blocks();
-    co_await sleep_for(100ms);
-    disk.flip_bit(kFirstSegment, (9 * kBlock) + 3);
+    co_await journal->fill_in(kFirstStream, {record_at(kFirstStream, 9, 3000)}, Journal::Room::kOrdinary);
+    for (const uint64_t block : {8, 9}) disk.flip_bit(kFirstSegment, (block * kBlock) + 3);
     co_await cut_power();
-    EXPECT_TRUE(journal->may_have_lost_records());
-    co_await append(kFirstStream, 10, 30, 100000);
-    journal->trim(kFirstStream, {30});
-    co_await sleep_for(1s);
-    co_await cut_power();
-    EXPECT_FALSE(journal->may_have_lost_records());
+    co_await expect_records(kFirstStream, 1, 9);
+    EXPECT_TRUE(disowns(kFirstStream));
   });
 }
 
-TEST_F(JournalDamage, FoundByAReadIsRepairedByAnAppend) {
+TEST_F(JournalDamage, FoundByAReadIsRepairedByFillingIn) {
   world.run([&]() -> Task<> {
     co_await write_ten_blocks();
     disk.flip_bit(kFirstSegment, (9 * kBlock) + 2000);
@@ -67,7 +87,7 @@ TEST_F(JournalDamage, FoundByAReadIsRepairedByAnAppend) {
     EXPECT_EQ(co_await failure_of(journal->read(kFirstStream, {10}, kMiB)), ErrorCode::kDamaged);
     EXPECT_FALSE(journal->holds(kFirstStream, {1}, {10}));
     EXPECT_EQ(journal->streams().at(kFirstStream).last.value, 10U);
-    co_await append(kFirstStream, 10, 10, 3000);
+    co_await journal->fill_in(kFirstStream, {record_at(kFirstStream, 10, 3000)}, Journal::Room::kOrdinary);
     co_await cut_power();
     co_await expect_records(kFirstStream, 1, 10);
   });
@@ -82,7 +102,7 @@ TEST_F(JournalDamage, AMissingSegmentOrBothManifestsAreReported) {
       co_await write_ten_blocks();
       edit_disk([&](auto& image) { std::ranges::for_each(names, [&](auto& name) { image.erase(name); }); });
       co_await reopen();
-      EXPECT_TRUE(journal->may_have_lost_records());
+      EXPECT_TRUE(disowns(kFirstStream));
       journal.reset();
     });
   }
@@ -103,7 +123,7 @@ TEST_F(JournalDamage, ToATableOrOneManifestLosesNothing) {
       disk.put_back(sound);
       disk.flip_bit(name, offset);
       co_await reopen();
-      EXPECT_FALSE(journal->may_have_lost_records());
+      EXPECT_FALSE(disowns(kFirstStream));
       co_await expect_records(kFirstStream, 1, 300);
     }
   });
@@ -120,7 +140,7 @@ TEST_F(JournalDamage, NoFlippedBitGivesAWrongRecordOrSilentlyShortensAStream) {
       disk.put_back(sound);
       for (int flips = 0; flips < 20; ++flips) disk.flip_bit();
       co_await reopen();
-      EXPECT_TRUE(journal->may_have_lost_records() || journal->streams().at(kFirstStream).last.value == 200);
+      EXPECT_TRUE(disowns(kFirstStream) || journal->streams().at(kFirstStream).last.value == 200);
       uint64_t lost = 0;
       for (uint64_t position = 1; position <= 200; ++position) {
         if (co_await failure_of(journal->read(kFirstStream, {position}, 0))) {
@@ -142,7 +162,7 @@ TEST_F(JournalDamage, StaleBatchesOfARecycledFileAreNotRecords) {
     journal->trim(kFirstStream, {1000});
     co_await append(kSecondStream, 1, 300, 3000);
     co_await cut_power();
-    EXPECT_FALSE(journal->may_have_lost_records());
+    EXPECT_FALSE(disowns(kFirstStream));
     EXPECT_FALSE(journal->holds(kFirstStream, {1}, {1}));
     EXPECT_EQ(journal->streams().at(kSecondStream).last.value, 300U);
   });
@@ -168,7 +188,7 @@ TEST_F(JournalDamage, HostDataThatHoldsThisVerySegmentIsNotTakenForBatches) {
       std::fill_n(bytes.begin() + (10 * kBlock), 512, 0);
     });
     co_await reopen();
-    EXPECT_FALSE(journal->may_have_lost_records());
+    EXPECT_FALSE(disowns(kFirstStream));
     EXPECT_EQ(journal->streams().at(kFirstStream).last.value, 10U);
   });
 }

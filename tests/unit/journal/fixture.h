@@ -39,8 +39,12 @@ struct JournalRig {
 
   Task<> reopen(uint64_t capacity = Journal::kMinCapacity) {
     journal.reset();
+    const bool is_new = (co_await disk.list()).empty();
     journal = co_await Journal::open(disk, capacity);
+    if (is_new) first_identity = journal->identity(kFirstStream);
   }
+
+  bool disowns(StreamId stream) const { return journal->identity(stream) != first_identity; }
 
   Task<> cut_power() {
     journal.reset();
@@ -66,6 +70,7 @@ struct JournalRig {
   sim::World world;
   sim::SimDisk disk{world};
   std::unique_ptr<Journal> journal;
+  uint64_t first_identity = 0;
 };
 
 }  // namespace varve

@@ -176,13 +176,13 @@ TEST_F(JournalTest, AFailedSyncIsFinal) {
 TEST_F(JournalTest, ItsIdentityOutlastsARestartButNotAWipe) {
   world.run([&]() -> Task<> {
     co_await reopen();
-    const uint64_t identity = journal->identity();
+    const uint64_t identity = journal->identity(kFirstStream);
     co_await cut_power();
-    EXPECT_EQ(journal->identity(), identity);
+    EXPECT_EQ(journal->identity(kFirstStream), identity);
     journal.reset();
     disk.wipe();
     co_await reopen();
-    EXPECT_NE(journal->identity(), identity);
+    EXPECT_NE(journal->identity(kFirstStream), identity);
   });
 }
 

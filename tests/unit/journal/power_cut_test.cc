@@ -23,7 +23,7 @@ class Workload : public JournalRig {
 
   Task<> expect_all_acknowledged() {
     co_await reopen(any_capacity());
-    EXPECT_FALSE(journal->may_have_lost_records());
+    for (const StreamId stream : {kFirstStream, kSecondStream, StreamId{}}) EXPECT_FALSE(disowns(stream));
     for (auto& [stream, progress] : streams_) {
       // What recovery shows is durable, so it must outlast the next crash too.
       while (journal->holds(stream, {progress.synced + 1}, {progress.synced + 1})) ++progress.synced;

@@ -364,6 +364,75 @@ TEST(Recovery, TwoOldDisksAreAGapEvenWithTheSplitterGone) {
   });
 }
 
+constexpr auto kFirstSegment = "journal-000001.segment";
+constexpr uint64_t kInFifthBatchHeader = (16 * kKiB) + 3;
+
+// The host is gone too, so nothing but the journals says where the log ends.
+Task<VolumeState> restart_everything(LogCluster& cluster, TestHost& host) {
+  host.attachment.reset();
+  for (const NodeName node : {"n1", "n2"}) cluster.kill(node);
+  for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+  co_return (co_await cluster.status()).state.volumes.begin()->second;
+}
+
+TEST(Recovery, DamageFromBeforeAnEpochCastsNoStrongDoubtOnIt) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 20; ++i) co_await host.write();
+    cluster.kill("n2");
+    cluster.machine("n2").disk.flip_bit(kFirstSegment, kInFifthBatchHeader);
+    co_await cluster.start("n2");
+    co_await host.write();
+    EXPECT_EQ((co_await restart_everything(cluster, host)).doubt, Doubt::kSlight);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Recovery, DamageBeforeAnEpochsLastRecordCastsNoStrongDoubtOnIt) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    for (int i = 0; i < 20; ++i) co_await host.write();
+    cluster.machine("n2").disk.flip_bit(kFirstSegment, kInFifthBatchHeader);
+    EXPECT_EQ((co_await restart_everything(cluster, host)).doubt, Doubt::kSlight);
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+// etcd is down, so it has no note of the last write.
+TEST(Recovery, TwoDamagedTailsSettleNothingLaterAndBecomeAGap) {
+  for (const uint64_t offset : {3, 40, 2000}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(2);
+      TestHost host(cluster);
+      co_await host.attach();
+      co_await sleep_for(1s);
+      cluster.etcd.faults().down = true;
+      const Timestamp before = cluster.world.true_time();
+      co_await host.write(3000);
+      const Timestamp lost = cluster.world.true_time();
+      co_await sleep_for(100ms);
+      for (const NodeName node : {"n1", "n2"}) {
+        sim::SimDisk& disk = cluster.machine(node).disk;
+        const std::vector<uint8_t> bytes = disk.take_copy().at(kFirstSegment).bytes;
+        const auto last_written = std::find_if(bytes.rbegin(), bytes.rend(), std::identity());
+        const uint64_t idle_mark = (bytes.rend() - last_written) / (4 * kKiB) * (4 * kKiB);
+        disk.flip_bit(kFirstSegment, idle_mark - (4 * kKiB) + offset);
+        cluster.kill(node);
+      }
+      cluster.etcd.faults().down = false;
+      EXPECT_EQ((co_await restart_everything(cluster, host)).doubt, Doubt::kStrong);
+      co_await sleep_for(1min);
+      EXPECT_LE((co_await cluster.status()).state.settled_until(), before);
+      co_await cluster.admin.call_leader("g", ReassignVolumeRequest{.volume = "v"}, 5s);
+      EXPECT_TRUE((co_await cluster.status()).state.gaps.at(0).contains(lost));
+    });
+  }
+}
+
 TEST(Recovery, FlippedBitsAreRepairedFromTheOtherCopy) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
