@@ -52,6 +52,10 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp since) {
   volume.doubt = Doubt::kNone;
 }
 
+Lapse lapse_of(const Record& record) {
+  return record.payload.empty() ? Lapse{} : decode<Lapse>(record.payload);
+}
+
 void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
   if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
@@ -65,8 +69,13 @@ void attach(GroupState& state, const Record& record) {
 
 // Returns whether it changes more than how far the volume is vouched for.
 bool vouch(VolumeState& volume, const Record& record) {
-  const std::optional<Timestamp> until = decode<Vouch>(record.payload).until;
-  const bool routine = volume.doubt == Doubt::kNone && until.has_value() == volume.vouched_until.has_value();
+  const auto [until, rechecks] = decode<Vouch>(record.payload);
+  const bool routine = volume.doubt == Doubt::kNone &&
+                       until.has_value() == volume.vouched_until.has_value() &&
+                       rechecks == volume.rechecked_since.has_value();
+  // The log fixes how far back a recheck can reach, so that no host can withdraw earlier points.
+  const Timestamp doubted = volume.doubt == Doubt::kNone ? record.time : volume.doubted_since;
+  volume.rechecked_since = rechecks ? std::optional(volume.rechecked_since.value_or(doubted)) : std::nullopt;
   volume.doubt = Doubt::kNone;
   if (until && volume.vouched_until) {
     volume.vouched_until = std::clamp(*until, *volume.vouched_until, record.time);
@@ -102,6 +111,8 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       break;
     case RecordKind::kLapse:
       lapse(state, volume, record.time - 1ns);
+      if (volume.rechecked_since && volume.phase == VolumePhase::kResync && lapse_of(record).found_by_recheck)
+        open_outage(state.gaps, *volume.rechecked_since);
       break;
     case RecordKind::kVouch:
       return vouch(volume, record);
@@ -213,6 +224,7 @@ void check_record(const VolumeState& volume, const Record& record) {
   }
   if (record.kind == RecordKind::kResize) require(record.length <= kMaxVolumeSize, "the size is too large");
   if (record.kind == RecordKind::kVouch) decode<Vouch>(record.payload);
+  if (record.kind == RecordKind::kLapse) lapse_of(record);
 }
 
 }  // namespace varve

@@ -34,6 +34,7 @@ struct VolumeState {
   Timestamp doubted_since;  // The last moment before the doubt.
   Timestamp doubted_at;     // When the recovery took place.
   Position session_began;
+  std::optional<Timestamp> rechecked_since;  // Set while its splitter may yet find later moments wrong.
 };
 
 // Moments after `from` and before `to` cannot be restored. Both ends can, unless another outage has them.

@@ -20,7 +20,7 @@ enum class RecordKind : uint8_t {
   kZero = 2,    // `length` bytes at `offset` become zeros.
   kResize = 3,  // The size becomes `length`. What is cut off is gone, and what is added is zeros.
   kSynced = 4,  // The first copy or the resync is complete: history equals the primary again.
-  kLapse = 5,   // History no longer equals the primary. A gap opens, from the last moment vouched for.
+  kLapse = 5,   // History no longer equals the primary, so a gap opens. Payload: Lapse, or none.
   kVouch = 6,   // Payload: Vouch.
   kDetach = 7,  // A clean stop: every acknowledged write is in the log, and no more will come.
 
@@ -75,6 +75,14 @@ struct Vouch {
   // If it may later go on alone: the newest log time that it has heard of. Moments after that stay
   // unsettled until its next vouch. If not set, it promises never to go on alone.
   std::optional<Timestamp> until;
+
+  // It says so on the word of the journals alone, and is still comparing its primary with history.
+  bool rechecks = false;
+};
+
+// The gap begins at the last moment vouched for, or else where the recheck's doubt did.
+struct Lapse {
+  bool found_by_recheck = false;
 };
 
 inline Record make_record(RecordKind kind, Bytes payload = {}) {

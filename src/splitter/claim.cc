@@ -1,5 +1,7 @@
 #include "splitter/claim.h"
 
+#include <spdlog/spdlog.h>
+
 #include "hosts/orders.h"
 
 namespace varve::splitter {
@@ -12,10 +14,6 @@ constexpr size_t kSessionsKept = 16;
 Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
   ClusterClient& cluster = replica_.host.cluster;
   const VolumeName& name = replica_.name;
-  const auto judge = [&](const VolumeView& view) {
-    if (const Objection objection = object_to_log(note_, view, knows_last_write))
-      replica_.distrust(*objection);
-  };
   co_await replica_.path.sync();  // What is decided here may rule a later roll forward out.
   const bool returns = session_ != Session{};
   if (returns) co_await cluster.locate(name.group, patience, {{volume_, session_, note_.acknowledged}});
@@ -26,17 +24,31 @@ Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
     if (returns) throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
     if (view.state.attached) co_await refuse_to_fence_a_live_splitter();
   }
-  judge(view);
+  co_await judge(view, knows_last_write, patience);
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
 
   const AttachRequest request{
       .volume = name.volume, .size = replica_.primary.size(), .session = next_session_, .replaces = current};
   view = co_await cluster.call_leader(name.group, request, patience);
-  judge(view);  // The log may have been through a recovery in between.
+  // The log may have been through a recovery in between.
+  co_await judge(view, knows_last_write, patience);
   volume_ = view.id;
   session_ = next_session_;
   co_return view;
+}
+
+Task<> Claim::judge(const VolumeView& view, bool knows_last_write, Duration patience) {
+  if (const Objection objection = object_to_log(note_, view, knows_last_write)) {
+    co_await replica_.salvage(view, patience);
+    replica_.distrust(*objection);
+  } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {
+    spdlog::info("{} stopped together with its nodes, and will be compared with its history",
+                 replica_.name.text());
+    note_.recheck = Recheck{.found_difference = note_.recheck && note_.recheck->found_difference};
+    co_await replica_.ledger.save();
+  }
+  note_.group = view.group.id;
 }
 
 // A second start by mistake must not take a running application's volume away.

@@ -19,6 +19,7 @@ class Claim {
   Session session() const { return session_; }
 
  private:
+  Task<> judge(const VolumeView& view, bool knows_last_write, Duration patience);
   Task<> refuse_to_fence_a_live_splitter();
   void draw_session(Session current);
 

@@ -60,12 +60,14 @@ class FilePrimary : public Primary {
     const Timestamp born = (facts.stx_mask & STATX_BTIME) != 0 ? to_time(facts.stx_btime) : Timestamp();
     identity_ = is_device_ ? device_identity(facts)
                            : fmt::format("file {} {}", facts.stx_ino, born.time_since_epoch().count());
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_;
     size_ = real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
     ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   std::string identity() const override { return identity_; }
+  std::string boot() const override { return boot_; }
   uint64_t size() const override { return size_; }
 
   Task<Stamp> stamp() override {
@@ -231,6 +233,7 @@ class FilePrimary : public Primary {
   Descriptor file_;
   bool is_device_ = false;
   std::string identity_;
+  std::string boot_;
   std::atomic<uint64_t> size_ = 0;
   std::atomic<int> sync_errno_ = 0;
   Instant off_loop_until_;

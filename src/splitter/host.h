@@ -12,6 +12,7 @@ struct Host {
   CopyThrottle throttle;
   size_t volumes = 1;
   Semaphore history_reads{16};  // In MiB of replies.
+  Semaphore rechecking{1};
 
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
 

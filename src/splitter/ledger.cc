@@ -35,8 +35,9 @@ Task<> Ledger::load(uint64_t size) {
     spdlog::warn("ignoring the damaged state file {}: {}", file_, error.what());
   }
   const Session last = note_.sessions.empty() ? Session{} : note_.sessions.back();
-  const WriteId tallied = co_await tally_.open(disk_, file_ + ".tally", last);
-  note_.acknowledged = std::max(note_.acknowledged, tallied);
+  const Tally::Count tallied = co_await tally_.open(disk_, file_ + ".tally", last);
+  note_.acknowledged = std::max(note_.acknowledged, tallied.acknowledged);
+  note_.flushed = std::max(note_.flushed, tallied.flushed);
   dirty_ = fine_map(size);
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);

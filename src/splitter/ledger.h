@@ -22,8 +22,13 @@ class Ledger {
   Note& note() { return note_; }
   Task<> save();
 
-  // Of the newest session. It is in the note after the next load(), unless the power fails.
-  void tally(WriteId acknowledged) { tally_.record(note_.sessions.back(), acknowledged); }
+  // Of the newest session. It is in the note after the next load(), unless that comes very soon.
+  void tally(WriteId acknowledged) { tally_.record({note_.sessions.back(), acknowledged, note_.flushed}); }
+
+  // Makes the note's `acknowledged` and `flushed` outlast a power cut, at less cost than save().
+  Task<> tally_flush() {
+    return tally_.record_flush({note_.sessions.back(), note_.acknowledged, note_.flushed});
+  }
 
   const DirtyMap& dirty() const { return dirty_; }
   void mark_dirty(Range range);

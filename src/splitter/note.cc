@@ -39,6 +39,13 @@ Objection object_to_primary(const Note& note, const Primary& primary, const Stam
   return std::nullopt;
 }
 
+bool log_ends_with_ours(const Note& note, const VolumeView& view) {
+  const VolumeState& volume = view.state;
+  if (volume.session != Session{}) return note.is_ours(volume.session);
+  return view.group.id == note.group && volume.session_began != Position{} &&
+         volume.session_began <= note.synced.position;
+}
+
 Objection object_to_log(const Note& note, const VolumeView& view, bool knows_last_write) {
   if (view.id == VolumeId{}) return "the group does not have it";
   if (view.state.session == Session{}) return "the cluster has lost some of its history";

@@ -16,6 +16,12 @@ struct Watermark {
   WriteId write;
 };
 
+// See recheck.h.
+struct Recheck {
+  uint64_t reached = 0;
+  bool found_difference = false;
+};
+
 struct Note {
   std::string primary;  // Its identity.
   uint64_t size = 0;
@@ -39,6 +45,11 @@ struct Note {
   std::optional<uint64_t> resizing_to;
   std::optional<Position> rolling_back_to;
 
+  GroupId group;     // Whose positions these are.
+  Position flushed;  // Every write that the application has flushed is at or before this.
+  std::string boot;  // The primary's, at `synced`.
+  std::optional<Recheck> recheck;
+
   bool is_ours(Session session) const { return std::ranges::count(sessions, session) > 0; }
 };
 
@@ -51,6 +62,9 @@ Note open_note(const Bytes& sealed);
 using Objection = std::optional<std::string_view>;
 constexpr std::string_view kChangedMeanwhile = "its primary was changed while no splitter ran";
 Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp);
+
+// Whether the volume's last records in the log are this primary's, even if later ones are lost.
+bool log_ends_with_ours(const Note& note, const VolumeView& view);
 
 // `knows_last_write` says that no write was acknowledged after `note.acknowledged`.
 Objection object_to_log(const Note& note, const VolumeView& view, bool knows_last_write);

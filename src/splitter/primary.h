@@ -32,6 +32,10 @@ class Primary {
 
   // The same across restarts of the host, and different for any other file or device.
   virtual std::string identity() const = 0;
+
+  // Different after the host has restarted, which may have dropped edits that were not synced.
+  virtual std::string boot() const = 0;
+
   virtual uint64_t size() const = 0;
   virtual Task<Stamp> stamp() = 0;
 

@@ -114,13 +114,18 @@ bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
   const bool differs = replica_.ledger.dirty().any() || replica_.path.is_alone() || view.state.size != size;
   log_awaits_copy_ = differs || view.state.phase != VolumePhase::kProtected;
-  if (differs) log_->append(make_record(RecordKind::kLapse));
+  if (differs) lapse();
   if (view.state.size != size) {
     log_->append(make_resize(size));
     replica_.ledger.mark_dirty(Range::between(std::exchange(view.state.size, size), size));
   }
   admitted_ = replica_.ledger.generation();
   return differs;
+}
+
+void Protection::lapse() {
+  const Lapse details{.found_by_recheck = note_.recheck && note_.recheck->found_difference};
+  log_->append(make_record(RecordKind::kLapse, encode(details)));
 }
 
 // Returns once the volume has gone alone.
@@ -132,7 +137,8 @@ Task<> Protection::stay() {
     const WriteReply& progress = log_->progress();
     const bool is_due =
         progress.on_overload == OverloadPolicy::kGap ? now() - vouched >= kVouchEvery : vouches_;
-    if ((is_due || progress.doubted) && vouching.size() == 0) {
+    const bool has_rechecked = log_awaits_recheck_ && !note_.recheck;
+    if ((is_due || progress.doubted || has_rechecked) && vouching.size() == 0) {
       vouched = now();
       vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
     }
@@ -148,9 +154,10 @@ Task<> Protection::vouch() {
     note_.max_stall.reset();
     co_await replica_.ledger.save();
   }
-  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt};
+  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value()};
   co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
   vouches_ = may_go_alone;
+  log_awaits_recheck_ = promise.rechecks;
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
 }
@@ -182,11 +189,19 @@ Task<> Protection::keep_copying() {
   });
 }
 
+Task<> Protection::flush() {
+  note_acknowledged();
+  note_.flushed = std::max(note_.flushed, heard_);
+  return parallel_for(
+      2, 2, [this](size_t part) { return part == 0 ? replica_.path.sync() : replica_.ledger.tally_flush(); });
+}
+
 Task<> Protection::correct(const std::vector<Range>& ranges) {
+  if (note_.recheck) note_.recheck->found_difference = true;
   for (const Range& range : ranges) replica_.ledger.mark_dirty(range);
   // Without a log, the next attachment opens the gap.
   if (log_ && replica_.ledger.dirty().any()) {
-    log_->append(make_record(RecordKind::kLapse));
+    lapse();
     log_awaits_copy_ = true;
   }
   co_await wait_until_mirrored();
@@ -229,7 +244,9 @@ Task<> Protection::begin_serving() {
 }
 
 void Protection::note_acknowledged() {
-  if (log_) note_.acknowledged = std::max(note_.acknowledged, log_->progress().saved);
+  if (!log_) return;
+  note_.acknowledged = std::max(note_.acknowledged, log_->progress().saved);
+  heard_ = log_->progress().position;
 }
 
 void Protection::leave() {

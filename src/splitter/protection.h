@@ -22,6 +22,9 @@ class Protection {
   // Leaves everything so that the next start has nothing to do, as far as the cluster answers.
   Task<> stop();
 
+  // Makes every finished change durable on the primary, and notes which they are.
+  Task<> flush();
+
   // For ranges that history has wrong: records a gap, and returns once they have been copied.
   Task<> correct(const std::vector<Range>& ranges);
 
@@ -48,6 +51,7 @@ class Protection {
   Task<> vouch();
   Task<> keep_copying();
   Task<> begin_serving();
+  void lapse();
   void leave();
   void fail(const Error& reason);
   void note_acknowledged();
@@ -63,6 +67,8 @@ class Protection {
   bool log_awaits_copy_ = false;
   uint64_t admitted_ = 0;  // The ledger's generation when log_awaits_copy_ was last worked out.
   bool vouches_ = false;
+  bool log_awaits_recheck_ = false;
+  Position heard_;  // Every acknowledged write is at or before this.
   Signal changed_;
   Scope resending_;  // They use log_.
   Scope life_;

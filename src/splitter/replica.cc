@@ -54,7 +54,16 @@ void Replica::distrust(std::string_view why) {
   ledger.mark_dirty({0, primary.size()});
   ledger.note().ahead = true;
   ledger.note().acknowledged = {};
+  ledger.note().flushed = {};
+  ledger.note().recheck.reset();
   reconciled_ = true;
+}
+
+Task<> Replica::salvage(const VolumeView& view, Duration patience) {
+  const Note& note = ledger.note();
+  if (reconciled_ || note.ahead || note.boot == primary.boot() || !log_ends_with_ours(note, view)) co_return;
+  co_await reconcile(view, patience);
+  co_await path.sync();
 }
 
 Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
@@ -73,6 +82,8 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     if (view.state.last_write > note.synced.write) changed = co_await survey(request, patience);
     const bool is_unexplained = changed == 0 && written_since_checkpoint_ && !note.resizing_to;
     if (is_unexplained || !changed_pages_.empty()) co_return distrust(kChangedMeanwhile);
+    if (changed > 0 && !co_await has_all_flushed(view, request, patience))
+      co_return distrust("the cluster has lost writes that were flushed");
     if (changed > 0)
       co_await host.read_history(request, patience, std::bind_front(&Replica::roll_forward, this));
   } catch (const Error& error) {
@@ -103,6 +114,21 @@ Task<uint64_t> Replica::survey(ReadVolumeRequest changes, Duration patience) {
   co_return changed;
 }
 
+// If not, the primary has all that the log has, and rolling forward would put older bytes over flushed ones.
+Task<bool> Replica::has_all_flushed(const VolumeView& view, ReadVolumeRequest changes, Duration patience) {
+  const Note& note = ledger.note();
+  const bool has_all = view.state.session != Session{} && view.state.last_write >= note.acknowledged;
+  if (has_all || note.flushed <= note.synced.position) co_return true;
+  bool has_later = false;
+  changes.since = note.flushed;
+  changes.ranges_only = true;
+  co_await host.read_history(changes, patience, [&](const VolumeRuns& reply) -> Task<> {
+    has_later = has_later || (reply.exact && !reply.runs.empty());
+    co_return;
+  });
+  co_return has_later;
+}
+
 Task<> Replica::roll_forward(const VolumeRuns& changes) {
   std::vector<Edit> edits;
   for (const VolumeRun& run : changes.runs) {
@@ -129,6 +155,7 @@ Task<> Replica::checkpoint() {
     Note& note = ledger.note();
     note.size = size;
     note.stamp = stamp;
+    note.boot = primary.boot();
     note.saved_at = began;
     if (applied.position != Position{}) note.synced = applied;
     if (spell && spell == path.spell_in_log()) note.ahead = false;

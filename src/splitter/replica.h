@@ -27,6 +27,11 @@ class Replica {
   // After a crash the log may have changes that the primary lacks. They are rolled forward, or, if the
   // primary may have newer bytes, marked dirty. `view` is of our own attachment.
   Task<> reconcile(const VolumeView& view, Duration patience);
+
+  // Before distrust(), on a log that may have lost its last writes: gives the primary those that the log
+  // still has and a power cut took. After a mere kill the primary has them all, and perhaps newer ones.
+  Task<> salvage(const VolumeView& view, Duration patience);
+
   bool is_reconciled() const { return reconciled_; }
 
   // Syncs the primary, and notes how far it is durable.
@@ -40,6 +45,7 @@ class Replica {
 
  private:
   Task<uint64_t> survey(ReadVolumeRequest changes, Duration patience);
+  Task<bool> has_all_flushed(const VolumeView& view, ReadVolumeRequest changes, Duration patience);
   Task<> roll_forward(const VolumeRuns& changes);
 
   bool reconciled_ = false;

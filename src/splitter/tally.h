@@ -1,5 +1,7 @@
-// The last write that a splitter acknowledged, kept far fresher than its note but never synced. It outlasts
-// a kill, so the next start can tell when nodes have come back on old disks. It may lag, and never leads.
+// The last write that a splitter acknowledged, kept far fresher than its note, so that the next start can
+// tell when nodes have come back on old disks. It may lag, and never leads.
+//
+// It is written within 5 ms, which outlasts a kill, and synced within 200 ms and with every flush.
 #pragma once
 
 #include "base/disk.h"
@@ -10,21 +12,35 @@ namespace varve::splitter {
 
 class Tally {
  public:
-  // Returns what was last recorded for `session`, or zero.
-  Task<WriteId> open(Disk& disk, std::string name, Session session);
+  struct Count {
+    Session session;
+    WriteId acknowledged;
+    Position flushed;  // As in the note.
+    bool operator==(const Count&) const = default;
+  };
+
+  // Returns what was last recorded for `session`, or zeros.
+  Task<Count> open(Disk& disk, std::string name, Session session);
 
   // Does not wait.
-  void record(Session session, WriteId write);
+  void record(const Count& count);
+
+  // Returns once it is durable, or the disk has refused it.
+  Task<> record_flush(Count count);
 
  private:
-  using Entry = std::pair<Session, WriteId>;
-
   Task<> keep_writing();
+  Task<> keep_syncing();
 
   std::unique_ptr<File> file_;
-  Entry newest_;
+  Count newest_;
+  Count last_flush_;
+  uint64_t flushes_ = 0;
+  uint64_t flushes_synced_ = 0;
   Signal changed_;
-  Scope writer_;
+  Signal flush_waits_;
+  Signal sync_ended_;
+  Scope writers_;
 };
 
 }  // namespace varve::splitter

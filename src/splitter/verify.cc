@@ -14,16 +14,17 @@ constexpr Duration kPatience = 2min;
 // Bytes that the host changes during the comparison have just gone to both sides, and are passed over.
 class Verification {
  public:
-  Verification(Replica& replica, Protection& protection, bool repair, OrderStatus& status)
+  Verification(Replica& replica, Protection& protection, bool repair, OrderStatus& status, uint64_t budget)
       : replica_(replica),
         protection_(protection),
         repair_(repair),
         status_(status),
-        reached_(status.progress) {}
+        reached_(status.progress),
+        budget_(budget) {}
 
-  Task<> run() {
+  Task<uint64_t> run() {
     status_.total = replica_.primary.size();
-    for (uint64_t stride = status_.total; reached_ < status_.total;) {
+    for (uint64_t stride = status_.total; reached_ < status_.total && bytes_read_ < budget_;) {
       const Range span = Range{reached_, stride}.within({0, status_.total});
       try {
         co_await compare_span(span);
@@ -40,12 +41,15 @@ class Verification {
       }
       if (must_pause() || reached_ >= status_.total) co_await repair_found();
     }
+    co_return bytes_read_;
   }
 
  private:
   struct Pause {};
 
-  bool must_pause() const { return wrong_.size() + damaged_.size() >= kRangesInRepair; }
+  bool must_pause() const {
+    return wrong_.size() + damaged_.size() >= kRangesInRepair || bytes_read_ >= budget_;
+  }
 
   // Stops early once the watch or the list of differences is full.
   Task<> compare_span(Range span) {
@@ -68,6 +72,7 @@ class Verification {
       }
       for (const Range& part : watch.untouched_parts(piece)) compare(part, piece.offset, actual, expected);
       reached_ = piece.end();
+      bytes_read_ += piece.length;
     };
     try {
       co_await replica_.host.read_history(request, kPatience, [&](const VolumeRuns& reply) -> Task<> {
@@ -128,14 +133,17 @@ class Verification {
   bool repair_;
   OrderStatus& status_;
   uint64_t& reached_;
+  uint64_t budget_;
+  uint64_t bytes_read_ = 0;
   std::vector<Range> wrong_;
   std::vector<Range> damaged_;
 };
 
 }  // namespace
 
-Task<> verify(Replica& replica, Protection& protection, bool repair, OrderStatus& status) {
-  co_await Verification(replica, protection, repair, status).run();
+Task<uint64_t> verify(Replica& replica, Protection& protection, bool repair, OrderStatus& status,
+                      uint64_t budget) {
+  co_return co_await Verification(replica, protection, repair, status, budget).run();
 }
 
 }  // namespace varve::splitter

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/defer.h"
+#include "splitter/recheck.h"
 #include "splitter/verify.h"
 
 namespace varve::splitter {
@@ -17,6 +18,7 @@ constexpr Duration kHistoryPatience = 2min;
 
 Task<> Volume::start() {
   co_await protection_.start();
+  rechecking_.spawn(keep_rechecking(replica_, protection_));
   while (const std::optional<Position> position = replica_.ledger.note().rolling_back_to) {
     spdlog::info("{}: finishing an interrupted rollback", name().text());
     try {
@@ -27,6 +29,11 @@ Task<> Volume::start() {
       if (error.code() != ErrorCode::kUnavailable) break;
     }
   }
+}
+
+Task<> Volume::stop() {
+  rechecking_.cancel();
+  return protection_.stop();
 }
 
 void Volume::require_service() const {
@@ -74,7 +81,8 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_return co_await resize(order.size);
     case OrderKind::kVerify:
     case OrderKind::kRepair:
-      co_return co_await verify(replica_, protection_, order.kind == OrderKind::kRepair, status);
+      co_await verify(replica_, protection_, order.kind == OrderKind::kRepair, status);
+      co_return;
     case OrderKind::kRecopy:
       co_return co_await protection_.resend(order.ranges);
     case OrderKind::kReserve:

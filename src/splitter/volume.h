@@ -13,7 +13,7 @@ class Volume : public nbd::Export {
 
   // As Protection's. It also finishes a rollback that a crash cut short.
   Task<> start();
-  Task<> stop() { return protection_.stop(); }
+  Task<> stop();
   Task<Error> wait_for_failure() { return protection_.wait_for_failure(); }
 
   // Any order but kFreeze and kThaw. Fills in `status` as it goes.
@@ -28,7 +28,7 @@ class Volume : public nbd::Export {
   Task<Bytes> read(uint64_t offset, size_t length) override;
   Task<> write(uint64_t offset, Bytes content) override;
   Task<> zero(uint64_t offset, uint64_t length, bool keep_allocated) override;
-  Task<> flush() override { return replica_.path.sync(); }
+  Task<> flush() override { return protection_.flush(); }
   Task<std::vector<nbd::Extent>> extents(uint64_t offset, uint64_t length) override;
   void on_connect() override;
   void on_disconnect() override { --clients_; }
@@ -49,6 +49,7 @@ class Volume : public nbd::Export {
   Instant reserved_until_;
   bool shrinking_ = false;
   Semaphore reshaping_{1};  // Held by a resize or a rollback.
+  Scope rechecking_;
 };
 
 }  // namespace varve::splitter

@@ -81,9 +81,12 @@ void Application::after_start() {
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
     const bool is_whole = !intersect(truth.windows_of(checksum(found), false), {{time, time}}).empty();
-    // Only when the cluster may have lost writes too can a power cut take saved ones from the primary.
-    const bool has_enough = lost_power_ && may_be_distrusted() ? truth.has_bytes_since_flushed(found)
-                                                               : truth.has_bytes_since_saved(found);
+    // Only when the log has lost writes too, or the primary seems to be another's work, can a power cut take
+    // saved ones from the primary.
+    const bool may_lack_replay = (estate_.disk_harmed && estate_.plan.harm == Harm::kBeyond) ||
+                                 (estate_.host_clock_jumped && estate_.host_restarted);
+    const bool has_enough = lost_power_ && may_lack_replay ? truth.has_bytes_since_flushed(found)
+                                                           : truth.has_bytes_since_saved(found);
     // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
     // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
     const bool may_be_torn = lost_power_ && estate_.plan.short_memory && unsaved_during_copy_ > 0;

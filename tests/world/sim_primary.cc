@@ -123,6 +123,7 @@ void SimPrimary::power_cut() {
   synced_ += unsynced_.size();
   unsynced_.clear();
   cached_ = durable_;
+  ++boots_;
 }
 
 }  // namespace varve::sim

@@ -12,6 +12,7 @@ class SimPrimary : public splitter::Primary {
   SimPrimary(World& world, uint64_t size) : world_(world), cached_{.size = size}, durable_(cached_) {}
 
   std::string identity() const override { return std::to_string(identity_); }
+  std::string boot() const override { return std::to_string(boots_); }
   uint64_t size() const override { return cached_.size; }
   Task<splitter::Stamp> stamp() override;
   Task<Bytes> read(uint64_t offset, size_t length) override;
@@ -48,6 +49,7 @@ class SimPrimary : public splitter::Primary {
 
   World& world_;
   uint64_t identity_ = world_.random();
+  uint64_t boots_ = 0;
   Content cached_;
   Content durable_;
   std::deque<Record> unsynced_;

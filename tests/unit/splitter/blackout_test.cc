@@ -1,0 +1,200 @@
+// The host loses power together with every node, whose disks may come back short.
+#include "estate.h"
+
+namespace varve::splitter {
+namespace {
+
+using testing::IsEmpty;
+
+// Away from the sampled pages, which would give a change away by themselves.
+constexpr Range kFirst{256 * kKiB, 128 * kKiB};
+constexpr Range kSecond{512 * kKiB, 128 * kKiB};
+
+struct Site {
+  explicit Site(Estate& in) : estate(in), host(in) {}
+
+  Task<> begin() {
+    co_await host.protect();
+    co_await sleep_for(1s);
+  }
+
+  Task<Bytes> write(Range range) {
+    const Bytes content = estate.noise(range.length);
+    co_await host.volume().write(range.offset, content);
+    co_return content;
+  }
+
+  // From here on etcd learns nothing, so it cannot give the disks' age away.
+  void copy_disks(bool hide_from_etcd = true) {
+    for (auto& [name, machine] : estate.machines) disks[name] = machine.journal.take_copy();
+    estate.etcd.faults().down = hide_from_etcd;
+  }
+
+  // Each node comes back with the disk in `disks`, or with its own.
+  Task<> restart_nodes() {
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    estate.etcd.faults().down = false;
+    for (auto& [name, machine] : estate.machines) {
+      disks.contains(name) ? machine.journal.put_back(disks[name]) : machine.journal.power_cut();
+      co_await estate.start_node(name);
+    }
+  }
+
+  Task<> black_out() {
+    host.power_cut();
+    co_await restart_nodes();
+    co_await host.start();
+  }
+
+  bool holds(Range range, const Bytes& content) const { return host.primary->peek(range) == content; }
+
+  Task<> expect_gap_at(Timestamp lost) {
+    co_await sleep_for(30s);
+    co_await host.expect_mirrored();
+    EXPECT_EQ(co_await failure_of(estate.restore(lost)), ErrorCode::kInGap);
+  }
+
+  Estate& estate;
+  TestHost host;
+  std::map<NodeName, sim::SimDisk::Image> disks;
+};
+
+void at_site(const std::function<Task<>(Site&)>& body) {
+  simulate([&](Estate& estate) -> Task<> {
+    Site site(estate);
+    co_await site.begin();
+    co_await body(site);
+  });
+}
+
+TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.host.scribble(100);
+    const Bytes saved = site.host.primary->content();
+    co_await site.black_out();
+    EXPECT_EQ(site.host.primary->bytes_read, 0);
+    EXPECT_TRUE(site.host.primary->content() == saved);
+    EXPECT_TRUE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
+    for (int i = 0; i < 20; ++i) co_await site.host.scribble(10);
+    co_await sleep_for(30s);
+    const GroupState state = co_await site.estate.state();
+    EXPECT_THAT(state.gaps, IsEmpty());
+    EXPECT_FALSE(state.volumes.begin()->second.rechecked_since);
+    co_await site.host.expect_mirrored();
+  });
+}
+
+TEST(Blackout, AFlushedWriteThatEveryCopyLostIsKeptAndIsAGap) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    site.copy_disks();
+    const Bytes flushed = co_await site.write(kFirst);
+    const Timestamp lost = runtime().wall_time();
+    co_await site.host.volume().flush();
+    co_await site.black_out();
+    EXPECT_TRUE(site.holds(kFirst, flushed));
+    co_await site.expect_gap_at(lost);
+  });
+}
+
+TEST(Blackout, AWriteOlderThanAMomentThatEveryCopyLostIsAGapThoughEtcdWasDown) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    site.copy_disks();
+    co_await site.write(kFirst);
+    const Timestamp lost = runtime().wall_time();
+    co_await sleep_for(210ms);
+    co_await site.black_out();
+    co_await site.expect_gap_at(lost);
+  });
+}
+
+TEST(Blackout, AWriteThatOnlyThePrimaryRemembersIsFoundAndIsAGap) {
+  for (const bool is_interrupted : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      const Bytes earlier = co_await site.write(kFirst);
+      const Timestamp before = co_await Estate::moment();
+      co_await site.write(kFirst);
+      site.copy_disks();
+      const sim::SimDisk::Image state = site.host.state.take_copy();
+      const Bytes written_back = co_await site.write(kSecond);
+      const Timestamp lost = runtime().wall_time();
+      co_await site.host.primary->sync(false);
+      site.host.kill();
+      site.host.state.put_back(state);
+      co_await site.black_out();
+      if (is_interrupted) {
+        site.host.power_cut();
+        co_await site.host.start();
+      }
+      co_await site.expect_gap_at(lost);
+      EXPECT_TRUE(site.holds(kSecond, written_back));
+      EXPECT_TRUE(co_await site.estate.restore(before, kFirst) == earlier);
+    });
+  }
+}
+
+TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
+  at_site([](Site& site) -> Task<> {
+    site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
+    co_await site.host.scribble(50);
+    co_await site.host.volume().flush();
+    co_await site.host.scribble(50);
+    const Bytes saved = site.host.primary->content();
+    co_await site.black_out();
+    site.host.power_cut();
+    co_await site.host.start();
+    EXPECT_TRUE(site.host.primary->content() == saved);
+    co_await site.host.expect_mirrored();
+  });
+}
+
+TEST(Blackout, WithTheLogsEndLostThePrimaryGetsWhatIsLeft) {
+  for (const bool hide_from_etcd : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      co_await site.write(kFirst);
+      co_await site.host.volume().flush();
+      const Bytes left = co_await site.write(kFirst);
+      site.copy_disks(hide_from_etcd);
+      co_await site.write(kSecond);
+      const Timestamp lost = runtime().wall_time();
+      co_await sleep_for(500ms);
+      co_await site.black_out();
+      EXPECT_TRUE(site.holds(kFirst, left));
+      co_await site.expect_gap_at(lost);
+    });
+  }
+}
+
+TEST(Blackout, WithTheLogsEndLostAKilledSplitterKeepsItsNewerBytes) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    site.copy_disks(false);
+    const Bytes newer = co_await site.write(kFirst);
+    co_await sleep_for(500ms);
+    site.host.kill();
+    co_await site.restart_nodes();
+    co_await site.host.start();
+    EXPECT_TRUE(site.holds(kFirst, newer));
+  });
+}
+
+TEST(Blackout, WithTheLogsEndLostAnotherPrimarysWritesAreNotSalvaged) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    site.host.power_cut();
+    const Bytes ours = site.host.primary->content();
+    TestHost other(site.estate);
+    co_await other.protect();
+    co_await other.scribble(30);
+    site.copy_disks(false);
+    co_await other.scribble(30);
+    co_await sleep_for(500ms);
+    other.kill();
+    co_await site.black_out();
+    EXPECT_TRUE(site.host.primary->content() == ours);
+  });
+}
+
+}  // namespace
+}  // namespace varve::splitter
