@@ -80,16 +80,6 @@ struct Config {
   std::map<std::string, Hooks> hooks;  // By group.
 };
 
-// Throws kUsage unless `address` is HOST:PORT.
-std::string host_of(const Address& address);
-std::string port_of(const Address& address);
-
-Address with_next_port(const Address& address);
-
-// What to bind, so as to be reached at `address`. A name stands for every interface, since Debian resolves a
-// machine's own name to a loopback address.
-Address listen_address(const Address& address);
-
 // Values from flags, by the setting's name.
 using Overrides = std::map<std::string, std::string>;
 

@@ -2,8 +2,6 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
-#include <boost/asio/ip/address.hpp>
-#include <regex>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -189,29 +187,6 @@ const Setting& find_setting(std::string_view name) {
 
 std::string variable_of(std::string_view setting) {
   return "VARVE_" + boost::to_upper_copy(boost::replace_all_copy(std::string(setting), ".", "_"));
-}
-
-std::string port_of(const Address& address) { return address.substr(address.rfind(':') + 1); }
-
-Address with_next_port(const Address& address) {
-  const size_t colon = address.rfind(':');
-  return address.substr(0, colon + 1) + std::to_string(std::stoi(address.substr(colon + 1)) + 1);
-}
-
-Address listen_address(const Address& address) {
-  boost::system::error_code is_name;
-  boost::asio::ip::make_address(host_of(address), is_name);
-  if (!is_name) return address;
-  return (host_of(address) == "localhost" ? "127.0.0.1" : "0.0.0.0") + address.substr(address.rfind(':'));
-}
-
-std::string host_of(const Address& address) {
-  static const std::regex kPattern(R"((?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9._-]+)):([1-9]\d{0,4}))");
-  std::smatch match;
-  if (address.size() > 300 || !std::regex_match(address, match, kPattern) || std::stoi(match[3]) > 65535) {
-    throw Error(ErrorCode::kUsage, "{:?} is not an address; write it like node1.example:7400", address);
-  }
-  return match.str(1) + match.str(2);
 }
 
 }  // namespace varve

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
-#include <charconv>
 #include <filesystem>
 
 #include "base/error.h"
 #include "base/event_loop.h"
 #include "base/sync.h"
+#include "net/address.h"
 
 namespace varve::nbd {
 namespace {
@@ -41,17 +41,11 @@ Local::endpoint resolve_unix(const std::string& path) {
 }
 
 Tcp::endpoint resolve_tcp(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const std::string_view digits = std::string_view(address).substr(colon + 1);
-  uint16_t port = 0;
-  if (colon == std::string::npos || colon == 0 ||
-      std::from_chars(digits.begin(), digits.end(), port).ptr != digits.end() || port == 0) {
+  if (address.find(':') == std::string::npos)
     throw Error(ErrorCode::kUsage, "cannot listen on {:?}: give unix:PATH or HOST:PORT", address);
-  }
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   boost::system::error_code error;
-  const auto found = Tcp::resolver(context()).resolve(host, digits, Tcp::resolver::passive, error);
+  const auto found =
+      Tcp::resolver(context()).resolve(host_of(address), port_of(address), Tcp::resolver::passive, error);
   if (error) throw Error(ErrorCode::kUsage, "cannot listen on {}: {}", address, error.message());
   const auto v4 = std::find_if(found.begin(), found.end(),
                                [](const auto& entry) { return entry.endpoint().address().is_v4(); });

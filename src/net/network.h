@@ -6,10 +6,9 @@
 
 #include "base/bytes.h"
 #include "base/task.h"
+#include "net/address.h"
 
 namespace varve {
-
-using Address = std::string;  // HOST:PORT
 
 enum class Role : uint8_t { kNode, kAdmin, kOperator, kViewer, kHost };
 

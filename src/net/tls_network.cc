@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <deque>
 
 #include "base/event_loop.h"
@@ -19,36 +18,19 @@ using boost::system::error_code;
 constexpr Duration kHandshakeLimit = 10s;
 constexpr size_t kMaxHandshakes = 1024;
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-HostAndPort split(const Address& address) {
-  const size_t colon = address.rfind(':');
-  HostAndPort parts{address.substr(0, colon)};
-  const std::string_view port = colon == Address::npos ? "" : std::string_view(address).substr(colon + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), parts.port);
-  if (parts.host.empty() || error != std::errc() || end != port.end()) {
-    throw Error(ErrorCode::kUsage, "{:?} is not an address of the form HOST:PORT", address);
-  }
-  if (parts.host.starts_with('[') && parts.host.ends_with(']'))
-    parts.host = parts.host.substr(1, parts.host.size() - 2);
-  return parts;
-}
-
 Task<std::vector<tcp::endpoint>> resolve(const Address& address) {
-  const auto [host, port] = split(address);
+  const std::string host = host_of(address);
+  const std::string port = port_of(address);
   error_code is_a_name;
   const auto number = asio::ip::make_address(host, is_a_name);
-  if (!is_a_name) co_return std::vector{tcp::endpoint(number, port)};
+  if (!is_a_name) co_return std::vector{tcp::endpoint(number, std::stoi(port))};
 
   // Not Asio's own thread for look-ups, where one slow name would hold up all others.
   const Promise<std::vector<tcp::endpoint>> found;
   EventLoop& loop = EventLoop::current();
   loop.submit(Pool::kBlocking, [&loop, found, host, port] {
     error_code unknown;
-    const auto results = tcp::resolver(loop.context()).resolve(host, std::to_string(port), unknown);
+    const auto results = tcp::resolver(loop.context()).resolve(host, port, unknown);
     loop.post([found, results] { found.set(std::vector<tcp::endpoint>(results.begin(), results.end())); });
   });
   co_return co_await found.get();
@@ -58,10 +40,10 @@ class TlsListener : public Listener {
  public:
   TlsListener(std::shared_ptr<const TlsContext> context, const Address& address)
       : context_(std::move(context)) {
-    const auto [host, port] = split(address);
     try {
-      acceptor_ = tcp::acceptor(acceptor_.get_executor(),
-                                *tcp::resolver(acceptor_.get_executor()).resolve(host, std::to_string(port)));
+      acceptor_ =
+          tcp::acceptor(acceptor_.get_executor(),
+                        *tcp::resolver(acceptor_.get_executor()).resolve(host_of(address), port_of(address)));
     } catch (const boost::system::system_error& error) {
       throw Error(ErrorCode::kFailed, "cannot listen on {}: {}", address, error.code().message());
     }
