@@ -9,15 +9,12 @@
 #include <memory>
 
 #include "base/error.h"
+#include "net/openssl.h"
 
 namespace varve {
 namespace {
 
-template <class T, auto kFree>
-using Owned = std::unique_ptr<T, std::integral_constant<decltype(kFree), kFree>>;
-using Bio = Owned<BIO, BIO_free>;
-using Certificate = Owned<X509, X509_free>;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using namespace openssl;
 using Number = Owned<BIGNUM, BN_free>;
 using Names = Owned<GENERAL_NAMES, GENERAL_NAMES_free>;
 
@@ -31,10 +28,6 @@ void require(bool succeeded, std::string_view step) {
   throw Error(ErrorCode::kUsage, "cannot {}: {}", step, reason == nullptr ? "invalid input" : reason);
 }
 
-Bio reader_of(const std::string& pem) {
-  return Bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
-}
-
 std::string written_by(const auto& write) {
   const Bio bio(BIO_new(BIO_s_mem()));
   require(write(bio.get()) == 1, "write PEM");
@@ -44,14 +37,9 @@ std::string written_by(const auto& write) {
 }
 
 Certificate read_certificate(const std::string& pem) {
-  Certificate certificate(PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr));
+  Certificate certificate = next_certificate(*reader_of(pem));
   require(certificate != nullptr, "read the certificate");
   return certificate;
-}
-
-std::string text_of(const ASN1_STRING* text) {
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
-          static_cast<size_t>(ASN1_STRING_length(text))};
 }
 
 class Draft {
@@ -112,15 +100,9 @@ class Draft {
             "put '" + value + "' in a certificate");
   }
 
-  Key key_;
+  PrivateKey key_;
   Certificate certificate_;
 };
-
-std::string subject_field(X509* certificate, int field) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
-  return index < 0 ? "" : text_of(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
-}
 
 std::vector<std::string> addresses_of(X509* certificate) {
   const Names names(
@@ -153,7 +135,7 @@ KeyPair issue_certificate(const KeyPair& authority, const Subject& subject, Dura
     throw Error(ErrorCode::kUsage, "a certificate is valid for more than 0s, and at most 30 years");
   }
   const Certificate issuer = read_certificate(authority.certificate);
-  const Key issuer_key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
+  const PrivateKey issuer_key = read_private_key(authority.key);
   require(issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
           "use the authority's key");
   Draft draft(subject, lifetime);
@@ -173,13 +155,12 @@ bool is_issued_by(const KeyPair& authority, const std::string& pem) {
 
 CertificateFacts inspect_certificate(const std::string& pem) {
   const Certificate certificate = read_certificate(pem);
-  const Number serial(ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate.get()), nullptr));
   std::tm expires{};
   require(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expires) == 1,
           "read the certificate's dates");
-  return {{subject_field(certificate.get(), NID_commonName),
-           subject_field(certificate.get(), NID_organizationalUnitName), addresses_of(certificate.get())},
-          written_by([&](BIO* out) { return BN_print(out, serial.get()); }),
+  return {{subject_field(*certificate, NID_commonName),
+           subject_field(*certificate, NID_organizationalUnitName), addresses_of(certificate.get())},
+          serial_of(*certificate),
           std::chrono::system_clock::from_time_t(timegm(&expires))};
 }
 

@@ -1,45 +1,24 @@
 #include "net/tls_context.h"
 
 #include <openssl/err.h>
-#include <openssl/pem.h>
 
 #include <array>
 
 #include "base/error.h"
+#include "net/openssl.h"
 #include "net/role.h"
 
 namespace varve {
 namespace {
 
-template <class T, class Result>
-auto own(T* object, Result (*free)(T*)) {
-  return std::unique_ptr<T, Result (*)(T*)>(object, free);
-}
-
-auto reader_of(const std::string& pem) {
-  return own(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-}
-
-auto next_certificate(BIO& pem) { return own(PEM_read_bio_X509(&pem, nullptr, nullptr, nullptr), X509_free); }
-
-// Empty unless the subject has exactly one such field.
-std::string subject_field(const X509& certificate, int field) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, field, index) >= 0) return {};
-  const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
-          static_cast<size_t>(ASN1_STRING_length(text))};
-}
+using namespace openssl;
 
 std::optional<Peer> holder_of(const X509& certificate) {
-  const ASN1_INTEGER* number = X509_get0_serialNumber(&certificate);
-  const ByteView serial(ASN1_STRING_get0_data(number), ASN1_STRING_length(number));
   const std::string name = subject_field(certificate, NID_commonName);
   const std::string unit = subject_field(certificate, NID_organizationalUnitName);
   const auto role = parse_role(unit);
   if (!role || name.empty()) return std::nullopt;
-  return Peer{{*role, name}, fmt::format("{:02X}", fmt::join(serial, ""))};
+  return Peer{{*role, name}, serial_of(certificate)};
 }
 
 void require(bool holds, std::string_view problem) {
@@ -74,10 +53,7 @@ void TlsContext::load(const TlsCredentials& credentials) {
   if (!holder)
     throw Error(ErrorCode::kUsage, "bad credentials: the certificate lacks a name (CN) or a role (OU)");
 
-  std::string no_password;
-  const auto key =
-      own(PEM_read_bio_PrivateKey(reader_of(credentials.key).get(), nullptr, nullptr, no_password.data()),
-          EVP_PKEY_free);
+  const PrivateKey key = read_private_key(credentials.key);
   require(key != nullptr, "the key is not an unencrypted key in PEM");
   require(SSL_CTX_use_PrivateKey(tls, key.get()) == 1 && SSL_CTX_check_private_key(tls) == 1,
           "the key does not belong to the certificate");
