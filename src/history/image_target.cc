@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/offload.h"
+#include "base/sealed.h"
 #include "base/units.h"
 
 namespace varve {
@@ -15,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kStaging = ".varve-restore";
 constexpr const char* kProgress = "progress";
+constexpr SealedKind kProgressKind{"varve restore", 1};
 
 std::string partial_name(const VolumeShape& volume) { return volume.name + ".partial"; }
 
@@ -85,12 +87,15 @@ FolderTarget::~FolderTarget() {
 Task<std::optional<Piece>> FolderTarget::open() {
   std::optional<Piece> done;
   const auto is_there = [&](const auto& entry) { return fs::exists(staged(partial_name(entry.second))); };
-  if (const auto stored = co_await staging_->load(kProgress)) {
-    const auto earlier = decode<Saved>(*stored);
+  try {
+    const auto stored = co_await staging_->load(kProgress);
+    const Saved earlier = stored ? decode<Saved>(kProgressKind.open(*stored)) : Saved{};
     if (earlier.group == saved_.group && earlier.time == saved_.time && earlier.volumes == saved_.volumes &&
         std::ranges::all_of(saved_.volumes, is_there)) {
       done = earlier.done;
     }
+  } catch (const Error& error) {
+    spdlog::warn("starting from the beginning, as the progress file cannot be used: {}", error.what());
   }
   if (!done) {
     co_await staging_->remove(kProgress);
@@ -103,7 +108,7 @@ Task<std::optional<Piece>> FolderTarget::open() {
 Task<> FolderTarget::reached(Piece done) {
   co_await sync();
   saved_.done = done;
-  co_await staging_->save(kProgress, encode(saved_));
+  co_await staging_->save(kProgress, kProgressKind.seal(encode(saved_)));
 }
 
 Task<> FolderTarget::publish() {

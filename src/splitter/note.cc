@@ -1,33 +1,17 @@
 #include "splitter/note.h"
 
+#include "base/sealed.h"
+
 namespace varve::splitter {
 namespace {
 
-constexpr std::string_view kMagic = "varve note";
-constexpr uint32_t kVersion = 1;
-
-struct Envelope {
-  std::string magic;
-  uint32_t version = 0;
-  uint64_t checksum = 0;  // Of the body, seeded with the version.
-  Bytes body;
-};
+constexpr SealedKind kNote{"varve note", 1};
 
 }  // namespace
 
-Bytes seal_note(const Note& note) {
-  const Bytes body = encode(note);
-  return encode(Envelope{std::string(kMagic), kVersion, checksum(body, kVersion), body});
-}
+Bytes seal_note(const Note& note) { return kNote.seal(encode(note)); }
 
-Note open_note(const Bytes& sealed) {
-  const auto envelope = decode<Envelope>(sealed);
-  if (envelope.magic != kMagic || envelope.checksum != checksum(envelope.body, envelope.version))
-    throw Error(ErrorCode::kDamaged, "it fails its checksum");
-  if (envelope.version != kVersion)
-    throw Error(ErrorCode::kFailed, "the state directory was written by a later release of Varve");
-  return decode<Note>(envelope.body);
-}
+Note open_note(const Bytes& sealed) { return decode<Note>(kNote.open(sealed)); }
 
 Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp) {
   if (note.primary.empty()) return "this host has not protected it before";

@@ -4,6 +4,7 @@ import filecmp
 import json
 import os
 import random
+import shutil
 import time
 from pathlib import Path
 
@@ -182,6 +183,14 @@ def test_an_interrupted_restore_goes_on_where_it_stopped(lab, folder):
     assert [path.name for path in (folder / "out").iterdir()] == [".varve-restore"]
 
     lab.set_store(bandwidth="400MB/s")
+    shutil.copytree(folder / "out", folder / "damaged")
+    stored = bytearray(progress.read_bytes())
+    stored[-1] ^= 1
+    (folder / "damaged/.varve-restore/progress").write_bytes(stored)
+    again = lab.varve("restore", "resume@full", "--to", folder / "damaged", "--from-store", lab.kit)
+    assert "from the beginning" in again.stderr
+    assert (folder / "damaged/v.img").read_bytes() == content
+
     before = lab.status()["store"]["downloaded_bytes"]
     lab.varve(*command)
     assert lab.status()["store"]["downloaded_bytes"] - before < 0.85 * len(content)
