@@ -26,17 +26,17 @@ Task<Done> release_pin(Kv& kv, PinId id) {
 
 CatalogueService::CatalogueService(Kv& kv, Directory& directory, Bucket bucket, RpcServer& server)
     : kv_(kv), directory_(directory), bucket_(bucket) {
-  const Roles readers = {Role::kNode, Role::kAdmin, Role::kOperator};
-  server.handle<CatalogueRequest>({Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
-                                  [this](const Identity& caller, CatalogueRequest request) {
-                                    if (request.pin != PinId{} && caller.role == Role::kViewer)
-                                      throw Error(ErrorCode::kDenied, "a viewer may not pin history");
-                                    return get(std::move(request.group), request.pin, request.point);
-                                  });
-  server.handle<RenewPinRequest>(
-      readers, [this](const Identity&, RenewPinRequest request) { return renew_pin(kv_, request.pin); });
-  server.handle<ReleasePinRequest>(
-      readers, [this](const Identity&, ReleasePinRequest request) { return release_pin(kv_, request.pin); });
+  server.handle<CatalogueRequest>(kViewersAndUp, [this](const Identity& caller, CatalogueRequest request) {
+    if (request.pin != PinId{} && caller.role == Role::kViewer)
+      throw Error(ErrorCode::kDenied, "a viewer may not pin history");
+    return get(std::move(request.group), request.pin, request.point);
+  });
+  server.handle<RenewPinRequest>(kOperatorsAndUp, [this](const Identity&, RenewPinRequest request) {
+    return renew_pin(kv_, request.pin);
+  });
+  server.handle<ReleasePinRequest>(kOperatorsAndUp, [this](const Identity&, ReleasePinRequest request) {
+    return release_pin(kv_, request.pin);
+  });
 }
 
 Task<Catalogue> CatalogueService::get(std::string group, PinId pin, std::optional<Timestamp> point) {

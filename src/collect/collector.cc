@@ -47,9 +47,9 @@ class NodeCollector : public Collector {
         return adopt_bucket(parts_, request.dry_run, doing);
       });
     });
-    server.handle<CollectorStatusRequest>(
-        {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
-        [this](const Identity&, CollectorStatusRequest) { return load_collector_status(parts_.kv); });
+    server.handle<CollectorStatusRequest>(kViewersAndUp, [this](const Identity&, CollectorStatusRequest) {
+      return load_collector_status(parts_.kv);
+    });
     server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<EncodedMarks> {
       const auto room = co_await marking_.acquire();
       co_return co_await answer_mark(parts_.bucket, std::move(request));

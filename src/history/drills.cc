@@ -12,8 +12,7 @@ DrillService::DrillService(Kv& kv, Directory& directory, RpcServer& server) : kv
   server.handle<RecordDrillRequest>(
       {Role::kAdmin, Role::kOperator},
       [this](const Identity&, RecordDrillRequest request) { return record(std::move(request)); });
-  server.handle<DrillsRequest>({Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
-                               [this](const Identity&, DrillsRequest) { return list(); });
+  server.handle<DrillsRequest>(kViewersAndUp, [this](const Identity&, DrillsRequest) { return list(); });
 }
 
 Task<Done> DrillService::record(RecordDrillRequest request) {

@@ -26,8 +26,7 @@ bool may_give(const Identity& caller, OrderKind kind, const VolumeState& volume)
 }  // namespace
 
 OrderDesk::OrderDesk(LedLogs& logs, RpcServer& server) : logs_(logs) {
-  server.handle<OrderRequest>({Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost},
-                              std::bind_front(&OrderDesk::pass_on, this));
+  server.handle<OrderRequest>(kEveryone, std::bind_front(&OrderDesk::pass_on, this));
   server.handle<PollOrdersRequest>({Role::kHost, Role::kAdmin}, std::bind_front(&OrderDesk::hand_out, this));
 }
 

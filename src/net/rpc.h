@@ -50,6 +50,11 @@ class RpcClient {
 
 using Roles = std::set<Role>;
 
+// Each has the nodes, that role, and the roles with more rights.
+inline const Roles kOperatorsAndUp = {Role::kNode, Role::kAdmin, Role::kOperator};
+inline const Roles kViewersAndUp = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer};
+inline const Roles kEveryone = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost};
+
 // A handler runs to its end even if its caller has gone.
 class RpcServer {
  public:

@@ -42,10 +42,10 @@ void check_policy(const GroupPolicy& policy) {
 }
 
 AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
-  const Roles watchers = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer};
   const Roles admins = {Role::kAdmin};
-  server.handle<InventoryRequest>(watchers, [this](auto, auto request) { return inventory(request.group); });
-  server.handle<StoredHistoryRequest>(watchers,
+  server.handle<InventoryRequest>(kViewersAndUp,
+                                  [this](auto, auto request) { return inventory(request.group); });
+  server.handle<StoredHistoryRequest>(kViewersAndUp,
                                       [this](auto, auto request) { return stored_history(request.group); });
   server.handle<CreateGroupRequest>(admins,
                                     [this](auto, auto request) { return create_group(request.group); });

@@ -127,15 +127,14 @@ class NodeShipper : public Shipper {
 
   void handle_shipping() {
     RpcServer& server = parts_.server;
-    const Roles everyone = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost};
-    server.handle<ShipStatusRequest>(everyone,
+    server.handle<ShipStatusRequest>(kEveryone,
                                      [this](Identity, ShipStatusRequest request) -> Task<ShipStatus> {
                                        co_return co_await find(request.group)->status();
                                      });
     server.handle<ShipCountersRequest>(
-        everyone, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
+        kEveryone, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
     server.handle<WaitShippedRequest>(
-        everyone, [this](Identity, WaitShippedRequest request) -> Task<Timestamp> {
+        kEveryone, [this](Identity, WaitShippedRequest request) -> Task<Timestamp> {
           co_return co_await find(request.group)
               ->wait_shipped(request.until, std::min<Duration>(request.patience, 24h));
         });
@@ -162,19 +161,18 @@ class NodeShipper : public Shipper {
 
   void handle_bookmarks() {
     RpcServer& server = parts_.server;
-    const Roles operators = {Role::kNode, Role::kAdmin, Role::kOperator};
     server.handle<CreateBookmarkRequest>(
-        operators, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
+        kOperatorsAndUp, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
           const auto group = find(request.group);
           Bookmark bookmark = co_await bookmarks_.create(group->log(), request);
           co_await publish_soon(*group);
           co_return bookmark;
         });
-    server.handle<ListBookmarksRequest>(
-        {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer},
-        [this](const Identity&, ListBookmarksRequest request) { return bookmarks_.list(request.group); });
+    server.handle<ListBookmarksRequest>(kViewersAndUp, [this](const Identity&, ListBookmarksRequest request) {
+      return bookmarks_.list(request.group);
+    });
     server.handle<PinBookmarkRequest>(
-        operators, [this](Identity caller, PinBookmarkRequest request) -> Task<Bookmark> {
+        kOperatorsAndUp, [this](Identity caller, PinBookmarkRequest request) -> Task<Bookmark> {
           if (!request.pinned && caller.role == Role::kOperator)
             throw Error(ErrorCode::kDenied,
                         "only an administrator may unpin a bookmark, as its point may then expire");
@@ -183,7 +181,7 @@ class NodeShipper : public Shipper {
           co_await publish_soon(*group);
           co_return bookmark;
         });
-    server.handle<DeleteBookmarkRequest>(operators,
+    server.handle<DeleteBookmarkRequest>(kOperatorsAndUp,
                                          [this](Identity, DeleteBookmarkRequest request) -> Task<Done> {
                                            const auto group = find(request.group);
                                            co_await bookmarks_.remove(group->log().group(), request);
