@@ -2,6 +2,7 @@
 // Leaders, followers, the shipper and readers all get it by applying the same records.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -45,6 +46,12 @@ struct Outage {
   bool contains(Timestamp time) const { return from < time && (!to || time < *to); }
   bool operator==(const Outage&) const = default;
 };
+
+// The one of `outages`, which are in order and disjoint, that contains `time`; or null.
+inline const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
+  const auto later = std::ranges::lower_bound(outages, time, {}, &Outage::from);
+  return later != outages.begin() && std::prev(later)->contains(time) ? &*std::prev(later) : nullptr;
+}
 
 struct GroupState {
   Position position;   // Of the last record applied.

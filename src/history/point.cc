@@ -21,12 +21,6 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
   return "The group has no point to restore yet.";
 }
 
-const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
-  const auto found =
-      std::ranges::find_if(outages, [&](const Outage& outage) { return outage.contains(time); });
-  return found == outages.end() ? nullptr : &*found;
-}
-
 std::string unsettled_volumes(const GroupState& state, Timestamp time) {
   std::string names;
   for (const auto& [id, volume] : state.volumes) {

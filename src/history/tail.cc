@@ -61,7 +61,7 @@ Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
         changes.add(state, *record, std::span(&piece, record->kind == RecordKind::kWrite ? 1 : 0));
         if (!jumps || until.includes({state.time, state.position})) continue;
         if (until.time == Timestamp::max() || state.settled_until() < until.time ||
-            std::ranges::any_of(state.gaps, [&](const Outage& gap) { return gap.contains(until.time); })) {
+            find_outage(state.gaps, until.time) != nullptr) {
           throw lost(source);
         }
       }

@@ -26,15 +26,13 @@ Task<> require_restorable(GroupLog& log, Timestamp time) {
   const std::string name = log.group().name;
   for (const Instant deadline = now() + kSettlePatience;;) {
     const GroupState& state = log.committed();
-    const auto holds_it = [&](const Outage& outage) { return outage.contains(time); };
-    if (!state.first_point || time < *state.first_point ||
-        std::ranges::any_of(state.first_copies, holds_it)) {
+    if (!state.first_point || time < *state.first_point || find_outage(state.first_copies, time) != nullptr) {
       throw Error(ErrorCode::kNotRetained,
                   "{0} cannot be restored to the present, as its first copy has not ended: see "
                   "`varve wait {0} --protected`",
                   name);
     }
-    if (std::ranges::any_of(state.gaps, holds_it) || (time > state.settled_until() && now() >= deadline)) {
+    if (find_outage(state.gaps, time) != nullptr || (time > state.settled_until() && now() >= deadline)) {
       const auto point = newest_point(state);
       throw Error(ErrorCode::kInGap, "{0} is in a gap{1}: see `varve wait {0} --protected`", name,
                   point ? fmt::format(", and its newest point is {}", format_time(*point)) : "");

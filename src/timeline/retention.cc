@@ -8,11 +8,8 @@ namespace varve {
 namespace {
 
 const Outage* outage_at(Timestamp time, const GroupState& state) {
-  for (const auto* outages : {&state.gaps, &state.first_copies}) {
-    const auto later = std::ranges::lower_bound(*outages, time, {}, &Outage::from);
-    if (later != outages->begin() && std::prev(later)->contains(time)) return &*std::prev(later);
-  }
-  return nullptr;
+  const Outage* gap = find_outage(state.gaps, time);
+  return gap != nullptr ? gap : find_outage(state.first_copies, time);
 }
 
 Timestamp start_of_period(Timestamp time, Duration every) { return time - (time.time_since_epoch() % every); }
