@@ -46,7 +46,7 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
 Task<std::optional<Bytes>> HistoryService::read_object(ReadObjectRequest request) {
   using Part = ReadObjectRequest::Part;
   if (request.key.starts_with('/') || request.key.find("..") != std::string::npos ||
-      request.length > kMaxMessageSize)
+      request.length > kMaxMessageSize || request.urgency > Urgency::kBackground)
     throw Error(ErrorCode::kUsage, "that is not a part of one of the cluster's objects");
   const auto room = co_await object_bytes_.acquire(std::max(request.length, 256 * kKiB));
   ObjectStore& store = bucket_.store;
