@@ -24,7 +24,12 @@ BookmarkSchedule::BookmarkSchedule(LedLogs& logs, ClusterClient& cluster) : logs
 Task<> BookmarkSchedule::run() {
   while (true) {
     co_await sleep_for(kLookEvery);
-    for (const auto& log : logs_.all()) {
+    const auto led = logs_.all();
+    std::erase_if(groups_, [&](const auto& entry) {
+      const auto is_its_log = [&](const auto& log) { return log->group().id == entry.first; };
+      return !entry.second.busy && std::ranges::none_of(led, is_its_log);
+    });
+    for (const auto& log : led) {
       const Duration every = log->group().policy.bookmark_every;
       if (every == 0s || !log->committed().is_protected()) continue;
       const Timestamp period(logs_.cluster_time().time_since_epoch() / every * every);
