@@ -149,8 +149,8 @@ TEST_F(EtcdTest, WatchesFromARevisionOrSaysThatItCannot) {
                             .url = "https://" + clients_[0].address() + "/v3/kv/compaction",
                             .body = {text(fmt::format(R"({{"revision": {}}})", *erased))}});
     EXPECT_EQ(compacted.status, 200);
-    EXPECT_EQ(co_await code_of(etcd_->watch("w/", first)->next()), ErrorCode::kUnavailable);
-    EXPECT_EQ(co_await code_of(etcd_->watch("w/", first + 1000)->next()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(etcd_->watch("w/", first)->next()), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(etcd_->watch("w/", first + 1000)->next()), ErrorCode::kUnavailable);
   });
 }
 
@@ -182,8 +182,8 @@ TEST_F(EtcdTest, AWatchBreaksWhenItsMemberIsPausedOrAlone) {
       co_await put("k", "seen");
       EXPECT_EQ((co_await watch->next()).size(), 1);
       for (const size_t member : paused) members_[member]->signal(SIGSTOP);
-      EXPECT_EQ(co_await code_of(watch->next()), ErrorCode::kUnavailable);
-      EXPECT_EQ(co_await code_of(first.get("k")), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(watch->next()), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(first.get("k")), ErrorCode::kUnavailable);
       for (const size_t member : paused) members_[member]->signal(SIGCONT);
     }
   });
@@ -195,7 +195,7 @@ TEST_F(EtcdTest, BothSidesCheckCertificates) {
     const KeyPair other = create_authority("other");
     EtcdOptions wary = options();
     wary.ca = other.certificate;
-    EXPECT_EQ(co_await code_of(Etcd(wary).get("k")), ErrorCode::kDenied);
+    EXPECT_EQ(co_await failure_of(Etcd(wary).get("k")), ErrorCode::kDenied);
     const KeyPair stranger = issue_certificate(other, {"node1", "node"});
     EtcdOptions unknown = options();
     unknown.certificate = stranger.certificate;

@@ -133,7 +133,7 @@ TEST_F(S3QuirksTest, OnlyNoSuchKeyMeansAbsent) {
       EXPECT_TRUE(co_await error_of(store.list("")));
     }
     script({answer(200, "<ListBucketResult><Contents><Key>a</Key></Contents>")});
-    EXPECT_EQ(co_await code_of(store.list("")), ErrorCode::kUnavailable);
+    EXPECT_EQ(co_await failure_of(store.list("")), ErrorCode::kUnavailable);
   });
 }
 
@@ -155,7 +155,7 @@ TEST_F(S3QuirksTest, DeletesAgainOnlyTheKeysThatFailed) {
     co_await store.remove({"a", "b"});
     EXPECT_THAT(requests().at(2).body, AllOf(HasSubstr(">b<"), Not(HasSubstr(">a<"))));
     script({failing("AccessDenied")});
-    EXPECT_EQ(co_await code_of(store.remove({"a", "b"})), ErrorCode::kDenied);
+    EXPECT_EQ(co_await failure_of(store.remove({"a", "b"})), ErrorCode::kDenied);
   });
 }
 
@@ -203,7 +203,7 @@ TEST_F(S3QuirksTest, AnOutageDrawsFewRetries) {
     script({answer(503, "", {{"Connection", "close"}})});
     const Instant began = now();
     co_await parallel_for(128, 128, [&](size_t) -> Task<> {
-      EXPECT_EQ(co_await code_of(store.get("k", kData)), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.get("k", kData)), ErrorCode::kUnavailable);
     });
     EXPECT_LE(store.traffic().retries, 200 + 20 * to_seconds(now() - began));
   });
@@ -235,7 +235,7 @@ TEST_F(S3QuirksTest, AListingOutlastsEmptyPagesButNotEndlessOnes) {
     script({empty, empty, empty, answer(200, "<ListBucketResult/>")});
     EXPECT_FALSE(co_await error_of(store.list("")));
     script({empty});
-    EXPECT_EQ(co_await code_of(store.list("")), ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(store.list("")), ErrorCode::kFailed);
   });
 }
 

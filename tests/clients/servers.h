@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/task.h"
+#include "world/failure.h"
 
 namespace varve {
 
@@ -69,12 +70,6 @@ Task<std::optional<Error>> error_of(Task<T> task) {
     co_return error;
   }
   co_return std::nullopt;
-}
-
-template <class T>
-Task<std::optional<ErrorCode>> code_of(Task<T> task) {
-  const auto error = co_await error_of(std::move(task));
-  co_return error ? std::optional(error->code()) : std::nullopt;
 }
 
 }  // namespace varve

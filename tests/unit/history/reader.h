@@ -7,7 +7,6 @@
 namespace varve {
 
 using splitter::Estate;
-using splitter::failure_of;
 using splitter::simulate;
 using splitter::TestHost;
 

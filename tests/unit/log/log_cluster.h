@@ -6,6 +6,7 @@
 #include "log/attachment.h"
 #include "log/log_service.h"
 #include "log/placement.h"
+#include "world/failure.h"
 #include "world/sim_disk.h"
 #include "world/sim_kv.h"
 #include "world/sim_network.h"
@@ -105,16 +106,5 @@ class TestHost {
 // Runs `body` in a cluster, for several seeds.
 void simulate(const std::function<Task<>(LogCluster&)>& body, uint64_t seeds = 5,
               uint64_t journal_capacity = 64 * kMiB);
-
-// The code of the Error that `task` throws.
-template <class T>
-Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
-  try {
-    co_await task;
-  } catch (const Error& error) {
-    co_return error.code();
-  }
-  co_return std::nullopt;
-}
 
 }  // namespace varve

@@ -7,6 +7,7 @@
 #include "base/event_loop.h"
 #include "base/scope.h"
 #include "config/pki.h"
+#include "world/failure.h"
 
 namespace varve {
 namespace {
@@ -17,16 +18,6 @@ Bytes pattern(size_t size) {
   std::vector<uint8_t> bytes(size);
   for (size_t i = 0; i < size; ++i) bytes[i] = (i * 31) + (i >> 9) + size;
   return Bytes(std::move(bytes));
-}
-
-template <class T>
-Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
-  try {
-    co_await task;
-  } catch (const Error& error) {
-    co_return error.code();
-  }
-  co_return std::nullopt;
 }
 
 class Tls : public testing::Test {

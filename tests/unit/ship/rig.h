@@ -12,6 +12,7 @@
 #include "node/messages.h"
 #include "node/node.h"
 #include "unit/ship/hooks.h"
+#include "world/failure.h"
 #include "world/sim_disk.h"
 #include "world/sim_kv.h"
 #include "world/sim_network.h"
@@ -34,16 +35,6 @@ struct KnownPoint {
   Timestamp time;
   std::string image;
 };
-
-template <class T>
-Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
-  try {
-    co_await task;
-  } catch (const Error& error) {
-    co_return error.code();
-  }
-  co_return std::nullopt;
-}
 
 // All but the bucket, so that two clusters can share one.
 class Site {

@@ -6,6 +6,7 @@
 #include "hosts/orders.h"
 #include "node/node.h"
 #include "splitter/splitter.h"
+#include "world/failure.h"
 #include "world/sim_disk.h"
 #include "world/sim_kv.h"
 #include "world/sim_network.h"
@@ -107,15 +108,5 @@ class TestHost {
 
 // Runs `body` for several seeds; VARVE_SEEDS=N runs that many.
 void simulate(const std::function<Task<>(Estate&)>& body, const GroupPolicy& policy = {}, uint64_t seeds = 3);
-
-template <class T>
-Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
-  try {
-    co_await task;
-  } catch (const Error& error) {
-    co_return error.code();
-  }
-  co_return std::nullopt;
-}
 
 }  // namespace varve::splitter
