@@ -39,8 +39,6 @@ class Server {
         downlink_(dials_->bandwidth, dials_->downloaded_bytes),
         acceptor_(context_, {boost::asio::ip::make_address(settings.address), settings.port}) {
     settings.options.apply_to(*dials_);
-    spdlog::default_logger();  // Its lazy start, on two threads at once, looks like a race to
-                               // ThreadSanitizer.
     std::filesystem::create_directories(shelf_.bucket_path(settings.bucket));
     spdlog::default_logger();  // Made now: ThreadSanitizer cannot see the library's own guard around that.
     fmt::print("http://{}:{}/{}\n", settings.address, acceptor_.local_endpoint().port(), settings.bucket);

@@ -47,9 +47,7 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, 
                                    [this](auto, auto request) { return check_token(request.id); });
 }
 
-Task<> CredentialList::wait_until_loaded() {
-  while (!known_.loaded()) co_await known_.changed().wait();
-}
+Task<> CredentialList::wait_until_loaded() { return known_.wait_until_loaded(); }
 
 bool CredentialList::is_revoked(const std::string& id) const {
   const Credential* credential = known_.find(id);

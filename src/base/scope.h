@@ -64,6 +64,16 @@ Task<> deliver(Task<T> task, Promise<T> promise) {
   }
 }
 
+// Awaits `work`, and then `cleanup` even if `work` threw. An error of `cleanup` takes the place of its
+// outcome.
+template <class T>
+Task<T> finally(Task<T> work, Task<> cleanup) {
+  const Promise<T> outcome;
+  co_await deliver(std::move(work), outcome);
+  co_await cleanup;
+  co_return co_await outcome.get();
+}
+
 // The outcome of whichever ends first. The other is cancelled.
 template <class T>
 Task<T> race(Task<T> first, Task<T> second) {

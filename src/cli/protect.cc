@@ -4,6 +4,7 @@
 #include "base/child.h"
 #include "base/local_disk.h"
 #include "cli/command.h"
+#include "cli/listening.h"
 #include "splitter/file_primary.h"
 #include "splitter/splitter.h"
 
@@ -69,10 +70,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   ClusterClient& cluster = invocation.cluster();
   LocalDisk state(options.state);
   splitter::Splitter volumes(state, cluster, settings);
-  const Promise<> served;
-  co_await deliver(serve(invocation, options, volumes), served);
-  co_await volumes.stop();
-  co_await served.get();
+  co_await finally(serve(invocation, options, volumes), volumes.stop());
 }
 
 const Registration kProtect([](CLI::App& varve) {
@@ -82,11 +80,7 @@ const Registration kProtect([](CLI::App& varve) {
       .add_option("--state", options.state, "Where the splitter keeps its state. It must survive a reboot")
       ->type_name("DIR")
       ->required();
-  command.add_option("--listen", options.server.listen, "unix:PATH or HOST:PORT")->required();
-  command
-      .add_option("--tls-certificates", options.server.tls_certificates,
-                  "Require TLS, with ca-cert.pem, server-cert.pem and server-key.pem from here")
-      ->type_name("DIR");
+  add_listening_options(command, options.server);
   add_rate(command, "--copy-rate", options.copy_rate, "The limit for first copies and resyncs; 0 for none");
   command.add_option("VOLUMES", options.volumes, "Each a file or block device, as GROUP/VOLUME=PATH")
       ->required();

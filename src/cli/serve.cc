@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "cli/filling.h"
+#include "cli/listening.h"
 #include "cli/scratch.h"
 #include "cli/served.h"
 
@@ -78,11 +79,7 @@ Task<> run(Invocation& invocation, const Options& options) {
 const Registration kServe([](CLI::App& varve) {
   auto [command, options] = add_command(varve, "serve", "Export a moment of a group over NBD, at once", run);
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
-  command.add_option("--listen", options.server.listen, "unix:PATH or HOST:PORT")->required();
-  command
-      .add_option("--tls-certificates", options.server.tls_certificates,
-                  "Require TLS, with ca-cert.pem, server-cert.pem and server-key.pem from here")
-      ->type_name("DIR");
+  add_listening_options(command, options.server);
   command.add_flag("--writable", options.writable,
                    "Take writes into a scratch layer, which is dropped at the end");
   add_scratch_option(command, options.scratch);

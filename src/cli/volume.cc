@@ -2,6 +2,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "hosts/orders.h"
+#include "node/report_json.h"
 #include "splitter/replica.h"
 
 namespace varve::cli {
@@ -17,11 +18,6 @@ struct Options {
   std::string host;
   bool yes = false;
 };
-
-std::string_view phase_name(VolumePhase phase) {
-  if (phase == VolumePhase::kProtected) return "protected";
-  return phase == VolumePhase::kFirstCopy ? "first-copy" : "resync";
-}
 
 Task<VolumeState> describe(ClusterClient& cluster, const VolumeName& name) {
   const LogStatus log = co_await cluster.call_leader(name.group, LogStatusRequest{}, kPatience);

@@ -7,8 +7,8 @@ constexpr size_t kGroupsAtOnce = 8;
 
 Task<std::vector<Catalogue>> load_catalogues(Kv& kv) {
   std::vector<Catalogue> catalogues;
-  for (const KvEntry& entry : (co_await kv.list(catalogue_key(""))).entries)
-    catalogues.push_back(decode<CatalogueRecord>(entry.value).catalogue);
+  for (CatalogueRecord& record : co_await load_all<CatalogueRecord>(kv, catalogue_key("")))
+    catalogues.push_back(std::move(record.catalogue));
   co_return catalogues;
 }
 
@@ -37,8 +37,8 @@ Task<bool> bury(Kv& kv, Bucket bucket, uint32_t era, GroupInfo group, bool dry_r
 
 Task<Roots> load_roots(Kv& kv) {
   Roots roots{co_await load_catalogues(kv)};
-  for (const KvEntry& entry : (co_await kv.list(std::string(kPinsPrefix))).entries) {
-    for (auto& held : decode<Pin>(entry.value).timelines) roots.pinned.push_back(std::move(held));
+  for (Pin& pin : co_await load_all<Pin>(kv, std::string(kPinsPrefix))) {
+    for (auto& held : pin.timelines) roots.pinned.push_back(std::move(held));
   }
   co_return roots;
 }
@@ -46,8 +46,7 @@ Task<Roots> load_roots(Kv& kv) {
 Task<std::vector<std::string>> bury_deleted_groups(Kv& kv, Bucket bucket, uint32_t era, bool dry_run) {
   const std::vector<Catalogue> catalogues = co_await load_catalogues(kv);
   std::set<GroupId> listed;
-  for (const KvEntry& entry : (co_await kv.list(group_key(""))).entries)
-    listed.insert(decode<GroupInfo>(entry.value).id);
+  for (const GroupInfo& group : co_await load_all<GroupInfo>(kv, group_key(""))) listed.insert(group.id);
   std::vector<std::string> buried;
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const Catalogue& catalogue = catalogues[index];

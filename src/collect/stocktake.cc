@@ -8,7 +8,6 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kPacksFolder = "packs/";
 constexpr std::string_view kTimelinesFolder = "timelines/";
 
 constexpr uint64_t kObjectsInListing = 200'000;
@@ -20,9 +19,9 @@ constexpr size_t kMaxProbes = 5'000;
 std::optional<StoredObject> parse_object(const ListedObject& listed) {
   const std::string_view key = listed.key;
   const std::string_view name = key.substr(key.find('/') + 1);
-  const auto id = parse_pack_key(fmt::format("{}{}", kPacksFolder, name.substr(0, name.find('.'))));
+  const auto id = parse_pack_key(fmt::format("{}{}", kPackPrefix, name.substr(0, name.find('.'))));
   if (!id) return std::nullopt;
-  StoredObject object{*id, key.starts_with(kPacksFolder), listed.size};
+  StoredObject object{*id, key.starts_with(kPackPrefix), listed.size};
   for (; object.version <= kMaxPackVersion; ++object.version) {
     if (object.key() == key) return object;
   }
@@ -38,7 +37,7 @@ Task<> Stocktake::list(const Marks& needed) {
     ++digits;
   const size_t parts = size_t{1} << 4 * digits;
   co_await parallel_for(2 * parts, 2, [&](size_t part) {
-    const std::string_view folder = part < parts ? kPacksFolder : kTimelinesFolder;
+    const std::string_view folder = part < parts ? kPackPrefix : kTimelinesFolder;
     return list_prefix(
         digits == 0 ? std::string(folder) : fmt::format("{}{:0{}x}", folder, part % parts, digits), needed);
   });

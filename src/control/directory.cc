@@ -5,8 +5,8 @@
 namespace varve {
 
 Task<> Directory::wait_until_loaded() {
-  while (!nodes_.loaded()) co_await nodes_.changed().wait();
-  while (!groups_.loaded()) co_await groups_.changed().wait();
+  co_await nodes_.wait_until_loaded();
+  co_await groups_.wait_until_loaded();
 }
 
 Address Directory::address_of(const NodeName& node) const {

@@ -34,8 +34,7 @@ std::string end_of(std::string prefix) {
 std::vector<EtcdMember> members_of(const Json& reply) {
   std::vector<EtcdMember> members;
   for (const Json& member : items(reply, "members")) {
-    members.push_back({number(member, "ID"), member.value("name", ""), items(member, "peerURLs"),
-                       items(member, "clientURLs")});
+    members.push_back({number(member, "ID"), member.value("name", ""), items(member, "peerURLs")});
   }
   return members;
 }

@@ -25,7 +25,6 @@ struct EtcdMember {
   uint64_t id = 0;
   std::string name;  // Empty until it has first started.
   std::vector<std::string> peer_urls;
-  std::vector<std::string> client_urls;
 };
 
 class Etcd : public Kv {

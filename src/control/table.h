@@ -48,7 +48,9 @@ class Mirror {
     tasks_.spawn(repeat("watching " + prefix_, 200ms, [this] { return follow(); }));
   }
 
-  bool loaded() const { return loaded_; }
+  Task<> wait_until_loaded() {
+    while (!loaded_) co_await changed_.wait();
+  }
 
   // By key, without the prefix.
   const std::map<std::string, T, std::less<>>& all() const { return values_; }

@@ -31,11 +31,9 @@ Task<bool> try_to_register(Kv& kv, NodeInfo self) {
 Task<KvTransaction> require_enough_others(Kv& kv, NodeName leaving) {
   constexpr auto kTurnKey = "node-changes";
   const auto turn = co_await load<uint64_t>(kv, kTurnKey);
-  const KvListing nodes = co_await kv.list(node_key(""));
-  const size_t others = std::ranges::count_if(nodes.entries, [&](const KvEntry& entry) {
-    const auto node = decode<NodeInfo>(entry.value);
-    return node.name != leaving && !node.draining;
-  });
+  const auto nodes = co_await load_all<NodeInfo>(kv, node_key(""));
+  const size_t others = std::ranges::count_if(
+      nodes, [&](const NodeInfo& node) { return node.name != leaving && !node.draining; });
   if (others < kFewestNodes) {
     throw Error(ErrorCode::kFailed,
                 "every write needs {} nodes, and without {} there would be {}: add one first", kFewestNodes,

@@ -9,15 +9,19 @@
 
 namespace varve {
 
+// Small numbers of either sign become small unsigned ones.
+inline uint64_t zigzag(int64_t value) {
+  return (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
+}
+inline int64_t unzigzag(uint64_t value) { return static_cast<int64_t>((value >> 1) ^ (0 - (value & 1))); }
+
 class VarintWriter {
  public:
   void put(uint64_t value) {
     for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<uint8_t>(value | 0x80));
     bytes_.push_back(static_cast<uint8_t>(value));
   }
-  void put_signed(int64_t value) {
-    put(static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63));
-  }
+  void put_signed(int64_t value) { put(zigzag(value)); }
   ByteView view() const { return bytes_; }
 
  private:
@@ -44,10 +48,7 @@ class VarintReader {
     if (value >= bound) throw Error(ErrorCode::kDamaged, "a number is out of range");
     return value;
   }
-  int64_t get_signed() {
-    const uint64_t value = get();
-    return static_cast<int64_t>(value >> 1 ^ (0 - (value & 1)));
-  }
+  int64_t get_signed() { return unzigzag(get()); }
   bool done() const { return rest_.empty(); }
 
  private:

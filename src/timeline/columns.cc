@@ -15,11 +15,6 @@ enum PackCode : uint8_t { kZeros, kSamePack, kNewPack, kFirstKnownPack };
 // A size is a count of the largest of these units that divides it, with the unit in its low two bits.
 constexpr std::array<int64_t, 4> kUnits = {1, 512, 4096, 16384};
 
-uint64_t zigzag(int64_t value) {
-  return (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
-}
-int64_t unzigzag(uint64_t value) { return static_cast<int64_t>((value >> 1) ^ (0 - (value & 1))); }
-
 }  // namespace
 
 // The first column takes one byte, whose low bit says whether the second has more.
