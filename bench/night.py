@@ -36,7 +36,9 @@ VOLUME_SIZE = 32 * MiB
 def take_sample(lab: Lab) -> Sample:
     uploaded = lab.status()["store"]["uploaded_bytes"]
     lags = [lab.group(group)["lag_seconds"] for group in LOUD]
-    return Sample(uploaded, math.nan if None in lags else max(lags))
+    nodes = [node for node in lab.json("status")["nodes"] if node.get("journal_size_bytes")]
+    shares = [node["journal_used_bytes"] / node["journal_size_bytes"] for node in nodes]
+    return Sample(uploaded, math.nan if None in lags else max(lags), min(shares), max(shares))
 
 
 def live_through(lab: Lab, uplink: float, burst: int, policy: dict[str, str], patience: float) -> Night:

@@ -38,6 +38,4 @@ fails without the fix and passes with it.
 
 With twelve nodes and 204 groups the busiest node carried 1.07 times the mean, after 14 to 16 moves, in each of two runs. In the first,
 one node was slow for 14 s and kept its groups, which put the p99 of most host machines above a second; that led to the rule for
-sluggish copies in [log-recovery.md](log-recovery.md). The balancer moves nothing onto a journal that is over half full, so during an
-overload it cannot even out the journals, and the fullest one slows everybody. That is part of why the `slow` night misses its
-share of the drain rate, and is the next thing to try.
+sluggish copies in [log-recovery.md](log-recovery.md).

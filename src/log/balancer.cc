@@ -23,7 +23,9 @@ constexpr double kToll = 0.12;
 // A new leader ships again what the old one had under way, and starts with cold caches.
 constexpr double kNewLeaderDiscount = 0.5;
 
-constexpr double kTooFullToTakeMore = 0.5;
+// A journal that is fuller than this takes a copy only from one that is clearly fuller still.
+constexpr double kFilling = 0.5;
+constexpr double kClearlyFuller = 0.08;
 
 // One kind of load. Both kinds are evened out, each against its own mean.
 class Measure {
@@ -61,9 +63,9 @@ Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vecto
   for (const GroupLoad& group : groups) names.insert(group.copies.begin(), group.copies.end());
   std::map<NodeName, NodeLoad> nodes;
   for (const NodeHealth& health : co_await context.peers.probe({names.begin(), names.end()}, names.size())) {
-    const bool fit = !health.disk_failed && !health.disk_slow && health.fullness() < kTooFullToTakeMore;
+    const bool fit = !health.disk_failed && !health.disk_slow;
     nodes[health.name] = {health.write_rate, health.led_rate, context.zone_of(health.name),
-                          fit && !context.is_draining(health.name)};
+                          fit && !context.is_draining(health.name), health.fullness()};
   }
   co_return nodes;
 }
@@ -86,7 +88,8 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
         std::vector<NodeName> copies = group.copies;
         const auto held = std::ranges::find(copies, name);
         const bool swaps = held != copies.end();
-        if (!to.takes_more || (swaps && place != 0)) continue;
+        const bool has_room = to.fullness < std::max(kFilling, swaps ? 0 : from.fullness - kClearlyFuller);
+        if (!to.takes_more || !has_room || (swaps && place != 0)) continue;
         if (swaps) *held = copies[0];
         copies[place] = name;
 

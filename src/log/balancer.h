@@ -19,6 +19,7 @@ struct NodeLoad {
   double led = 0;         // Those of them that it also has to reduce and ship.
   std::string zone;
   bool takes_more = true;
+  double fullness = 0;
 };
 
 // The group with the new copies that would even out `nodes` most, if any is worth the trouble.

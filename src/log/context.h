@@ -24,9 +24,7 @@ struct LogContext {
     co_return co_await rpc.call(directory.address_of(node), std::move(request), timeout, lane);
   }
 
-  double fullness(const NodeName& node) const {
-    return node == self ? copies.fullness() : peers.fullness(node);
-  }
+  Pressure pressure(const NodeName& node) { return node == self ? copies.pressure() : peers.pressure(node); }
 
   bool is_draining(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);

@@ -7,7 +7,7 @@ namespace {
 
 // Shipping needs a leader, and a leader needs a new epoch, so the last of a journal is kept for opening them.
 constexpr double kAppendLimit = 0.97;
-constexpr double kSpareCopyLimit = 0.82;
+constexpr double kSpareCopyLimit = 0.86;
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
@@ -50,7 +50,7 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
     live->committed.apply(live->tail.front());
     live->tail.pop_front();
   }
-  if (request.records.empty()) co_return AppendReply{fullness()};
+  if (request.records.empty()) co_return AppendReply{pressure()};
 
   live->rate = request.rate;
   live->heard = now();
@@ -62,6 +62,7 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
     }
     verify(request.records);
     need_room(request.records, kAppendLimit);
+    intake_.add_new(request.stream.group, footprint_of(request.records));
     for (const Record& record : request.records) {
       if (record.position > live->end()) live->tail.push_back(record);
     }
@@ -80,7 +81,7 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
     if (live->queued < last) throw Error(ErrorCode::kUnavailable, "the records could not be written");
     co_await live->progress.wait();
   }
-  co_return AppendReply{fullness()};
+  co_return AppendReply{pressure()};
 }
 
 Task<SealReply> Copies::handle(SealRequest request) {
@@ -142,10 +143,6 @@ std::set<GroupId> Copies::groups() const {
   return groups;
 }
 
-double Copies::fullness() const {
-  return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
-}
-
 double Copies::write_rate() const {
   std::map<GroupId, double> rates;  // Of each group's newest epoch.
   for (const auto& [stream, live] : live_)
@@ -182,11 +179,13 @@ Task<> Copies::timed(Task<> syncing) {
 }
 
 Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Room room) {
+  intake_.add_stored(footprint_of(records));
   return timed(journal_.append(stream, std::move(records), room));
 }
 
 Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room) {
   if (records.empty() || journal_.holds(stream, records.front().position, records.back().position)) co_return;
+  intake_.add_stored(footprint_of(records));
   co_await timed(journal_.fill_in(stream, std::move(records), room));
 }
 

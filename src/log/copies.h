@@ -25,7 +25,10 @@ class Copies {
 
   std::set<GroupId> groups() const;
   uint64_t life() const { return life_; }
-  double fullness() const;
+  double fullness() const {
+    return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
+  }
+  Pressure pressure() { return intake_.pressure(journal_.used(), journal_.capacity()); }
   double write_rate() const;
   bool disk_slow() const;
 
@@ -51,6 +54,7 @@ class Copies {
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 
   Journal& journal_;
+  Intake intake_;
   uint64_t life_ = runtime().random();
   std::map<StreamId, std::shared_ptr<Live>> live_;
   std::multiset<Instant> syncing_since_;

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "log/intake.h"
 
 namespace varve {
 
@@ -22,6 +23,7 @@ struct NodeHealth {
   uint64_t life = 0;  // Changes with every restart.
   uint32_t groups_followed = 0;
   double led_rate = 0;  // The part of write_rate that it leads, and so has to ship.
+  double group_limit = Pressure::kNoLimit;
 
   double fullness() const {
     return journal_capacity == 0 ? 0

@@ -251,11 +251,10 @@ Task<> Leader::send_trim(NodeName node) {
   }
 }
 
-double Leader::fullness() const {
-  double fullest = 0;
-  for (const Holder& holder : placement_.open.holders)
-    fullest = std::max(fullest, context_.fullness(holder.node));
-  return fullest;
+Pressure Leader::pressure() const {
+  Pressure worst;
+  for (const Holder& holder : placement_.open.holders) worst.worsen(context_.pressure(holder.node));
+  return worst;
 }
 
 LogStatus Leader::status() const {

@@ -37,7 +37,7 @@ class Leader : public GroupLog {
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
 
   const Placement& placement() const { return placement_; }
-  double fullness() const;
+  Pressure pressure() const;
   double write_rate() const { return written_.rate(); }
   double recent_write_rate() const { return just_written_.rate(); }
   void inherit_write_rate(double rate) { written_.set(rate); }

@@ -36,7 +36,7 @@ class RunningLogService : public LogService {
 
   double journal_pressure() const override {
     double fullest = context_.copies.fullness();
-    for (const auto& leader : supervisor_.leaders()) fullest = std::max(fullest, leader->fullness());
+    for (const auto& leader : supervisor_.leaders()) fullest = std::max(fullest, leader->pressure().fullness);
     return fullest;
   }
 
@@ -126,7 +126,7 @@ class RunningLogService : public LogService {
     });
   }
 
-  NodeHealth health() const {
+  NodeHealth health() {
     const auto leaders = supervisor_.leaders();
     const Timestamp wall_time = runtime().wall_time();
     NodeHealth health{.name = context_.self,
@@ -140,7 +140,8 @@ class RunningLogService : public LogService {
                       .write_rate = context_.copies.write_rate(),
                       .disk_slow = context_.copies.disk_slow(),
                       .life = context_.copies.life(),
-                      .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed())};
+                      .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
+                      .group_limit = context_.copies.pressure().group_limit};
     for (const auto& leader : leaders) health.led_rate += leader->write_rate();
     return health;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "journal/journal.h"
+#include "log/intake.h"
 #include "log/placement.h"
 #include "net/rpc.h"
 
@@ -23,7 +24,7 @@ struct OpenRequest {
 };
 
 struct AppendReply {
-  double fullness = 0;
+  Pressure pressure;
 };
 
 // Answered once the records are synced. Throws kFenced if the epoch is sealed here, and kNotFound if the

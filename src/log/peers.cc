@@ -26,7 +26,7 @@ Task<> Peers::ping(NodeName node, Peer& peer) {
   while (true) {
     try {
       peer.health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kPingTimeout);
-      peer.fullness = peer.health->fullness();
+      peer.pressure = {peer.health->fullness(), peer.health->group_limit};
       peer.failures = 0;
     } catch (const Error&) {
       peer.failures = std::min(peer.failures + 1, kFailuresToBeDown);
@@ -47,13 +47,13 @@ const NodeHealth* Peers::health(const NodeName& node) const {
   return health ? &*health : nullptr;
 }
 
-double Peers::fullness(const NodeName& node) const {
+Pressure Peers::pressure(const NodeName& node) const {
   const auto found = watched_.find(node);
-  return found == watched_.end() ? 0 : found->second.fullness;
+  return found == watched_.end() ? Pressure{} : found->second.pressure;
 }
 
-void Peers::note_fullness(const NodeName& node, double fullness) {
-  if (const auto found = watched_.find(node); found != watched_.end()) found->second.fullness = fullness;
+void Peers::note_pressure(const NodeName& node, Pressure pressure) {
+  if (const auto found = watched_.find(node); found != watched_.end()) found->second.pressure = pressure;
 }
 
 Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough) {

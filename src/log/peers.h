@@ -22,8 +22,8 @@ class Peers {
   // The last answer of a watched node, or null.
   const NodeHealth* health(const NodeName& node) const;
 
-  double fullness(const NodeName& node) const;
-  void note_fullness(const NodeName& node, double fullness);
+  Pressure pressure(const NodeName& node) const;
+  void note_pressure(const NodeName& node, Pressure pressure);
 
   // Asks these nodes now. Returns soon after `enough` have answered, without waiting for a silent one.
   Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough);
@@ -31,7 +31,7 @@ class Peers {
  private:
   struct Peer {
     std::optional<NodeHealth> health;
-    double fullness = 0;
+    Pressure pressure;
     int failures = 0;
     Scope pinging;
   };

@@ -77,7 +77,7 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
     const AppendReply reply =
         co_await context_.ask(link.node, AppendRequest{stream_, committed_, std::move(batch), rate_},
                               kAppendTimeout, Lane::kWrites);
-    context_.peers.note_fullness(link.node, reply.fullness);
+    context_.peers.note_pressure(link.node, reply.pressure);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();
     link.gone = link.gone || error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kFailed;

@@ -126,13 +126,13 @@ Task<> VolumeDesk::admit(uint64_t bytes, Instant deadline) {
   const auto turn = co_await admission_turn_.acquire();
   while (true) {
     co_await leader_->wait_for_room(deadline);
-    const Duration pause = throttle_.admit(bytes, leader_->fullness(), context_.journal.capacity(),
+    const Duration pause = throttle_.admit(bytes, leader_->pressure(), context_.journal.capacity(),
                                            leader_->group().policy.on_overload);
     if (pause == Duration{}) co_return;
     if (now() >= next_warning_) {
       next_warning_ = now() + 1min;
       spdlog::warn("{}: slowing its hosts, as a journal is {:.0f}% full", leader_->group().name,
-                   100 * leader_->fullness());
+                   100 * leader_->pressure().fullness);
     }
     if (now() >= deadline)
       throw Error(ErrorCode::kUnavailable, "the journals of {} are full", leader_->group().name);
@@ -175,8 +175,13 @@ Task<WriteReply> VolumeDesk::sequence(const Identity& caller, WriteRequest reque
   }
   const VolumeState& volume = head.volumes.at(request.volume);
   const GroupPolicy& policy = leader_->group().policy;
-  co_return WriteReply{volume.last_write,  head.position,    head.time,          volume.doubt != Doubt::kNone,
-                       policy.on_overload, policy.max_stall, leader_->fullness()};
+  co_return WriteReply{volume.last_write,
+                       head.position,
+                       head.time,
+                       volume.doubt != Doubt::kNone,
+                       policy.on_overload,
+                       policy.max_stall,
+                       leader_->pressure().fullness};
 }
 
 // The gap must not wait for the splitter to report it: the splitter may die first.

@@ -12,7 +12,7 @@
 #include "base/defer.h"
 #include "base/units.h"
 #include "catalogue/layout.h"
-#include "log/throttle.h"
+#include "log/intake.h"
 #include "node/etcd_member.h"
 
 namespace varve {
@@ -170,7 +170,7 @@ void Doctor::check_cluster(const ClusterReport& report) {
       note({kProblem, name, "its journal's disk has failed", "Replace the disk, and restart the node."});
     } else if (!node.shipped.trouble.empty()) {
       note({kProblem, name, node.shipped.trouble});
-    } else if (node.health->fullness() > Throttle::kSlowFrom) {
+    } else if (node.health->fullness() > Intake::kSlowFrom) {
       note({kWarning, name, "its journal is full enough to slow hosts",
             "Size it with `varve plan --measure`."});
     }

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "log/throttle.h"
+#include "log/intake.h"
 #include "ship/shipper.h"
 
 namespace varve {
@@ -76,7 +76,7 @@ Plan make_plan(const Workload& workload) {
   const double busiest =
       kJournalPadding * unshipped * std::min(1.0, kUnevenLoad * workload.policy.copies / survivors);
   plan.journal_size =
-      as_bytes(std::ceil(std::max(kSmallestJournal, busiest / Throttle::kSlowFrom) / kMiB) * kMiB);
+      as_bytes(std::ceil(std::max(kSmallestJournal, busiest / Intake::kSlowFrom) / kMiB) * kMiB);
 
   plan.first_copy_time = as_duration(workload.data / (plan.drain_rate - mean_rate));
   plan.stored_each_day = as_bytes(mean_rate * kDay / workload.reduction);

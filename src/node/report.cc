@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "log/throttle.h"
+#include "log/intake.h"
 
 namespace varve {
 namespace {
@@ -174,7 +174,7 @@ Forecast ClusterReport::forecast(const GroupReport& group) const {
   std::optional<Duration> soonest;
   for (const NodeReport& node : nodes) {
     if (!node.health || std::ranges::count(group.log->copies, node.info.name) == 0) continue;
-    const double room = Throttle::kSlowFrom * node.health->journal_capacity - node.health->journal_used;
+    const double room = Intake::kSlowFrom * node.health->journal_capacity - node.health->journal_used;
     const Duration left = time_to_move(room, std::max(1.0, node.health->write_rate * share_kept));
     soonest = std::min(left, soonest.value_or(left));
   }

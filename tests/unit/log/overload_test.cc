@@ -47,6 +47,26 @@ TEST(Overload, SlowHoldsALoudGroupAtTheDrainRateAndSparesAQuietOne) {
       1, kJournalSize);
 }
 
+TEST(Overload, AModestGapGroupIsNotStalledByALoudSlowOne) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(2);
+        co_await cluster.add_group("modest", {.on_overload = OverloadPolicy::kGap});
+        TestHost loud(cluster);
+        TestHost modest(cluster, "other", "modest");
+        co_await loud.attach();
+        co_await modest.attach();
+        Scope draining;
+        draining.spawn(drain_slowly(cluster, {"g", "modest"}));
+        loud.keep_writing(0ms, kBlock);
+        modest.keep_writing(50ms, kBlock);
+        co_await sleep_for(45s);
+        EXPECT_TRUE((co_await cluster.status()).write_limit.has_value());
+        EXPECT_LT(modest.longest_wait, 20ms);
+      },
+      1, kJournalSize);
+}
+
 TEST(Overload, ALogIsLedAgainWhenNoJournalHasAByteLeft) {
   simulate(
       [](LogCluster& cluster) -> Task<> {

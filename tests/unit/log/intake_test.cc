@@ -1,0 +1,70 @@
+#include "log/intake.h"
+
+#include "log_cluster.h"
+
+namespace varve {
+namespace {
+
+TEST(FairLimit, WhatQuietGroupsLeaveGoesToTheLoudOnes) {
+  EXPECT_DOUBLE_EQ(fair_limit({50, 1, 90, 3}, 24), 10);
+  EXPECT_DOUBLE_EQ(fair_limit({10, 1, 10, 3}, 30), 13);
+  EXPECT_DOUBLE_EQ(fair_limit({}, 30), 30);
+  EXPECT_DOUBLE_EQ(fair_limit({5, 5}, 0), 0);
+}
+
+// A journal with groups that would write without end, which is freed in steps of a sixteenth.
+struct Tank {
+  uint64_t capacity;
+  double drain;
+  size_t groups;
+  Intake intake;
+  uint64_t used = 0;
+  double owed = 0;
+  double fullest = 0;
+
+  // Returns what the groups wrote, over what drained.
+  Task<double> run_for(Duration time) {
+    constexpr Duration kStep = 50ms;
+    const double offered = 3 * drain / static_cast<double>(groups);
+    uint64_t written = 0;
+    for (const Instant end = now() + time; now() < end; co_await sleep_for(kStep)) {
+      const Pressure pressure = intake.pressure(used, capacity);
+      fullest = std::max(fullest, pressure.fullness);
+      for (uint64_t group = 1; group <= groups; ++group) {
+        const auto bytes = static_cast<uint64_t>(std::min(offered, pressure.group_limit) * to_seconds(kStep));
+        intake.add_new(GroupId{group}, bytes);
+        store(bytes);
+        written += bytes;
+      }
+      const uint64_t step = std::min(capacity / 16, 128 * kMiB);
+      owed += drain * to_seconds(kStep);
+      if (owed >= static_cast<double>(step)) {
+        owed -= static_cast<double>(step);
+        used -= std::min(used, step);
+      }
+    }
+    co_return static_cast<double>(written) / (drain * to_seconds(time));
+  }
+
+  void store(uint64_t bytes) {
+    intake.add_stored(bytes);
+    used += bytes;
+  }
+};
+
+TEST(Intake, SettlesAtTheDrainRateWhateverTheSizesAndRidesOutRestoredCopies) {
+  for (const auto& [capacity, drain, groups] :
+       {std::tuple(256 * kMiB, 4e6, 1), {kGiB, 20e6, 6}, {kGiB, 200e6, 3}, {100 * kGiB, 270e6, 40}}) {
+    simulate([&](LogCluster&) -> Task<> {
+      Tank tank{capacity, drain, static_cast<size_t>(groups)};
+      co_await tank.run_for(from_seconds(static_cast<double>(capacity) / drain) + 2min);
+      for (int look = 0; look < 30; ++look) EXPECT_NEAR(co_await tank.run_for(1s), 1, 0.15) << capacity;
+      tank.store(capacity / 25);
+      for (int look = 0; look < 30; ++look) EXPECT_NEAR(co_await tank.run_for(1s), 0.9, 0.3) << capacity;
+      EXPECT_LT(tank.fullest, Intake::kTakesNothingAt) << capacity;
+    });
+  }
+}
+
+}  // namespace
+}  // namespace varve
