@@ -25,6 +25,7 @@ from typing import Any
 import numpy as np
 
 from bench.common import MB, Sampler, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.etcd_load import etcd_requests
 from lab.harness.cluster import Cluster
 from lab.harness.exports import NbdServer
 from lab.harness.load import ACKNOWLEDGED, Load, Writes
@@ -116,7 +117,7 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
     return figures
 
 
-def describe_samples(samples: list[Any]) -> Figures:
+def describe_samples(samples: list[Any], etcd: list[tuple[int, float]]) -> Figures:
     lags = [math.inf if status["lag_seconds"] is None else status["lag_seconds"] for status in samples]
     known = [lag for lag in lags if lag != math.inf]
     last = samples[-1]
@@ -135,16 +136,23 @@ def describe_samples(samples: list[Any]) -> Figures:
         "epoch_changes": sum(group.get("epoch", 1) - 1 for group in last["groups"]),
         "gaps": sum(len(group["gaps"]) for group in last["groups"]),
         "reduction": last["reduction"],
+        "etcd_requests_per_s": round((etcd[-1][1] - etcd[0][1]) / (etcd[-1][0] - etcd[0][0]) * SECOND),
     }
 
 
-def observe(cluster: Cluster, args: argparse.Namespace) -> list[Figures]:
+def observe(cluster: Cluster, node_config: Path, args: argparse.Namespace) -> list[Figures]:
     phases = phases_of(args.schedule, int(args.start * SECOND))
     time.sleep(max(0, args.start - time.time()))
-    with Sampler(lambda: cluster.json("status"), period=3) as statuses:
+    with (
+        Sampler(lambda: cluster.json("status"), period=args.look_every) as statuses,
+        Sampler(lambda: etcd_requests(node_config), period=3) as etcd,
+    ):
         time.sleep((phases[-1][1] - time.time_ns()) / SECOND)
     return [
-        describe_samples([status for asked, status in statuses.samples if begin <= asked < end])
+        describe_samples(
+            [status for asked, status in statuses.samples if begin <= asked < end],
+            [(asked, count) for asked, count in etcd.samples if begin <= asked < end],
+        )
         for begin, end in phases
     ]
 
@@ -152,7 +160,7 @@ def observe(cluster: Cluster, args: argparse.Namespace) -> list[Figures]:
 def run_here(args: argparse.Namespace) -> Figures:
     with scratch_lab(args.scratch, nodes=args.nodes, journal_size=args.journal_size) as lab:
         with ThreadPoolExecutor(1) as pool:
-            seen = pool.submit(observe, lab, args)
+            seen = pool.submit(observe, lab, lab.root / "config/node1.toml", args)
             figures = run_hosts(lab, lab.host_config, args)
         peak = max(peak_memory(process["pid"]) for process in lab.processes("node"))
         return figures | {"cluster": seen.result(), "node_peak_MB": peak // MB}
@@ -170,6 +178,8 @@ def main() -> int:
     parser.add_argument("--journal-size", default="2GiB", help="for `here` (2GiB)")
     parser.add_argument("--admin-config", type=Path, help="for `hosts` and `observe`")
     parser.add_argument("--host-config", type=Path, help="for `hosts`")
+    parser.add_argument("--node-config", type=Path, help="for `observe`, to reach etcd")
+    parser.add_argument("--look-every", type=float, default=3, help="seconds between looks at the status (3)")
     args = parser.parse_args()
 
     figures: Figures
@@ -180,7 +190,7 @@ def main() -> int:
         if args.part == "hosts":
             figures = run_hosts(cluster, args.host_config, args)
         else:
-            figures = {"cluster": observe(cluster, args)}
+            figures = {"cluster": observe(cluster, args.node_config, args)}
     print(json.dumps(figures))
     return int(not figures.get("exact", True))
 

@@ -8,6 +8,7 @@ namespace {
 // Shipping needs a leader, and a leader needs a new epoch, so the last of a journal is kept for opening them.
 constexpr double kAppendLimit = 0.97;
 constexpr double kSpareCopyLimit = 0.86;
+constexpr Duration kLostTrimNoticed = 60s;  // Unless the journal is filling.
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
@@ -118,6 +119,7 @@ Task<bool> Copies::handle(HoldsRequest request) {
 
 Task<Done> Copies::handle(TrimRequest request) {
   for (const StreamId stream : streams_of(request.group)) journal_.trim(stream, request.through);
+  note_trim(request.group);
   co_return Done{};
 }
 
@@ -134,6 +136,12 @@ void Copies::tidy(GroupId group, const Placement& placement, Position released) 
   }
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
+  note_trim(group);
+}
+
+void Copies::note_trim(GroupId group) {
+  for (auto it = live_.lower_bound({group, {}}); it != live_.end() && it->first.group == group; ++it)
+    it->second->trimmed = now();
 }
 
 std::set<GroupId> Copies::groups() const {
@@ -141,6 +149,18 @@ std::set<GroupId> Copies::groups() const {
   for (const auto& [stream, extent] : journal_.streams()) groups.insert(stream.group);
   for (const auto& [stream, live] : live_) groups.insert(stream.group);
   return groups;
+}
+
+std::vector<GroupId> Copies::untidy_groups(const std::function<bool(StreamId)>& is_open) const {
+  const Duration patience = fullness() < Intake::kSlowFrom / 2 ? kLostTrimNoticed : kLostTrimNoticed / 12;
+  std::set<GroupId> untidy;
+  for (const auto& [stream, extent] : journal_.streams()) {
+    if (!live_.contains(stream)) untidy.insert(stream.group);
+  }
+  for (const auto& [stream, live] : live_) {
+    if (!is_open(stream) || now() - live->trimmed >= patience) untidy.insert(stream.group);
+  }
+  return {untidy.begin(), untidy.end()};
 }
 
 double Copies::write_rate() const {

@@ -24,6 +24,10 @@ class Copies {
   void tidy(GroupId group, const Placement& placement, Position released);
 
   std::set<GroupId> groups() const;
+
+  // Those that tidy() may have something to do for. An open epoch is kept tidy by its leader's trims.
+  std::vector<GroupId> untidy_groups(const std::function<bool(StreamId)>& is_open) const;
+
   uint64_t life() const { return life_; }
   double fullness() const {
     return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
@@ -42,12 +46,14 @@ class Copies {
     bool sealed = false;
     double rate = 0;
     Instant heard;
+    Instant trimmed;
     Signal progress;
 
     Position end() const { return committed.position + tail.size(); }
   };
 
   std::vector<StreamId> streams_of(GroupId group) const;
+  void note_trim(GroupId group);
   void need_room(const std::vector<Record>& records, double limit) const;
   Task<> timed(Task<> syncing);
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});

@@ -209,8 +209,10 @@ class RunningLogService : public LogService {
 
   // Catches what a leader's trim did not reach, and what abandoned epochs left.
   Task<> tidy() {
-    const std::set<GroupId> held = context_.copies.groups();
-    const std::vector<GroupId> groups(held.begin(), held.end());
+    const std::vector<GroupId> groups = context_.copies.untidy_groups([&](StreamId stream) {
+      const Placement* placement = supervisor_.placement(stream.group);
+      return placement != nullptr && !placement->deleted && placement->open.epoch == stream.epoch;
+    });
     co_await parallel_for(groups.size(), 4, [&](size_t index) -> Task<> {
       const auto placement = co_await load<Placement>(context_.kv, placement_key(groups[index]));
       const auto released = co_await load<GroupState>(context_.kv, released_key(groups[index]));

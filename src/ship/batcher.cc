@@ -18,6 +18,10 @@ constexpr Duration kReadPatience = 2s;
 // From here on batches do not wait to fill, since hosts are slowed at about twice this.
 constexpr double kPressing = 0.25;
 
+constexpr double kCommitsPerSecond = 60;     // Of all a cluster's groups together.
+constexpr double kLongestCommitPeriod = 15;  // Seconds.
+constexpr double kJournalLedInAPeriod = 0.03;
+
 uint64_t untaken_size(const GroupShipper& group) {
   return group.queue().untaken_bytes() + group.queue().untaken_records() * kRecordMemory;
 }
@@ -58,8 +62,24 @@ Batcher::Batcher(GroupShipper::Shared& shared, const GroupShippers& groups, cons
     : shared_(shared),
       groups_(groups),
       batch_bytes_(std::min(options.batch_bytes, options.journal_size / 12)),
-      batch_age_(options.batch_age) {
+      batch_age_(options.batch_age),
+      journal_size_(options.journal_size) {
   tasks_.spawn(run());
+}
+
+Duration Batcher::commit_period() const {
+  size_t busy = 0;
+  uint64_t memory = 0;
+  double rate = 1;
+  for (const auto& [id, group] : groups_) {
+    busy += group->backlog_bytes() > 0 ? 1 : 0;
+    memory += group->queue().memory();
+    rate += group->write_rate();
+  }
+  if (memory >= kMaxWindowMemory / 2) return {};
+  const auto everywhere = static_cast<double>(busy * shared_.directory.nodes().all().size());
+  return from_seconds(std::min({everywhere / kCommitsPerSecond, kLongestCommitPeriod,
+                                kJournalLedInAPeriod * static_cast<double>(journal_size_) / rate}));
 }
 
 bool Batcher::has_room() const {

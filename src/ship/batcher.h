@@ -12,6 +12,9 @@ class Batcher {
  public:
   Batcher(GroupShipper::Shared& shared, const GroupShippers& groups, const ShipOptions& options);
 
+  // Long enough that etcd's load does not grow with the writes or the groups, while that costs little.
+  Duration commit_period() const;
+
  private:
   struct Share {
     std::shared_ptr<GroupShipper> group;
@@ -28,6 +31,7 @@ class Batcher {
   const GroupShippers& groups_;
   uint64_t batch_bytes_;
   Duration batch_age_;
+  uint64_t journal_size_;
   std::set<GroupId> reading_;
   uint64_t reading_bytes_ = 0;
   size_t reducing_ = 0;

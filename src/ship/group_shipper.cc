@@ -134,7 +134,7 @@ Task<> GroupShipper::ship() {
         last_commit_ = now();
         if (queue_.untaken_bytes() == 0) co_await take_committed(kWindowWithoutWrites);
       }
-      if (const size_t ready = ready_windows(); ready > 0) {
+      if (const size_t ready = ready_windows(); ready > 0 && is_commit_due()) {
         co_await commit_windows(ready);
         continue;
       }
@@ -150,6 +150,11 @@ size_t GroupShipper::ready_windows() const {
                                [&](PackId pack) { return shared_.uploader.is_stored(pack); });
   };
   return std::ranges::find_if_not(queue_.windows(), is_ready) - queue_.windows().begin();
+}
+
+bool GroupShipper::is_commit_due() const {
+  return now() >= last_commit_ + shared_.commit_period || queue_.memory() >= kMaxQueueMemory / 2 ||
+         catalogue_.published().value().state.position < hurry_until_;
 }
 
 Task<> GroupShipper::commit_windows(size_t count) {

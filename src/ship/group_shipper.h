@@ -22,6 +22,7 @@ class GroupShipper {
     ShipCounters counters;
     std::vector<std::shared_ptr<Window>> taken;  // With writes, for the next batch.
     Signal wake_batcher;
+    Duration commit_period{};  // Between a group's commits, unless someone waits.
   };
 
   GroupShipper(Shared& shared, std::shared_ptr<GroupLog> log);
@@ -55,6 +56,7 @@ class GroupShipper {
 
   std::set<ObjectId> open_objects() const { return timeline_.drawn(); }
   uint64_t backlog_bytes() const;
+  double write_rate() const { return written_.rate(); }
   double drain_rate() const { return drained_.rate(); }
 
  private:
@@ -64,6 +66,7 @@ class GroupShipper {
   Task<> take_committed(uint64_t max_bytes);
   Task<> move_time_on();
   size_t ready_windows() const;
+  bool is_commit_due() const;
   Task<> commit_windows(size_t count);
   Task<> after_publishing();
   Task<Timeline> thin_now(bool dry_run);

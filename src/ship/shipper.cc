@@ -62,6 +62,7 @@ class NodeShipper : public Shipper {
 
   Task<> poll() {
     witness_.observe(now(), parts_.logs.cluster_time());
+    shared_.commit_period = batcher_.commit_period();
     for (const auto& log : parts_.logs.all()) shipper_of(log)->poll();
     std::erase_if(groups_, [](const auto& entry) {
       const bool is_over = entry.second->log().deposed();
