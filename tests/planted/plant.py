@@ -1,4 +1,4 @@
-"""Plants each bug of bugs.toml in a copy of the source, and shows that the simulator catches it."""
+"""Plants each bug of bugs.toml in a copy of the source, and shows that a test catches it."""
 
 import argparse
 import os
@@ -28,17 +28,17 @@ def read_project():
     return {name: (ROOT / name).read_bytes() for name in names if (ROOT / name).is_file()}
 
 
-def build(files):
+def build(files, target):
     """Writes only the files that differ, so that only those are compiled again."""
     for source in [*COPY.glob("src/**/*.cc"), *COPY.glob("tests/**/*.cc")]:
         if str(source.relative_to(COPY)) not in files:
             source.unlink()
     for name, content in files.items():
-        target = COPY / name
-        if not target.exists() or target.read_bytes() != content:
-            target.parent.mkdir(parents=True, exist_ok=True)
-            target.write_bytes(content)
-    for step in (["--preset", "simulate"], ["--build", "--preset", "simulate", "-j", JOBS]):
+        copy = COPY / name
+        if not copy.exists() or copy.read_bytes() != content:
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(content)
+    for step in (["--preset", "simulate"], ["--build", "--preset", "simulate", "-j", JOBS, "-t", target]):
         done = subprocess.run(["cmake", *step], cwd=COPY, capture_output=True, text=True)
         if done.returncode != 0:
             sys.exit(done.stdout[-4000:] + done.stderr)
@@ -50,6 +50,12 @@ def first_failure(*options):
     output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = [(int(seed), why) for seed, why in re.findall(r"^seed (\d+) FAILED: (.*)", output, re.M)]
     return min(failures, default=None)
+
+
+def first_failed_test(suite):
+    """A test that stops the program has failed too."""
+    done = subprocess.run([SIMULATOR.with_name(suite), "--gtest_fail_fast"], capture_output=True, text=True)
+    return re.findall(r"^\[ RUN +\] (.*)", done.stdout, re.M)[-1] if done.returncode != 0 else None
 
 
 def main():
@@ -68,17 +74,23 @@ def main():
     project = read_project()
     caught = {}
     for name, change in changes.items():
-        build(project | change)
-        if failure := first_failure("--count", options.seeds):
-            caught[name] = failure[0]
-        print(
-            f"{name}: " + ("caught by seed {}: {:.150}".format(*failure) if failure else "MISSED"), flush=True
-        )
-    build(project)
-    unfair = [name for name, seed in caught.items() if first_failure("--seed", seed)]
-    for name in unfair:
-        print(f"{name}: seed {caught[name]} FAILS WITHOUT THE BUG too")
-    return int(bool(unfair) or len(caught) < len(changes))
+        suite = bugs[name].get("suite")
+        build(project | change, suite or "simulator")
+        if suite and (test := first_failed_test(suite)):
+            caught[name] = [suite, f"--gtest_filter={test}"]
+            print(f"{name}: caught by {test}", flush=True)
+        elif not suite and (failure := first_failure("--count", options.seeds)):
+            caught[name] = ["simulator", "--seed", str(failure[0])]
+            print("{}: caught by seed {}: {:.150}".format(name, *failure), flush=True)
+        else:
+            print(f"{name}: MISSED", flush=True)
+    unfair = False
+    for name, (program, *arguments) in caught.items():
+        build(project, program)
+        if subprocess.run([SIMULATOR.with_name(program), *arguments], capture_output=True).returncode != 0:
+            print(f"{name}: {program} {' '.join(arguments)} FAILS WITHOUT THE BUG too")
+            unfair = True
+    return int(unfair or len(caught) < len(changes))
 
 
 if __name__ == "__main__":
