@@ -18,14 +18,9 @@ class ClusterClock {
   Task<> wait_until_checked();
 
  private:
-  struct Reading {
-    Duration offset;
-    Duration uncertainty{};
-  };
-
   Task<> run();
-  Task<std::vector<Reading>> read_other_clocks();
-  void adjust(std::vector<Reading> readings);
+  Task<std::vector<Duration>> read_other_clocks();
+  void adjust(std::vector<Duration> offsets);
 
   NodeName self_;
   Directory& directory_;

@@ -221,15 +221,19 @@ TEST(Log, OneWildClockDoesNotMoveTheLog) {
   });
 }
 
-TEST(Log, OneSlowClockReadingDoesNotMoveTheLog) {
+class ClusterOf : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Log, ClusterOf, testing::Values(3, 4, 5));
+
+TEST_P(ClusterOf, OneSlowClockReadingDoesNotMoveTheLog) {
   simulate([](LogCluster& cluster) -> Task<> {
-    co_await cluster.begin(4);
+    co_await cluster.begin(GetParam());
     TestHost host(cluster);
     co_await host.attach();
     const LogStatus start = co_await cluster.status();
     cluster.machine(start.leader).process.shift_wall_clock(110ms);
     co_await sleep_for(3s);
-    for (const NodeName node : {"n1", "n2", "n3", "n4"}) {
+    for (size_t number = 1; number <= GetParam(); ++number) {
+      const NodeName node = fmt::format("n{}", number);
       if (std::ranges::count(start.copies, node) != 0) continue;
       for (int i = 0; i < 30; ++i) {
         cluster.machine(node).process.pause();
