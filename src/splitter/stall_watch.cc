@@ -23,7 +23,7 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
     const std::optional<Instant> since = replica.path.waiting_since();
     if (!since || !note.max_stall || replica.path.failure()) continue;
     const Duration limit =
-        std::min(*note.max_stall, now() - group_alone < 1s ? kStallInsideGap : Duration::max());
+        std::min(*note.max_stall, group_alone >= *since ? kStallInsideGap : Duration::max());
 
     // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
     if (now() - *since >= limit / 2 && syncing.size() == 0 && std::exchange(synced_for, since) != since)

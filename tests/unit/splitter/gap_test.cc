@@ -45,6 +45,21 @@ TEST(Gap, AHostPaysTheStallOnceForAllOfAGroupsVolumes) {
   });
 }
 
+TEST(Gap, OnceClosedTakesAWholeStallToOpenAgain) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    for (int gap = 0; gap < 2; ++gap) {
+      host.cut_off();
+      const Instant sent = now();
+      co_await host.volume().write(0, estate.noise(10));
+      EXPECT_GE(now() - sent, 2s);
+      estate.network.heal();
+      co_await estate.wait_until_protected();
+    }
+  });
+}
+
 TEST(Gap, DoesNotOpenForAShortStallOrAnIdleCut) {
   simulate_gap_group([](Estate& estate) -> Task<> {
     TestHost host(estate);
