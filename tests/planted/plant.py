@@ -55,7 +55,8 @@ def first_failure(*options):
 def first_failed_test(suite):
     """A test that stops the program has failed too."""
     done = subprocess.run([SIMULATOR.with_name(suite), "--gtest_fail_fast"], capture_output=True, text=True)
-    return re.findall(r"^\[ RUN +\] (.*)", done.stdout, re.M)[-1] if done.returncode != 0 else None
+    until_failure = done.stdout.partition("[  FAILED  ]")[0]
+    return re.findall(r"^\[ RUN +\] (.*)", until_failure, re.M)[-1] if done.returncode != 0 else None
 
 
 def main():
