@@ -44,24 +44,26 @@ Image Application::primary_content() const {
   return {content.view().begin(), content.view().end()};
 }
 
-bool Application::may_be_distrusted() const {
-  const bool in_doubt = estate_.disk_harmed && (estate_.host_restarted || estate_.harm_met_attachment ||
-                                                estate_.plan.harm == Harm::kBeyond);
-  // After a crash, a file that seems to have been written long after the splitter's last note is copied
-  // again.
-  const bool seems_tampered = estate_.host_clock_jumped && estate_.host_restarted;
-  return in_doubt || seems_tampered;
+bool Application::is_confused() const {
+  return estate_.excuses.confused_hosts.contains(fmt::format("host{}", plan.host));
+}
+
+bool Application::may_lapse_at_start() const {
+  return estate_.excuses.may_doubt_a_log() || is_confused() ||
+         estate_.excuses.gap_groups.contains(group.name);
 }
 
 bool Application::may_lapse() const {
-  const bool is_gap_group = estate_.gap_groups.contains(group.name);
-  return may_be_distrusted() ||
-         (is_gap_group && (estate_.stalled_groups.contains(group.name) || estate_.host_restarted));
+  return estate_.excuses.allows_gap(group.name, {}) || (down_since_ && may_lapse_at_start());
 }
 
 void Application::note_wait(Instant since) {
-  if (world_.now() - since >= group.policy.max_stall) estate_.stalled_groups.insert(group.name);
+  const Duration wait = world_.now() - since;
+  if (wait >= group.policy.max_stall && estate_.excuses.gap_groups.contains(group.name))
+    estate_.excuses.lapses[group.name].push_back({world_.true_time() - wait, world_.true_time()});
 }
+
+void Application::after_stop() { down_since_ = down_since_.value_or(world_.true_time()); }
 
 void Application::power_cut() {
   primary.power_cut();
@@ -76,15 +78,16 @@ void Application::before_start() {
 }
 
 void Application::after_start() {
-  estate_.harm_met_attachment = estate_.harm_met_attachment || estate_.disk_harmed;
+  if (may_lapse_at_start())
+    estate_.excuses.lapses[group.name].push_back({down_since_.value(), world_.true_time()});
+  down_since_.reset();
   const Image found = primary_content();
   if (std::exchange(has_started_, true)) {
     const Timestamp time = world_.true_time();
     const bool is_whole = !intersect(truth.windows_of(checksum(found), false), {{time, time}}).empty();
     // Only when the log has lost writes too, or the primary seems to be another's work, can a power cut take
     // saved ones from the primary.
-    const bool may_lack_replay = (estate_.disk_harmed && estate_.plan.harm == Harm::kBeyond) ||
-                                 (estate_.host_clock_jumped && estate_.host_restarted);
+    const bool may_lack_replay = estate_.excuses.lost_until || is_confused();
     const bool has_enough = lost_power_ && may_lack_replay ? truth.has_bytes_since_flushed(found)
                                                            : truth.has_bytes_since_saved(found);
     // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
@@ -184,7 +187,7 @@ Task<> Application::resize(splitter::Volume& volume) {
     co_await volume.carry_out(order, status);
     require(primary_content() == truth.newest(), "{}/{} was resized wrongly", group.name, plan.name);
   } catch (const Error&) {
-    if (!may_lapse()) throw;
+    if (!may_lapse() && !estate_.excuses.gap_groups.contains(group.name)) throw;
   }
   truth.mark_saved(truth.replace(primary_content(), sent), world_.true_time());
 }
@@ -209,7 +212,7 @@ Task<> Application::roll_back(splitter::Volume& volume) {
       co_await volume.carry_out({.kind = OrderKind::kRollBack, .position = position}, status);
       done = true;
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable && !estate_.gap_groups.contains(group.name)) throw;
+      if (error.code() != ErrorCode::kUnavailable && !estate_.excuses.gap_groups.contains(group.name)) throw;
     }
   }
   require(primary_content() == image, "{}/{} was rolled back to the wrong bytes", group.name, plan.name);

@@ -18,6 +18,7 @@ class Application {
   // Around each start of the splitter. The second checks what the primary has come back as.
   void before_start();
   void after_start();
+  void after_stop();
 
   // Returns after stop(), once nothing is in flight. Any error from the volume fails the run.
   Task<> run(splitter::Volume& volume, ClusterClient& cluster);
@@ -25,8 +26,8 @@ class Application {
 
   void power_cut();
 
-  // Whether its group may have a gap on its account.
-  bool may_lapse() const;
+  // Whether its host has lost its state, or may take the primary for another's work.
+  bool is_confused() const;
 
   const VolumePlan plan;
   const GroupInfo& group;
@@ -34,7 +35,8 @@ class Application {
   VolumeTruth truth;
 
  private:
-  bool may_be_distrusted() const;
+  bool may_lapse() const;
+  bool may_lapse_at_start() const;
   Task<> burst(splitter::Volume& volume);
   Task<> change(splitter::Volume& volume);
   Task<> resize(splitter::Volume& volume);
@@ -50,6 +52,7 @@ class Application {
       estate_.plan.harm != Harm::kBeyond && !estate_.plan.short_memory && world_.chance(0.3);
   std::optional<std::pair<Position, Image>> keepsake_;
   Timestamp starting_since_;
+  std::optional<Timestamp> down_since_ = world_.true_time();
   size_t unsaved_during_copy_ = 0;  // Writes in flight that were sent before the volume was protected.
   bool has_started_ = false;
   bool lost_power_ = false;

@@ -11,14 +11,17 @@ namespace varve::sim {
 namespace {
 
 constexpr Duration kLongestRecovery = 2min;
+constexpr Duration kLongestCommit = 5s;
 
 bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
   return std::ranges::any_of(outages, [&](const Outage& outage) { return outage.contains(time); });
 }
 
-// The plan allows more harm than the cluster withstands, and some has been done.
-bool is_harmed_beyond(const Estate& estate) {
-  return estate.plan.harm == Harm::kBeyond && estate.disk_harmed;
+bool is_harmed_beyond(const Estate& estate) { return estate.excuses.lost_until.has_value(); }
+
+bool is_rechecking(const GroupState& state) {
+  return std::ranges::any_of(state.volumes,
+                             [](const auto& entry) { return entry.second.rechecked_since.has_value(); });
 }
 
 }  // namespace
@@ -105,7 +108,7 @@ Task<> Auditor::verify() {
   spdlog::info("verifying {}/{}", group_.name, volume.plan.name);
   auto order = give_order(estate_.admin, group_.name, volume.plan.name, {.kind = OrderKind::kVerify}, 3s);
   const auto status = co_await estate_.attempt(with_timeout(10s, "verifying", std::move(order)));
-  require(!status || status->bytes == 0 || std::ranges::any_of(volumes_, &Application::may_lapse),
+  require(!status || status->bytes == 0 || estate_.excuses.forgotten_since,
           "at {} verify says that {}/{} differs from its history", clock_text(world_.true_time()),
           group_.name, volume.plan.name);
 }
@@ -155,7 +158,7 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
   // A splitter that comes back unsure of its primary also reopens a doubt that had expired.
   const bool may_be_withdrawn =
-      is_harmed_beyond(estate_) || (estate_.host_clock_jumped && estate_.host_restarted);
+      is_harmed_beyond(estate_) || std::ranges::any_of(volumes_, &Application::is_confused);
   require(!was_a_point || !(in_gap || too_early) || may_be_withdrawn,
           "{}@{} was a point, and is none any more", group_.name, target.name);
 
@@ -174,9 +177,11 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
 
 void Auditor::check_outages() const {
   estate_.tally.gaps += final_.gaps.size();
-  if (final_.gaps.empty() || std::ranges::any_of(volumes_, &Application::may_lapse)) return;
-  require(false, "{} has a gap from {} that no fault accounts for", group_.name,
-          clock_text(final_.gaps[0].from));
+  for (const Outage& gap : final_.gaps) {
+    const Window when{gap.from, gap.to.value_or(Timestamp::max())};
+    require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when),
+            "{} has a gap {} that no fault accounts for", group_.name, describe({when}));
+  }
 }
 
 Task<> Auditor::audit_cluster() {
@@ -190,7 +195,7 @@ Task<> Auditor::audit_cluster() {
       const auto later =
           co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
       final_ = status->state;
-      if (later && later->state.gaps == final_.gaps) break;
+      if (later && later->state.gaps == final_.gaps && !is_rechecking(later->state)) break;
     }
     require(now() < deadline, "with no fault left, {} is not {}", group_.name,
             !status            ? "led"
@@ -198,6 +203,7 @@ Task<> Auditor::audit_cluster() {
             : status->degraded ? "on all its copies"
                                : "protected");
   }
+  rechecked_ = world_.true_time();
   check_outages();
   co_await restore_or_excuse(latest(false), false);
   co_await audit_points(false, false);
@@ -222,6 +228,8 @@ Task<> Auditor::audit_points(bool from_store, bool is_damaged) {
 void Auditor::judge() const {
   std::map<Timestamp, const Restored*> by_label;
   for (const Restored& restored : restored_) {
+    const std::optional<Timestamp> forgotten = estate_.excuses.forgotten_since;
+    if (forgotten && restored.label > *forgotten - kLongestCommit && restored.label < rechecked_) continue;
     const std::string what = fmt::format(
         "{}@{} (as of {}), restored{} at {},", group_.name, restored.target.name, clock_text(restored.label),
         restored.from_store ? " from the store" : "", clock_text(restored.began));

@@ -59,6 +59,7 @@ class Auditor {
   std::map<std::string, Timestamp> bookmark_labels_;
   std::vector<Restored> restored_;
   GroupState final_;
+  Timestamp rechecked_ = Timestamp::max();  // No splitter was comparing its primary with history any more.
 };
 
 }  // namespace varve::sim

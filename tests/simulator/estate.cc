@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/defer.h"
 #include "node/node.h"
 
 namespace varve::sim {
@@ -34,6 +35,7 @@ void NodeMachine::power_cut() {
 }
 
 Task<> NodeMachine::live() {
+  const Defer ended([this] { estate_.excuses.stopped_nodes.insert(name()); });
   const auto network = estate_.network.attach({Role::kNode, name()});
   const auto kv = estate_.kv.attach(name());
   const auto store = estate_.store.attach(name());
@@ -64,7 +66,7 @@ Estate::Estate(uint64_t seed) : world(seed) {
   store.faults().list_delay = world.chance(0.5) ? 30s : 0s;
   store.faults().late = 20s;
   for (const GroupInfo& group : plan.groups) {
-    if (group.policy.on_overload == OverloadPolicy::kGap) gap_groups.insert(group.name);
+    if (group.policy.on_overload == OverloadPolicy::kGap) excuses.gap_groups.insert(group.name);
   }
   for (size_t i = 0; i < plan.nodes; ++i) nodes.emplace_back(*this, fmt::format("node{}", i));
 }

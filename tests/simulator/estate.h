@@ -3,6 +3,7 @@
 
 #include "format/cipher.h"
 #include "log/cluster_client.h"
+#include "simulator/excuses.h"
 #include "simulator/scenario.h"
 #include "simulator/verdict.h"
 #include "world/sim_disk.h"
@@ -76,16 +77,8 @@ struct Estate {
   SimNetwork network{world};
   SimKv kv{world};
   SimStore store{world};
+  Excuses excuses;
   std::deque<NodeMachine> nodes;
-
-  // What has happened so far that can excuse a gap, or a lost pin.
-  bool disk_harmed = false;
-  bool host_restarted = false;
-  bool host_clock_jumped = false;
-  bool etcd_upset = false;
-  bool harm_met_attachment = false;  // A recovery cannot tell what a splitter that was attaching had saved.
-  std::set<std::string> gap_groups;
-  std::set<std::string> stalled_groups;
 
   uint64_t bytes_written = 0;
   Signal trouble_ahead;  // Applications write then, so that a fault meets writes in flight.

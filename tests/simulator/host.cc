@@ -23,7 +23,7 @@ void HostMachine::enter(Phase phase) {
 
 Task<> HostMachine::live() {
   const Defer ended([this] {
-    estate_.host_restarted = true;
+    for (Application& application : applications) application.after_stop();
     terminated_ = false;
     enter(Phase::kStarting);
   });

@@ -52,6 +52,7 @@ Task<> Nemesis::run() {
     faults.spawn((this->*pick(world_, kinds))());
   }
   co_await faults.join();
+  if (plan.harm == Harm::kBeyond && !plan.wild_clocks && world_.chance(0.3)) co_await forget_last_moments();
   estate_.store.faults().bytes_per_second = 400e6;
   estate_.store.faults().stragglers = 0;
 }
@@ -145,7 +146,7 @@ Task<> Nemesis::isolate() {
   spdlog::info("FAULT: {} is cut off (from etcd: {}, from the store: {})", machine.name(), from_etcd,
                from_store);
   silence(machine);
-  estate_.etcd_upset = estate_.etcd_upset || from_etcd;
+  if (from_etcd) estate_.excuses.etcd_upset = true;
   if (from_etcd) estate_.kv.cut(machine.name());
   if (from_store) estate_.store.cut(machine.name());
   co_await linger();
@@ -182,7 +183,7 @@ Task<> Nemesis::fill_disk() {
 }
 
 Task<> Nemesis::upset_etcd() {
-  estate_.etcd_upset = true;
+  estate_.excuses.etcd_upset = true;
   KvFaults& faults = estate_.kv.faults();
   faults.down = world_.chance(0.4);
   faults.errors = faults.watch_breaks = static_cast<double>(world_.below(4)) / 6;
@@ -209,7 +210,7 @@ Task<> Nemesis::jump_clock() {
   Machine& machine = any_machine();
   const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
-  if (machine.name().starts_with("host") && std::chrono::abs(jump) > 30s) estate_.host_clock_jumped = true;
+  if (std::chrono::abs(jump) > 30s) estate_.excuses.confused_hosts.insert(machine.name());
   machine.process.shift_wall_clock(jump);
   co_await linger();
   spdlog::info("FAULT ENDS: the clock of {} jumps back", machine.name());
@@ -260,7 +261,7 @@ Task<> Nemesis::change_policy() {
   } else {
     const bool to_gap = policy.on_overload == OverloadPolicy::kSlow;
     policy.on_overload = to_gap ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
-    estate_.gap_groups.insert(name);
+    estate_.excuses.gap_groups.insert(name);
     spdlog::info("FAULT: {} is set to {}", name, to_gap ? "gap" : "slow");
   }
   co_await estate_.attempt(estate_.admin.call_any(request, 3s));

@@ -41,6 +41,7 @@ class Nemesis {
   Task<> remove_node();
   Task<> wipe_host_state();
   Task<> wipe_two_at_once();
+  Task<> forget_last_moments();
 
   // Stops the machines, calls `meanwhile` on each, and starts them again one by one. Skips any that another
   // fault has.
@@ -53,6 +54,7 @@ class Nemesis {
   Machine& any_machine();
   NodeMachine& any_node() { return pick(world_, estate_.nodes); }
   NodeMachine& victim();
+  void note_harm(const Machine& node);
 
   Estate& estate_;
   World& world_;

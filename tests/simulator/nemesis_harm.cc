@@ -6,9 +6,13 @@
 
 namespace varve::sim {
 
-NodeMachine& Nemesis::victim() {
-  estate_.disk_harmed = true;
-  return estate_.plan.harm == Harm::kBeyond ? any_node() : first_victim_;
+NodeMachine& Nemesis::victim() { return estate_.plan.harm == Harm::kBeyond ? any_node() : first_victim_; }
+
+void Nemesis::note_harm(const Machine& node) {
+  Excuses& excuses = estate_.excuses;
+  excuses.harmed_nodes.insert(node.name());
+  if (estate_.plan.harm == Harm::kBeyond && excuses.harmed_nodes.size() >= 2)
+    excuses.lost_until = world_.true_time();
 }
 
 Task<> Nemesis::keep_old_disks() {
@@ -18,8 +22,7 @@ Task<> Nemesis::keep_old_disks() {
   }
 }
 
-// Only one node ever gets an old disk: when every copy and every splitter has forgotten a write, nothing
-// can tell that it is lost.
+// Only one node gets an old disk here. When all do, less can be asked: see forget_last_moments().
 Task<> Nemesis::swap_disk() {
   std::vector<Machine*> machines = {&victim(), &victim()};
   if (world_.chance(0.3)) machines.push_back(&any_node());
@@ -28,6 +31,7 @@ Task<> Nemesis::swap_disk() {
     if (!victims.contains(&node)) return;
     const bool is_old = &node == &first_victim_ && world_.chance(0.6);
     spdlog::info("FAULT: {} gets an {} disk", node.name(), is_old ? "old" : "empty");
+    note_harm(node);
     is_old ? node.disk.put_back(pick(world_, old_disks_)) : node.disk.wipe();
   });
 }
@@ -35,6 +39,7 @@ Task<> Nemesis::swap_disk() {
 Task<> Nemesis::damage_disk() {
   NodeMachine& node = victim();
   spdlog::info("FAULT: bits flip in the journal of {}", node.name());
+  note_harm(node);
   for (uint64_t flips = spread(world_, 1, 50); flips > 0; --flips) node.disk.flip_bit();
   if (world_.chance(0.5)) co_await take_down({&node}, false);
 }
@@ -45,7 +50,9 @@ Task<> Nemesis::break_disk() {
   spdlog::info("FAULT: syncs {}fail on {}", reads_too ? "and reads " : "", node.name());
   node.disk.fail_syncs(true);
   node.disk.fail_reads(reads_too);
+  if (reads_too) note_harm(node);
   co_await linger();
+  if (reads_too) note_harm(node);
   node.disk.fail_syncs(false);
   node.disk.fail_reads(false);
   while (node.claimed) co_await sleep_for(100ms);
@@ -57,6 +64,8 @@ Task<> Nemesis::remove_node() {
   if (std::exchange(node.claimed, true)) co_return;
   const bool is_dead = world_.chance(0.7);
   spdlog::info("FAULT: {} is removed{}", node.name(), is_dead ? ", and dies with its disk" : "");
+  note_harm(node);
+  estate_.excuses.stopped_nodes.insert(node.name());
   if (is_dead) {
     node.power_cut();
     node.disk.wipe();
@@ -66,12 +75,13 @@ Task<> Nemesis::remove_node() {
   node.claimed = false;
   node.start();
   co_await admit(node.name());
+  note_harm(node);
   spdlog::info("FAULT ENDS: {} is admitted", node.name());
 }
 
 Task<> Nemesis::wipe_host_state() {
-  estate_.disk_harmed = true;
-  return take_down({&pick(world_, hosts_)}, world_.chance(0.5), [](Machine& host) {
+  return take_down({&pick(world_, hosts_)}, world_.chance(0.5), [this](Machine& host) {
+    estate_.excuses.confused_hosts.insert(host.name());
     spdlog::info("FAULT: {} loses its state directory", host.name());
     host.disk.wipe();
   });
@@ -87,9 +97,35 @@ Task<> Nemesis::wipe_two_at_once() {
     if (!status || status->degraded) co_return;
   }
   ++estate_.tally.faults;
-  co_await take_down({&victim(), &any_node()}, true, [](Machine& node) {
+  co_await take_down({&victim(), &any_node()}, true, [this](Machine& node) {
     spdlog::info("FAULT: {} gets an empty disk", node.name());
+    note_harm(node);
     node.disk.wipe();
+  });
+}
+
+// The whole site loses power, and no node's disk had really synced its last writes. What the applications
+// flushed must stay on their primaries, and history must come to equal those.
+Task<> Nemesis::forget_last_moments() {
+  ++estate_.tally.faults;
+  estate_.trouble_ahead.notify();
+  co_await sleep_for(world_.between({}, 10 * estate_.plan.latency));
+  estate_.excuses.forgotten_since = world_.true_time();
+  std::vector<Machine*> machines;
+  std::map<Machine*, SimDisk::Image> disks;
+  for (Machine& node : estate_.nodes) disks[machines.emplace_back(&node)] = node.disk.take_copy();
+  for (Machine& host : hosts_) machines.push_back(&host);
+  KvFaults& etcd = estate_.kv.faults();
+  etcd.down = world_.chance(0.5);
+  estate_.excuses.etcd_upset = true;
+  spdlog::info("FAULT: every node's disk stops syncing{}", etcd.down ? ", and etcd is down" : "");
+  estate_.trouble_ahead.notify();
+  co_await sleep_for(spread(world_, estate_.plan.latency, 1s));
+  etcd.down = false;
+  co_await take_down(machines, true, [&](Machine& machine) {
+    if (!disks.contains(&machine)) return;
+    note_harm(machine);
+    machine.disk.put_back(disks.at(&machine));
   });
 }
 

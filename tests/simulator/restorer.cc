@@ -79,7 +79,7 @@ Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point
     restored.digests = co_await copy_out(estate.world, source, restored.label);
   } catch (const Error& error) {
     const Duration age = restored.resolved - restored.label;
-    require(error.code() != ErrorCode::kNotRetained || from_store || estate.etcd_upset ||
+    require(error.code() != ErrorCode::kNotRetained || from_store || estate.excuses.etcd_upset ||
                 estate.plan.wild_clocks || age > 100ms,
             "a pinned restore of {}@{} lost its point: {}", group, clock_text(restored.label), error.what());
     throw;

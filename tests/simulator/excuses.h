@@ -1,0 +1,38 @@
+// What the faults so far can excuse. A gap is a legal way to lose anything, so each one needs a cause that
+// touched its group at its time.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "simulator/truth.h"
+
+namespace varve::sim {
+
+struct Excuses {
+  // A splitter that does not know its last write may be told that the log's end is in doubt.
+  bool may_doubt_a_log() const { return !harmed_nodes.empty() && stopped_nodes.size() >= 2; }
+
+  bool allows_gap(const std::string& group, Window gap) const {
+    const auto found = lapses.find(group);
+    return (lost_until && gap.from <= *lost_until) ||
+           (found != lapses.end() && !intersect(found->second, {gap}).empty());
+  }
+
+  std::set<std::string> harmed_nodes;   // They may have lost what they had synced.
+  std::set<std::string> stopped_nodes;  // At any time.
+  std::optional<Timestamp> lost_until;  // Every copy of a write from before this may be gone.
+
+  // From here on, every disk forgot what it was given. Writes may be gone that nothing remembers.
+  std::optional<Timestamp> forgotten_since;
+
+  // They lost their state directory, or their clock jumped so far that a primary seems written by another.
+  std::set<std::string> confused_hosts;
+
+  std::set<std::string> gap_groups;       // At any time.
+  std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.
+  bool etcd_upset = false;
+};
+
+}  // namespace varve::sim
