@@ -13,10 +13,6 @@ namespace {
 // An entry of the log: an offset, a length, and the checksum of the two, which a torn one fails.
 constexpr size_t kEntrySize = 24;
 
-auto interval_of(uint64_t offset, uint64_t length) {
-  return boost::icl::interval<uint64_t>::right_open(offset, offset + length);
-}
-
 Bytes make_entry(uint64_t offset, uint64_t length) {
   Buffer entry(kEntrySize);
   boost::endian::store_little_u64(entry.data(), offset);
@@ -36,19 +32,14 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
     for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize), log_size_ += kEntrySize) {
       const uint64_t offset = boost::endian::load_little_u64(entries.data());
       const uint64_t length = boost::endian::load_little_u64(entries.data() + 8);
-      if (entries.slice(0, kEntrySize) == make_entry(offset, length)) changed_ += interval_of(offset, length);
+      if (entries.slice(0, kEntrySize) == make_entry(offset, length)) changed_.add({offset, length});
     }
   }
 }
 
 std::vector<Range> Overlay::held(uint64_t offset, uint64_t length) const {
   const std::lock_guard lock(ranges_);
-  std::vector<Range> parts;
-  for (auto [next, end] = changed_.equal_range(interval_of(offset, length)); next != end; ++next) {
-    const uint64_t from = std::max(offset, next->lower());
-    parts.push_back({from, std::min(offset + length, next->upper()) - from});
-  }
-  return parts;
+  return changed_.parts_in({offset, length});
 }
 
 Task<Bytes> Overlay::read(Range range) {
@@ -76,21 +67,20 @@ Task<> Overlay::flush() {
   if (!log_) co_return;
   const auto turn = co_await flushing_.acquire();
   co_await offload(Pool::kBlocking, [this, &log = *log_] {
-    Ranges logging;
+    std::vector<Range> logging;
     {
       const std::lock_guard lock(ranges_);
-      logging = unlogged_;
+      logging = unlogged_.parts_in({0, size_});
     }
     image_.file().sync();
     if (logging.empty()) return;
     Chain entries;
-    for (const auto& range : logging)
-      entries.push_back(make_entry(range.lower(), range.upper() - range.lower()));
+    for (const Range& range : logging) entries.push_back(make_entry(range.offset, range.length));
     log.write(log_size_, entries);
     log.sync();
     log_size_ += size_of(entries);
     const std::lock_guard lock(ranges_);
-    unlogged_ -= logging;
+    for (const Range& range : logging) unlogged_.remove(range);
   });
 }
 
@@ -126,25 +116,13 @@ Task<> Overlay::finish_filling() {
 
 void Overlay::claim(Range range) {
   const std::lock_guard lock(ranges_);
-  const auto interval = interval_of(range.offset, range.length);
-  if (boost::icl::contains(changed_, interval)) return;
-  changed_ += interval;
-  if (log_) unlogged_ += interval;
+  if (changed_.contains(range)) return;
+  changed_.add(range);
+  if (log_) unlogged_.add(range);
 }
 
 std::vector<Range> Overlay::unchanged(uint64_t offset, uint64_t length) const {
   return gaps_between(held(offset, length), {offset, length});
-}
-
-std::vector<Range> gaps_between(const std::vector<Range>& parts, Range whole) {
-  std::vector<Range> gaps;
-  uint64_t at = whole.offset;
-  for (const Range& part : parts) {
-    if (at < part.offset) gaps.push_back({at, part.offset - at});
-    at = part.end();
-  }
-  if (at < whole.end()) gaps.push_back({at, whole.end() - at});
-  return gaps;
 }
 
 }  // namespace varve

@@ -1,15 +1,12 @@
 // Changes to a served volume: a local image, and the ranges in which it hides the moment.
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
 #include <mutex>
 
+#include "base/range_set.h"
 #include "history/image.h"
 
 namespace varve {
-
-// What the sorted `parts` leave of `whole`.
-std::vector<Range> gaps_between(const std::vector<Range>& parts, Range whole);
 
 class Overlay {
  public:
@@ -32,8 +29,6 @@ class Overlay {
   Task<> finish_filling();
 
  private:
-  using Ranges = boost::icl::interval_set<uint64_t>;
-
   void claim(Range range);
   std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
 
@@ -44,8 +39,8 @@ class Overlay {
   Semaphore flushing_{1};
   std::mutex writing_;  // Keeps a fill from landing on a change.
   mutable std::mutex ranges_;
-  Ranges changed_;
-  Ranges unlogged_;
+  RangeSet changed_;
+  RangeSet unlogged_;
 };
 
 }  // namespace varve

@@ -220,31 +220,12 @@ WritePath::Watch::Watch(WritePath& path, Range span) : path_(path), span_(span) 
 }
 
 void WritePath::Watch::add(const Record& record) {
-  const Range range = changed_by(record).within(span_);
-  if (range.empty() || overflowed()) return;
-  uint64_t begin = range.offset;
-  uint64_t end = range.end();
-  auto next = touched_.upper_bound(end);
-  while (next != touched_.begin() && std::prev(next)->second >= begin) {
-    begin = std::min(begin, std::prev(next)->first);
-    end = std::max(end, std::prev(next)->second);
-    touched_.erase(std::prev(next));
-  }
-  touched_.emplace_hint(next, begin, end);
+  if (!overflowed()) touched_.add(changed_by(record).within(span_));
 }
 
 std::vector<Range> WritePath::Watch::untouched_parts(Range range) const {
   invariant(!overflowed(), "a watch that is asked has not overflowed");
-  std::vector<Range> parts;
-  auto touched = touched_.upper_bound(range.offset);
-  uint64_t at =
-      touched == touched_.begin() ? range.offset : std::max(range.offset, std::prev(touched)->second);
-  for (; touched != touched_.end() && touched->first < range.end(); ++touched) {
-    parts.push_back(Range::between(at, touched->first));
-    at = touched->second;
-  }
-  if (at < range.end()) parts.push_back(Range::between(at, range.end()));
-  return parts;
+  return touched_.gaps_in(range);
 }
 
 }  // namespace varve::splitter

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
+#include "base/range_set.h"
 #include "log/attachment.h"
 #include "splitter/ledger.h"
 
@@ -65,7 +65,7 @@ class WritePath {
     ~Watch() { std::erase(path_.watches_, this); }
 
     // Once it has overflowed, it knows nothing.
-    bool overflowed() const { return touched_.size() > kMaxRanges; }
+    bool overflowed() const { return touched_.count() > kMaxRanges; }
     std::vector<Range> untouched_parts(Range range) const;
 
    private:
@@ -75,7 +75,7 @@ class WritePath {
 
     WritePath& path_;
     Range span_;
-    std::map<uint64_t, uint64_t> touched_;  // From offset to end, disjoint.
+    RangeSet touched_;
   };
 
  private:
