@@ -34,6 +34,20 @@ class SharedCache {
     by_age_.erase(found.mapped());
   }
 
+  void put(const Name& name, Shared value) {
+    erase(name);
+    used_ += weigh_(*value);
+    by_name_[name] = by_age_.emplace(by_age_.end(), name, std::move(value));
+    // Dropping a value that someone holds would free nothing.
+    for (size_t left = by_age_.size(); used_ > capacity_ && left > 0; --left) {
+      if (by_age_.front().second.use_count() > 1) {
+        by_age_.splice(by_age_.end(), by_age_, by_age_.begin());
+      } else {
+        erase(by_age_.front().first);
+      }
+    }
+  }
+
   // If `load` fails or is cancelled, the next task that waits tries its own.
   Task<Shared> get(Name name, std::function<Task<Value>()> load) {
     while (loading_.contains(name)) {
@@ -48,7 +62,7 @@ class SharedCache {
       running->ended.notify();
     });
     running->value = std::make_shared<const Value>(co_await load());
-    keep(name, running->value);
+    put(name, running->value);
     co_return running->value;
   }
 
@@ -58,19 +72,6 @@ class SharedCache {
     Signal ended;
   };
   using Entries = std::list<std::pair<Name, Shared>>;
-
-  void keep(const Name& name, Shared value) {
-    used_ += weigh_(*value);
-    by_name_[name] = by_age_.emplace(by_age_.end(), name, std::move(value));
-    // Dropping a value that someone holds would free nothing.
-    for (size_t left = by_age_.size(); used_ > capacity_ && left > 0; --left) {
-      if (by_age_.front().second.use_count() > 1) {
-        by_age_.splice(by_age_.end(), by_age_, by_age_.begin());
-      } else {
-        erase(by_age_.front().first);
-      }
-    }
-  }
 
   size_t capacity_;
   std::function<size_t(const Value&)> weigh_;

@@ -20,7 +20,7 @@ Task<BlockCache::Blocks> BlockCache::get(std::vector<BlockRef> refs, uint8_t hei
     std::vector<std::pair<size_t, size_t>> runs;  // The first and the count of the refs that this call loads.
     bool missing = false;
     for (size_t i = 0; i < refs.size(); ++i) {
-      if (!blocks[i]) blocks[i] = find(refs[i]);
+      if (!blocks[i]) blocks[i] = cache_.find(refs[i]);
       missing = missing || !blocks[i];
       if (blocks[i] || !loading_.insert(refs[i]).second) continue;
       if (runs.empty() || runs.back().first + runs.back().second != i || !follows(refs[i], refs[i - 1]) ||
@@ -43,7 +43,7 @@ Task<BlockCache::Blocks> BlockCache::get(std::vector<BlockRef> refs, uint8_t hei
     co_await parallel_for(runs.size(), runs.size(), [&](size_t run) -> Task<> {
       size_t i = runs[run].first;
       for (auto& block : co_await fetch(std::span(refs).subspan(i, runs[run].second), height)) {
-        keep(refs[i], block);
+        cache_.put(refs[i], block);
         blocks[i++] = std::move(block);
       }
     });
@@ -63,22 +63,6 @@ Task<BlockCache::Blocks> BlockCache::fetch(std::span<const BlockRef> adjacent, u
     }
     return blocks;
   });
-}
-
-std::shared_ptr<const LayerBlock> BlockCache::find(const BlockRef& ref) {
-  const auto found = by_ref_.find(ref);
-  if (found == by_ref_.end()) return nullptr;
-  by_use_.splice(by_use_.begin(), by_use_, found->second);
-  return found->second->second;
-}
-
-void BlockCache::keep(const BlockRef& ref, std::shared_ptr<const LayerBlock> block) {
-  memory_ += block->memory();
-  by_ref_[ref] = by_use_.emplace(by_use_.begin(), ref, std::move(block));
-  for (; memory_ > capacity_ && by_use_.size() > 1; by_use_.pop_back()) {
-    memory_ -= by_use_.back().second->memory();
-    by_ref_.erase(by_use_.back().first);
-  }
 }
 
 }  // namespace varve

@@ -1,12 +1,12 @@
 // Fetches and decodes the blocks of layers, and keeps the latest. Calls may run side by side.
 #pragma once
 
-#include <list>
 #include <memory>
 #include <set>
 
 #include "base/sync.h"
 #include "format/bucket.h"
+#include "pack/shared_cache.h"
 #include "timeline/block.h"
 
 namespace varve {
@@ -15,7 +15,8 @@ class BlockCache {
  public:
   using Blocks = std::vector<std::shared_ptr<const LayerBlock>>;
 
-  explicit BlockCache(Bucket bucket, size_t memory = 32 * kMiB) : bucket_(bucket), capacity_(memory) {}
+  explicit BlockCache(Bucket bucket, size_t memory = 32 * kMiB)
+      : bucket_(bucket), cache_(memory, &LayerBlock::memory) {}
 
   const Bucket& bucket() const { return bucket_; }
 
@@ -23,17 +24,10 @@ class BlockCache {
   Task<Blocks> get(std::vector<BlockRef> refs, uint8_t height);
 
  private:
-  using Entry = std::pair<BlockRef, std::shared_ptr<const LayerBlock>>;
-
   Task<Blocks> fetch(std::span<const BlockRef> adjacent, uint8_t height);
-  std::shared_ptr<const LayerBlock> find(const BlockRef& ref);
-  void keep(const BlockRef& ref, std::shared_ptr<const LayerBlock> block);
 
   Bucket bucket_;
-  size_t capacity_;
-  size_t memory_ = 0;
-  std::list<Entry> by_use_;
-  std::map<BlockRef, std::list<Entry>::iterator> by_ref_;
+  SharedCache<BlockRef, LayerBlock> cache_;
   std::set<BlockRef> loading_;
   Signal loaded_;
 };
