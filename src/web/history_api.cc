@@ -42,7 +42,9 @@ struct HistoryApi::Reading {
   Range unsent;
 
   Task<> open(Point point) {
-    moment = co_await Moment::open(*source, {co_await resolve_point(*source, point)});
+    const Timestamp time = co_await resolve_point(*source, point);
+    co_await source->hold(time);
+    moment = co_await Moment::open(*source, {time});
   }
 
   Task<Bytes> next_piece() {
