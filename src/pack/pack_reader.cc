@@ -106,6 +106,4 @@ Task<std::shared_ptr<const PackDirectory>> PackReader::directory(PackId pack) {
 
 Task<Prefetched> PackReader::prefetch(std::span<const Piece> pieces) { return frames_->prefetch(pieces); }
 
-Task<> PackReader::verify(PackId pack) { return frames_->verify(pack); }
-
 }  // namespace varve

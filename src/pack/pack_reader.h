@@ -43,9 +43,6 @@ class PackReader {
   // that a piece needs lies within kMaxDepth such levels. Bases further down may be gone, rightly.
   Task<std::shared_ptr<const PackDirectory>> directory(PackId pack);
 
-  // Fetches the whole pack anew, and checks every byte of it. Does not look at its bases.
-  Task<> verify(PackId pack);
-
  private:
   size_t memory_;
   std::unique_ptr<FrameSource> frames_;

@@ -34,6 +34,10 @@ def lab(shared_lab, host):
     assert filecmp.cmp(shared_lab.restore("g@latest") / "v.img", shared_lab.primary("g/v"), shallow=False)
 
 
+def protect_command(folder, volume):
+    return "protect", "--state", folder / "s", "--listen", f"unix:{folder}/s.sock", f"{volume}={folder}/v"
+
+
 def refused(result, *codes, mentions):
     assert result.returncode in codes, result.stderr
     assert mentions.lower() in result.stderr.lower()
@@ -118,14 +122,7 @@ def test_an_unknown_group(lab, folder):
         ("restore", "nothing@latest", "--to", folder / "out", "--from-store", lab.kit),
     ):
         refused(lab.varve(*command, expect=None), 1, 2, mentions="nothing")
-    protect = (
-        "protect",
-        "--state",
-        folder / "s",
-        "--listen",
-        f"unix:{folder}/s.sock",
-        f"nothing/v={folder}/v",
-    )
+    protect = protect_command(folder, "nothing/v")
     refused(lab.varve(*protect, config=lab.host_config, expect=None, timeout=60), 1, 2, mentions="nothing")
 
 
@@ -153,14 +150,7 @@ def test_a_name_is_taken_only_once(lab):
 @pytest.mark.parametrize("name", ["two words", "a/b", "..", "../up", "", "a@b", "new\nline", "x" * 300])
 def test_bad_names(lab, folder, name):
     (folder / "v").write_bytes(bytes(MiB))
-    protect = (
-        "protect",
-        "--state",
-        folder / "s",
-        "--listen",
-        f"unix:{folder}/s.sock",
-        f"g/{name}={folder}/v",
-    )
+    protect = protect_command(folder, f"g/{name}")
     refused(lab.varve("group", "create", name, expect=None), 2, mentions="name")
     refused(lab.varve("bookmark", "create", "g", name, expect=None), 2, mentions="name")
     refused(lab.varve(*protect, config=lab.host_config, expect=None, timeout=60), 2, mentions="name")

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "journal/journal.h"
+#include "world/failure.h"
 #include "world/sim_disk.h"
 
 namespace varve {
@@ -21,17 +22,6 @@ inline Record record_at(StreamId stream, uint64_t position, size_t size) {
   record.time = Timestamp(Duration(position));
   record.write = {position + 7};
   return record;
-}
-
-// The code of the Error that `task` throws, if any.
-template <class T>
-Task<std::optional<ErrorCode>> failure_of(Task<T> task) {
-  try {
-    co_await task;
-  } catch (const Error& error) {
-    co_return error.code();
-  }
-  co_return std::nullopt;
 }
 
 struct JournalRig {

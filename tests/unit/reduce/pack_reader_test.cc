@@ -20,14 +20,14 @@ TEST_F(PackReaderTest, DamageToAnyByteIsFound) {
     const auto node = start_node(nullptr);
     const PackId pack = (co_await ship(*node, {write_at(0, noise(300, 1))})).packs[0].id;
     const Bytes sound = bucket_.objects().at(pack_key(pack));
-    PackReader reader(*store_, key_);
-    co_await reader.verify(pack);
+    const auto verify = [&] { return verify_pack({*store_, key_}, pack, Urgency::kData); };
+    co_await verify();
     for (size_t at = 0; at < sound.size(); ++at) {
       bucket_.damage(pack_key(pack), at);
-      EXPECT_EQ(co_await blamed_by(reader.verify(pack)), pack) << "flipped at " << at;
+      EXPECT_EQ(co_await blamed_by(verify()), pack) << "flipped at " << at;
       for (const Bytes& cut : {sound.slice(0, at), sound.slice(at + 1)}) {
         bucket_.objects()[pack_key(pack)] = cut;
-        EXPECT_EQ(co_await blamed_by(reader.verify(pack)), pack) << "cut at " << at;
+        EXPECT_EQ(co_await blamed_by(verify()), pack) << "cut at " << at;
       }
       bucket_.objects()[pack_key(pack)] = sound;
     }
