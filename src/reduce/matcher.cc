@@ -49,6 +49,17 @@ uint32_t worth_of(ByteView content, const Match& run) {
   return changes + (run.size() == sample ? sample / 16 : (run.size() - sample) / 2);
 }
 
+// Unrelated pages of one table agree in a few short runs. Copying those saves next to nothing, but a restore
+// would fetch their frames, and collection keep them.
+bool are_chance(std::span<const Match> runs, size_t block_size) {
+  size_t covered = 0;
+  for (const Match& run : runs) {
+    if (run.size() >= kAnchorSpan) return false;
+    covered += run.size();
+  }
+  return covered < block_size / 4;
+}
+
 }  // namespace
 
 // Lists the window's runs of 15 bytes or more, and those at its edges, which may go on in the next window.
@@ -194,6 +205,7 @@ std::span<const Match> Matcher::match(const Block& block) {
     return alignment.worth / (alignment.last_run - alignment.first_run + 1);
   });
   for (const Alignment& alignment : alignments_) take(block.content, alignment);
+  if (are_chance(chosen_, block.content.size())) chosen_.clear();
 
   carried_ = chosen_.empty() ? Place{} : chosen_.back().origin;
   carried_.offset += std::ssize(block.content);
