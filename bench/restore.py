@@ -15,6 +15,8 @@ from collections.abc import Callable
 
 from bench.common import MB, Scorecard, parser_for, scratch_lab
 from lab.harness.estate import Lab
+from lab.harness.exports import NbdServer
+from lab.harness.points import Point
 from lab.harness.programs import MiB, run
 
 ROUNDS = 3
@@ -65,11 +67,16 @@ class Restic:
         return seconds
 
 
-def fresh(lab: Lab, score: Scorecard, size: int, link: int, data: str) -> None:
-    lab.create_group("fresh")
-    host = lab.protect("fresh/v", size=size)
+def fill(lab: Lab, group: str, size: int, data: str = "rows") -> NbdServer:
+    lab.create_group(group)
+    host = lab.protect(f"{group}/v", size=size)
     lab.load(host, bytes=size, sizes="1MiB", align=MiB, sequential=1, data=data).wait()
-    lab.wait("fresh", "shipped")
+    lab.wait(group, "shipped")
+    return host
+
+
+def fresh(lab: Lab, score: Scorecard, size: int, link: int, data: str) -> None:
+    fill(lab, "fresh", size, data)
     restic = Restic(lab, "fresh/v")
     lab.set_store(bandwidth=f"{link}MB/s")
     for _ in range(ROUNDS):
@@ -80,54 +87,67 @@ def fresh(lab: Lab, score: Scorecard, size: int, link: int, data: str) -> None:
         score.add("  times as fast as restic", restic.restore(connections=5) / seconds, least=2)
         score.add("  and as restic with 32 connections", restic.restore(connections=32) / seconds)
 
-    good = shutil.copy(lab.primary("fresh/v"), lab.dir / "good.img")
-    point = lab.bookmark("fresh", "good")
-    for name, shape in (("in runs of 1 MiB", {"sizes": "1MiB"}), ("in scattered 8 KiB", {"sizes": "8KiB"})):
-        lab.load(host, bytes=size // 100, data=data, **shape).wait()
-        lab.wait("fresh", "shipped")
-        moved, seconds = measure(lab, lambda: lab.varve("rollback", point))
-        if not filecmp.cmp(good, lab.primary("fresh/v"), shallow=False):
-            raise AssertionError("the rollback is wrong")
-        score.add(f"rollback of 1% {name}", seconds, "s")
-        score.add("  downloaded, of a full restore", moved / full * 100, "%", most=5)
-        lab.wait("fresh", "shipped")
+
+
+def rollback(lab: Lab, score: Scorecard, size: int, data: str) -> None:
+    """First while the nodes still hold what they uploaded, and then after they have forgotten it."""
+    host = fill(lab, "back", size, data)
+    full, _ = restore(lab, "back")
+    good = shutil.copy(lab.primary("back/v"), lab.dir / "good.img")
+    for held in ("held by a node", "only in the store"):
+        for shape, sizes in (("runs of 1 MiB", "1MiB"), ("scattered 8 KiB", "8KiB")):
+            point = Point.at("back", time.time_ns())
+            lab.load(host, bytes=size // 100, data=data, sizes=sizes).wait()
+            lab.wait("back", "shipped")
+            moved, seconds = measure(lab, lambda: lab.varve("rollback", point))
+            if not filecmp.cmp(good, lab.primary("back/v"), shallow=False):
+                raise AssertionError("the rollback is wrong")
+            score.add(f"rollback of 1% in {shape}, {held}", seconds, "s")
+            score.add("  downloaded, of a full restore", moved / full * 100, "%", most=5)
+            lab.wait("back", "shipped")
+        for node in lab.names("node"):
+            lab.kill(node)
+            lab.start(node)
+        lab.wait("back", "protected")
 
 
 def aged(lab: Lab, score: Scorecard, size: int, turnovers: int) -> None:
-    lab.create_group("aged")
-    host = lab.protect("aged/v", size=size)
-    lab.load(host, bytes=size, sizes="1MiB", align=MiB, sequential=1).wait()
-    lab.wait("aged", "shipped")
+    host = fill(lab, "aged", size)
     live, _ = restore(lab, "aged")
+    total = 0
     for turn in range(1, turnovers + 1):
         before = lab.status()["store"]["uploaded_bytes"]
         lab.load(host, bytes=size, sizes="8KiB", align="8192", rate="50MB/s").wait()
         lab.wait("aged", "shipped")
         uploaded = lab.status()["store"]["uploaded_bytes"] - before
         score.add(f"overwritten {turn} times: uploaded, of the live size", uploaded / live, "times")
-        score.add("  fetched by a restore", restore(lab, "aged")[0] / live, "times", most=3)
+        fetched, seconds = restore(lab, "aged")
+        score.add("  fetched by a restore", fetched / live, "times", most=3)
+        score.add("  which took", seconds, "s")
+        total += uploaded
+    score.add("more uplink in all", (total / live / turnovers - 1) * 100, "%", most=10)
 
 
 def main() -> int:
     parser = parser_for(__doc__)
-    parser.add_argument("part", nargs="?", choices=("fresh", "aged"), help="(both)")
-    parser.add_argument("--size", type=int, default=8192, help="of the fresh volume, in MiB (8192)")
+    parser.add_argument("part", nargs="?", choices=("fresh", "rollback", "aged"), help="(all)")
+    parser.add_argument("--size", type=int, default=8192, help="of the first two volumes, in MiB (8192)")
     parser.add_argument("--link", type=int, default=400, help="MB/s (400)")
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
     parser.add_argument("--aged-size", type=int, default=1024, help="MiB (1024)")
     parser.add_argument("--turnovers", type=int, default=8, help="(8)")
-    parser.add_argument(
-        "--refresh", default="1s", help="a turnover takes seconds here, not days; 0 is never (1s)"
-    )
+    parser.add_argument("--no-refresh", action="store_true")
     args = parser.parse_args()
     score = Scorecard()
-    if args.part != "aged":
+    if args.part in (None, "fresh"):
         with scratch_lab(args.scratch, journal_size="512MiB") as lab:
             fresh(lab, score, args.size * MiB, args.link, args.data)
-    if args.part != "fresh":
-        with scratch_lab(
-            args.scratch, journal_size="512MiB", set=f"node.refresh_every={args.refresh}"
-        ) as lab:
+    if args.part in (None, "rollback"):
+        with scratch_lab(args.scratch, journal_size=f"{args.size // 3}MiB") as lab:
+            rollback(lab, score, args.size * MiB, args.data)
+    if args.part in (None, "aged"):
+        settings = {"set": "node.refresh_every=0"} if args.no_refresh else {}
+        with scratch_lab(args.scratch, journal_size="512MiB", **settings) as lab:
             aged(lab, score, args.aged_size * MiB, args.turnovers)
     return int(score.missed)
 

@@ -11,7 +11,7 @@ struct Options {
   std::string to;
   bool quick = false;
   bool summary = false;
-  ReadingOptions reading;
+  ReadingOptions reading{.is_hurried = true};
 };
 
 struct Difference {

@@ -5,12 +5,18 @@
 #include <set>
 
 #include "base/units.h"
+#include "history/hedged_store.h"
+#include "history/nearby_store.h"
 #include "history/relayed_store.h"
 
 namespace varve::cli {
 namespace {
 
 constexpr uint64_t kLeastCache = 64 * kMiB;
+
+// For hedged reads: enough for the first frames too, or only for what comes before them.
+constexpr uint64_t kSpareWhenHurried = 32 * kMiB;
+constexpr uint64_t kSpareToStart = 2 * kMiB;
 
 Task<> use_pinned(Source& source, const std::function<Task<>(Source&)>& use) {
   source.pin();
@@ -40,15 +46,20 @@ void add_reading_options(CLI::App& command, ReadingOptions& options) {
 Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
                     std::function<Task<>(Source&)> use) {
   if (options.cache < kLeastCache) throw Error(ErrorCode::kUsage, "--cache must be at least 64MiB");
+  const uint64_t spare = options.is_hurried ? kSpareWhenHurried : kSpareToStart;
   if (!options.kit.empty()) {
-    Archive archive(invocation.open_kit(options.kit), options.cache);
+    const Bucket bucket = invocation.open_kit(options.kit);
+    HedgedStore store(bucket.store, spare);
+    Archive archive({store, bucket.key}, options.cache);
     Source source(archive, std::move(group));
     co_await use(source);
     co_return;
   }
   ClusterClient& cluster = invocation.cluster();
-  RelayedStore store(cluster);
-  if (options.is_hurried) co_await store.prefer_leader_of(group);
+  RelayedStore relayed(cluster);
+  HedgedStore hedged(relayed, spare);
+  NearbyStore nearby(hedged, cluster);
+  ObjectStore& store = options.is_hurried ? static_cast<ObjectStore&>(nearby) : hedged;
   Archive archive(
       {store, co_await cluster.call_any(BucketKeyRequest{invocation.options().summary}, kPatience)},
       options.cache);

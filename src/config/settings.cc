@@ -38,6 +38,13 @@ struct Size {
   }
 };
 
+struct SizeOrAuto {
+  static std::optional<uint64_t> parse(const std::string& text, const Path& /*base*/) {
+    return text == "auto" ? std::nullopt : std::optional(parse_size(text));
+  }
+  static std::string format(std::optional<uint64_t> value) { return value ? Size::format(*value) : "auto"; }
+};
+
 struct Rate {
   static uint64_t parse(const std::string& text, const Path& /*base*/) { return parse_rate(text); }
   static std::string format(uint64_t value) {
@@ -149,8 +156,10 @@ const std::vector<Setting>& all_settings() {
       setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
       setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
       setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),
+      setting<SizeOrAuto, kNode, &NodeConfig::upload_cache>("node.upload_cache",
+                                                            "Disk space for its last uploads"),
       setting<Period, kNode, &NodeConfig::refresh_every>("node.refresh_every",
-                                                         "How often aged volumes are refreshed; 0 is never"),
+                                                         "How often it looks for aged volumes; 0 is never"),
       setting<Effort, kNode, &NodeConfig::effort>("node.effort", "Of compression: 1 to 5, or auto"),
       setting<OneAddress, &Config::web, &WebConfig::listen>(
           "web.listen", "HOST:PORT of the console, the API and the metrics"),

@@ -5,6 +5,7 @@
 
 #include "base/offload.h"
 #include "history/cursor.h"
+#include "history/pack_order.h"
 #include "history/touched_ranges.h"
 
 namespace varve {
@@ -51,7 +52,7 @@ class Differ {
       if (one.cut_to(cell) == other.cut_to(cell)) continue;
       cells_[0].push_back(one.cut_to(cell));
       cells_[1].push_back(other.cut_to(cell));
-      bytes_ += std::max(one.piece.length, other.piece.length) + (4 * sizeof(Extent));
+      bytes_ += cells_[0].back().length + (4 * sizeof(Extent));
       if (bytes_ >= kBytesInBatch) co_await compare();
     }
   }
@@ -68,7 +69,7 @@ class Differ {
       std::array<std::vector<Filled>, 2> parts;
       co_await parallel_for(2, 2, [&](size_t side) -> Task<> {
         std::erase_if(cells_[side], std::mem_fn(&Extent::is_zeros));
-        parts[side] = co_await moments_[side]->fetch(cells_[side]);
+        parts[side] = co_await fetch_scattered(*moments_[side], cells_[side]);
       });
       different = co_await offload(Pool::kCompute, [&] {
         return different_sectors(different, Side(std::move(parts[0])), Side(std::move(parts[1])));

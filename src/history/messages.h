@@ -70,4 +70,10 @@ struct ReadRecentRequest {
   ReadObjectRequest read;
 };
 
+// The writers, as keys name them, of what the node has uploaded lately.
+struct RecentWritersRequest {
+  static constexpr std::string_view kMethod = "history.recent_writers";
+  using Reply = std::vector<std::string>;
+};
+
 }  // namespace varve

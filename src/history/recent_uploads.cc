@@ -1,50 +1,61 @@
 #include "history/recent_uploads.h"
 
-#include "base/range.h"
-
 namespace varve {
 namespace {
 
-size_t weigh(const Chain& content) { return size_of(content) + (content.size() * 256); }
+constexpr uint64_t kMostUnwritten = 128 * kMiB;
+constexpr size_t kMostObjects = 512 * kKiB;
 
 }  // namespace
 
-RecentUploads::RecentUploads(ObjectStore& store, size_t memory, RpcServer& server)
-    : store_(store), packs_(memory / 4 * 3, weigh), timelines_(memory / 4, weigh) {
-  server.handle<ReadRecentRequest>({Role::kAdmin, Role::kOperator},
-                                   [this](Identity, ReadRecentRequest request) -> Task<std::optional<Bytes>> {
-                                     co_return find(request.read);
-                                   });
+std::string writer_in(std::string_view key) {
+  if (!key.starts_with("packs/") && !key.starts_with("timelines/")) return {};
+  key.remove_prefix(key.find('/') + 1);
+  return std::string(key.substr(0, key.find('-')));
+}
+
+RecentUploads::RecentUploads(ObjectStore& store, Disk& disk, uint64_t size, RpcServer& server)
+    : store_(store), ring_(disk, "uploads", size, kMostUnwritten) {
+  server.handle<ReadRecentRequest>(kOperatorsAndUp, [this](const Identity&, ReadRecentRequest request) {
+    return find(std::move(request.read));
+  });
+  server.handle<RecentWritersRequest>(kOperatorsAndUp,
+                                      [this](const Identity&, RecentWritersRequest) { return writers(); });
 }
 
 Task<> RecentUploads::put(std::string key, Chain content, Urgency urgency) {
   co_await store_.put(key, content, urgency);
-  if (Cache* cache = cache_for(key)) co_await cache->get(key, [&]() -> Task<Chain> { co_return content; });
-}
-
-// Only kinds whose keys are written once.
-RecentUploads::Cache* RecentUploads::cache_for(const std::string& key) {
-  if (key.starts_with("packs/")) return &packs_;
-  return key.starts_with("timelines/") ? &timelines_ : nullptr;
-}
-
-std::optional<Bytes> RecentUploads::find(const ReadObjectRequest& request) {
-  Cache* cache = cache_for(request.key);
-  const auto content = cache == nullptr ? nullptr : cache->find(request.key);
-  if (!content) return std::nullopt;
-  const uint64_t size = size_of(*content);
-  Range wanted{0, size};
-  if (request.part == ReadObjectRequest::Part::kRange) wanted = {request.offset, request.length};
-  if (request.part == ReadObjectRequest::Part::kTail)
-    wanted = Range::between(size - std::min(size, request.length), size);
-  Chain parts;
-  uint64_t at = 0;
-  for (const Bytes& part : *content) {
-    const Range shared = wanted.within({at, part.size()});
-    if (!shared.empty()) parts.push_back(part.slice(shared.offset - at, shared.length));
-    at += part.size();
+  if (writer_in(key).empty() || places_.contains(key)) co_return;
+  if (const auto place = ring_.append(content)) by_age_.push_back(places_.emplace(key, *place).first);
+  while (!by_age_.empty() &&
+         (by_age_.front()->second.offset < ring_.start() || by_age_.size() > kMostObjects)) {
+    places_.erase(by_age_.front());
+    by_age_.pop_front();
   }
-  return flatten(parts);
+}
+
+Task<std::optional<Bytes>> RecentUploads::find(ReadObjectRequest request) {
+  const auto found = places_.find(request.key);
+  if (found == places_.end()) co_return std::nullopt;
+  Range wanted = found->second;
+  if (request.part != ReadObjectRequest::Part::kWhole) {
+    const bool is_tail = request.part == ReadObjectRequest::Part::kTail;
+    const uint64_t skip = is_tail ? wanted.length - std::min(request.length, wanted.length)
+                                  : std::min(request.offset, wanted.length);
+    wanted = {wanted.offset + skip, std::min(request.length, wanted.length - skip)};
+  }
+  const auto room = co_await bytes_in_reads_.acquire(wanted.length + DiskRing::kBlock);
+  co_return co_await ring_.read(wanted);
+}
+
+// A writer's keys of one kind lie side by side.
+Task<std::vector<std::string>> RecentUploads::writers() const {
+  std::vector<std::string> writers;
+  for (auto next = places_.begin(); next != places_.end();) {
+    writers.push_back(writer_in(next->first));
+    next = places_.upper_bound(next->first.substr(0, next->first.find('-')) + '.');
+  }
+  co_return writers;
 }
 
 }  // namespace varve

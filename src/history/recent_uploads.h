@@ -1,15 +1,22 @@
-// The store as a node's shipper sees it. It keeps the last packs and timeline objects that went through, so
-// that a recent moment is served without the store's round trips. Its own reads still go to the store.
+// The store as a node's shipper sees it. It keeps the last packs and timeline objects that went through on
+// the node's disk, so that going back a little needs neither the store's round trips nor its link. Its own
+// reads still go to the store.
 #pragma once
 
+#include <deque>
+
+#include "history/disk_ring.h"
 #include "history/messages.h"
-#include "pack/shared_cache.h"
 
 namespace varve {
 
+// The writer that the key of a pack or of a timeline's object names. Empty for the other kinds, whose keys
+// are not written just once.
+std::string writer_in(std::string_view key);
+
 class RecentUploads : public ObjectStore {
  public:
-  RecentUploads(ObjectStore& store, size_t memory, RpcServer& server);
+  RecentUploads(ObjectStore& store, Disk& disk, uint64_t size, RpcServer& server);
 
   Task<> put(std::string key, Chain content, Urgency urgency) override;
 
@@ -26,14 +33,16 @@ class RecentUploads : public ObjectStore {
   Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
 
  private:
-  using Cache = SharedCache<std::string, Chain>;
+  using Places = std::map<std::string, Range>;
 
-  Cache* cache_for(const std::string& key);
-  std::optional<Bytes> find(const ReadObjectRequest& request);
+  Task<std::optional<Bytes>> find(ReadObjectRequest request);
+  Task<std::vector<std::string>> writers() const;
 
   ObjectStore& store_;
-  Cache packs_;
-  Cache timelines_;
+  DiskRing ring_;
+  Places places_;
+  std::deque<Places::iterator> by_age_;
+  Semaphore bytes_in_reads_{32 * kMiB};
 };
 
 }  // namespace varve

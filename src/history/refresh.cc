@@ -11,14 +11,17 @@ namespace {
 
 constexpr double kGoal = 2.5;
 constexpr double kFullestFrame = 1.0 / 6;  // Emptying a fuller one saves too little for what it costs.
+// A frame that is smaller than this share of its compressed content holds mostly deltas.
+constexpr double kMostlyDeltas = 0.5;
 constexpr size_t kSamples = 16;
 constexpr size_t kPacksInFlight = 32;
 constexpr size_t kMostRanges = kMiB;
 
 struct FrameUse {
-  uint64_t stored = 0;
+  uint64_t stored = 0;  // Unknown if it is only a base.
   uint64_t live = 0;
   Extent example;
+  double thinnest_user = 1;  // The least stored bytes for each of content, of the frames that copy from it.
 };
 
 class Planner {
@@ -27,11 +30,14 @@ class Planner {
 
   Task<RefreshPlan> run() {
     co_await for_each_extent([&](const Extent& extent, const FrameEntry& frame) { count(extent, frame); });
-    uint64_t fetch = 0;
-    for (const auto& [range, use] : frames_) fetch += use.stored;
-    if (fetch == 0 || fetch * stride_ < limits_.least_fetch) co_return plan_;
+    uint64_t least = 0;
+    for (const auto& [range, use] : frames_) least += use.stored;
+    if (least == 0 || least * stride_ < limits_.least_fetch) {
+      plan_.headroom = limits_.least_fetch - (least * stride_);
+      co_return plan_;
+    }
     const double ratio = co_await sample_compression();
-    co_await offload(Pool::kCompute, [&] { choose(static_cast<double>(fetch), ratio); });
+    co_await offload(Pool::kCompute, [&] { choose(ratio); });
     if (frames_.empty()) co_return plan_;
 
     size_t listed = 0;
@@ -76,9 +82,19 @@ class Planner {
     return pack != kJournalPack && (std::hash<PackId>()(pack) + share_) % stride_ == 0;
   }
 
+  // Only the frame itself says which base an extent copies from, so one is guessed.
   void count(const Extent& extent, const FrameEntry& frame) {
-    frames_.try_emplace(frame.content, FrameUse{frame.stored.length, 0, extent}).first->second.live +=
-        extent.length;
+    FrameUse& use = frames_[frame.content];
+    use.stored = frame.stored.length;
+    use.live += extent.length;
+    use.example = extent;
+    if (!frame.bases.empty()) {
+      const PackRange& base = frame.bases[extent.piece.checksum % frame.bases.size()];
+      const double thinness =
+          static_cast<double>(frame.stored.length) / static_cast<double>(frame.content.length);
+      if (is_looked_at(base.pack))
+        frames_[base].thinnest_user = std::min(frames_[base].thinnest_user, thinness);
+    }
     if (frames_.size() <= limits_.most_frames) return;
     stride_ *= 2;
     std::erase_if(frames_, [&](const auto& entry) { return !is_looked_at(entry.first.pack); });
@@ -104,13 +120,18 @@ class Planner {
   }
 
   // Leaves in frames_ those that are to be emptied.
-  void choose(double fetch, double ratio) {
+  void choose(double ratio) {
     const auto cost_of = [&](const FrameUse& use) { return static_cast<double>(use.live) * ratio; };
     std::multimap<double, PackRange> by_fullness;
     double needed = 0;
+    double fetch = 0;
     for (const auto& [range, use] : frames_) {
-      by_fullness.emplace(cost_of(use) / static_cast<double>(use.stored), range);
+      // A base of live deltas is fetched even if it has been emptied.
+      const bool is_base = use.thinnest_user < kMostlyDeltas * ratio;
+      const auto stored = static_cast<double>(use.stored);
+      by_fullness.emplace(is_base || use.live == 0 ? 1 : cost_of(use) / stored, range);
       needed += cost_of(use);
+      fetch += use.live == 0 && is_base ? static_cast<double>(range.length) * ratio : stored;
     }
     for (const auto& [fullness, range] : by_fullness) {
       const FrameUse& use = frames_.at(range);
@@ -122,6 +143,7 @@ class Planner {
       plan_.cost += cost;
       fetch -= static_cast<double>(use.stored) - cost_of(use);
     }
+    plan_.headroom = static_cast<uint64_t>(std::max(kGoal * needed - fetch, 0.0) / ratio) * stride_;
   }
 
   Moment& moment_;

@@ -14,8 +14,9 @@ struct RefreshLimits {
 
 struct RefreshPlan {
   std::map<VolumeId, std::vector<Range>> ranges;
-  uint64_t live = 0;  // The moment's data, as the hosts wrote it.
-  uint64_t cost = 0;  // An estimate, in stored bytes.
+  uint64_t live = 0;      // The moment's data, as the hosts wrote it.
+  uint64_t cost = 0;      // An estimate, in stored bytes.
+  uint64_t headroom = 0;  // So much can be written before there is anything to do.
 };
 
 // Takes the emptiest frames first, until a restore would fetch no more than two and a half times what the

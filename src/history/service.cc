@@ -10,20 +10,19 @@ constexpr Duration kPassLifetime = 20s;
 constexpr size_t kArchiveMemory = 256 * kMiB;
 
 bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) {
-  return std::tie(one.volume, one.since, one.at, one.content_at) ==
-         std::tie(other.volume, other.since, other.at, other.content_at);
+  return std::tie(one.volume, one.since, one.at, one.content_at, one.checksums_only) ==
+         std::tie(other.volume, other.since, other.at, other.content_at, other.checksums_only);
 }
 
 }  // namespace
 
 HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server)
-    : bucket_(bucket), cluster_(cluster) {
+    : bucket_(bucket), cluster_(cluster), nearby_(bucket.store, cluster) {
   const Roles restorers{Role::kAdmin, Role::kOperator};
   server.handle<BucketKeyRequest>(restorers,
                                   [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
-  server.handle<ReadObjectRequest>(restorers, [this](const Identity&, ReadObjectRequest request) {
-    return read_object(std::move(request));
-  });
+  server.handle<ReadObjectRequest>(
+      restorers, [this](const Identity&, ReadObjectRequest request) { return relay(std::move(request)); });
   server.handle<ReadVolumeRequest>({Role::kAdmin, Role::kOperator, Role::kHost},
                                    [this](Identity caller, ReadVolumeRequest request) {
                                      return read_volume(std::move(caller), std::move(request));
@@ -43,18 +42,12 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
   co_return co_await reader->read(std::move(request));
 }
 
-Task<std::optional<Bytes>> HistoryService::read_object(ReadObjectRequest request) {
-  using Part = ReadObjectRequest::Part;
+Task<std::optional<Bytes>> HistoryService::relay(ReadObjectRequest request) {
   if (request.key.starts_with('/') || request.key.find("..") != std::string::npos ||
       request.length > kMaxMessageSize || request.urgency > Urgency::kBackground)
     throw Error(ErrorCode::kUsage, "that is not a part of one of the cluster's objects");
   const auto room = co_await object_bytes_.acquire(std::max(request.length, 256 * kKiB));
-  ObjectStore& store = bucket_.store;
-  if (request.part == Part::kRange)
-    co_return co_await store.get_range(request.key, {request.offset, request.length}, request.urgency);
-  if (request.part == Part::kTail)
-    co_return co_await store.get_tail(request.key, request.length, request.urgency);
-  co_return co_await store.get(request.key, request.urgency);
+  co_return co_await read_object(bucket_.store, std::move(request));
 }
 
 std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const ReadVolumeRequest& request) {
@@ -63,8 +56,13 @@ std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const Re
   if (known != passes_.end()) {
     passes_.splice(passes_.begin(), passes_, known);
   } else {
-    auto archive = archive_.lock();
-    if (!archive) archive_ = archive = std::make_shared<Archive>(bucket_, kArchiveMemory);
+    // To verify a primary is also to find out whether the store can still give its bytes.
+    std::weak_ptr<Archive>& shared = request.checksums_only ? stored_archive_ : nearby_archive_;
+    auto archive = shared.lock();
+    if (!archive) {
+      const Bucket bucket{request.checksums_only ? bucket_.store : nearby_, bucket_.key};
+      shared = archive = std::make_shared<Archive>(bucket, kArchiveMemory);
+    }
     passes_.push_front({group, request, std::make_shared<VolumeReader>(archive, request.group, cluster_)});
     if (passes_.size() > kMostPasses) passes_.pop_back();
   }

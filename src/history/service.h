@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "history/nearby_store.h"
 #include "history/volume_reader.h"
 
 namespace varve {
@@ -21,14 +22,16 @@ class HistoryService {
   };
 
   Task<VolumeRuns> read_volume(Identity caller, ReadVolumeRequest request);
-  Task<std::optional<Bytes>> read_object(ReadObjectRequest request);
+  Task<std::optional<Bytes>> relay(ReadObjectRequest request);
   std::shared_ptr<VolumeReader> reader_for(GroupId group, const ReadVolumeRequest& request);
   Task<> drop_idle_passes();
 
   Bucket bucket_;
   ClusterClient& cluster_;
-  std::weak_ptr<Archive> archive_;  // Its caches live only while a pass does.
-  std::list<Pass> passes_;          // The latest first.
+  NearbyStore nearby_;
+  std::weak_ptr<Archive> nearby_archive_;  // Their caches live only while a pass does.
+  std::weak_ptr<Archive> stored_archive_;
+  std::list<Pass> passes_;  // The latest first.
   Semaphore volume_reads_{4};
   Semaphore object_bytes_{256 * kMiB};
   Scope tasks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/offload.h"
+#include "history/pack_order.h"
 #include "history/touched_ranges.h"
 
 namespace varve {
@@ -87,7 +88,7 @@ Task<VolumeRuns> VolumeReader::gather(const ReadVolumeRequest& request) {
     for (const Extent& range : ranges) reply.runs.push_back({.offset = range.offset, .length = range.length});
     co_return reply;
   }
-  std::vector<Filled> parts = co_await moment_->fetch(co_await next_data(ranges, reply));
+  std::vector<Filled> parts = co_await fetch_scattered(*moment_, co_await next_data(ranges, reply));
   reply.runs = co_await offload(Pool::kCompute, [&] {
     return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only);
   });
@@ -129,7 +130,7 @@ Task<Extents> VolumeReader::next_data(const Extents& ranges, VolumeRuns& reply) 
       }
       const Extent part = (co_await cursor_->at(rest.from, ranges.back().limit())).cut_to(rest);
       rest.from = part.limit();
-      bytes += part.piece.length + sizeof(VolumeRun);
+      bytes += (part.is_zeros() ? 0 : part.length) + sizeof(VolumeRun);
       if (!part.is_zeros()) data.push_back(part);
     }
   }

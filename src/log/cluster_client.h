@@ -11,6 +11,9 @@ class ClusterClient {
 
   RpcClient& rpc() { return rpc_; }
 
+  // The seeds, and those that it has heard of.
+  const std::vector<Address>& nodes() const { return nodes_; }
+
   // Asks several nodes, and returns once one says that it leads the group. Throws kNotFound for an unknown
   // group, and kUnavailable after `patience`. A splitter passes its `testimony`.
   Task<Location> locate(std::string group, Duration patience, std::vector<Testimony> testimony = {});

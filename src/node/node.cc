@@ -35,7 +35,7 @@ class WiredNode : public Node {
         catalogues_(kv_, *directory_, parts.bucket, server_),
         history_(parts.bucket, cluster_, server_),
         drills_(kv_, *directory_, server_),
-        uploads_(parts.bucket.store, parts.ship.cache_size / 8, server_),
+        uploads_(parts.bucket.store, parts.index_disk, parts.upload_cache, server_),
         shipper_(Shipper::start({name_,
                                  kv_,
                                  *directory_,

@@ -26,6 +26,7 @@ class Node {
     Disk& index_disk;
     uint64_t journal_size = 0;
     size_t index_memory = 4 * kGiB;
+    uint64_t upload_cache = 0;  // Of `index_disk`.
     ShipOptions ship;
     UplinkCap uplink;
     CollectOptions collect;

@@ -18,7 +18,12 @@ constexpr size_t kMemory = 96 * kMiB;
 
 Refresher::Refresher(LedLogs& logs, const Shipper& shipper, ClusterClient& cluster, Bucket bucket,
                      RefreshOptions options)
-    : logs_(logs), shipper_(shipper), cluster_(cluster), bucket_(bucket), options_(options) {
+    : logs_(logs),
+      shipper_(shipper),
+      cluster_(cluster),
+      nearby_(bucket.store, cluster),
+      key_(bucket.key),
+      options_(options) {
   if (options.every == 0s) return;
   tasks_.spawn([this]() -> Task<> {
     co_await sleep_for(options_.every);
@@ -33,7 +38,7 @@ Task<> Refresher::look_at_groups() {
   for (const auto& log : logs_.all()) {
     const auto known = due_at_.find(log->group().id);
     const uint64_t at = still_led[log->group().id] =
-        known == due_at_.end() ? options_.least_fetch : known->second;
+        known == due_at_.end() ? log->committed().bytes + options_.least_fetch : known->second;
     if (log->committed().bytes >= at) due.emplace(log->committed().bytes - at, log);
   }
   due_at_ = std::move(still_led);
@@ -43,17 +48,19 @@ Task<> Refresher::look_at_groups() {
       co_await refresh(log->group(), log->committed());
     } catch (const Error& error) {
       spdlog::info("{} is not refreshed this time: {}", log->group().name, error.what());
+      due_at_[log->group().id] = log->committed().bytes + options_.least_fetch;
     }
   }
 }
 
 Task<> Refresher::refresh(GroupInfo group, GroupState state) {
-  Archive archive(bucket_, kMemory);
+  Archive archive({nearby_, key_}, kMemory);
   Source source(archive, group.name, &cluster_);
   const auto moment = co_await Moment::open(source, {state.time});
   const RefreshPlan plan =
       co_await plan_refresh(*moment, {.budget = budget(), .least_fetch = options_.least_fetch});
-  due_at_[group.id] = state.bytes + std::max(plan.live, options_.least_fetch) / kLooksInTurnover;
+  due_at_[group.id] =
+      state.bytes + std::max({plan.headroom, plan.live / kLooksInTurnover, options_.least_fetch / 2});
   spent_ += plan.cost;
   if (plan.cost > 0) spdlog::info("refreshing about {} of {}", format_size(plan.cost), group.name);
   for (const auto& [volume, all] : plan.ranges) {

@@ -2,6 +2,7 @@
 // last live bytes of nearly dead frames again, for under a tenth of what the node uploads.
 #pragma once
 
+#include "history/nearby_store.h"
 #include "history/refresh.h"
 #include "log/group_log.h"
 #include "ship/shipper.h"
@@ -9,7 +10,7 @@
 namespace varve {
 
 struct RefreshOptions {
-  Duration every = 10min;  // Zero turns it off.
+  Duration every{};  // Between looks at how much each group has been given. Zero turns it off.
   uint64_t least_fetch = RefreshLimits{}.least_fetch;
 };
 
@@ -26,7 +27,8 @@ class Refresher {
   LedLogs& logs_;
   const Shipper& shipper_;
   ClusterClient& cluster_;
-  Bucket bucket_;
+  NearbyStore nearby_;
+  Key key_;
   RefreshOptions options_;
   std::map<GroupId, uint64_t> due_at_;  // The bytes that a group must have been given to be looked at again.
   uint64_t spent_ = 0;

@@ -10,7 +10,10 @@ namespace {
 
 constexpr int kMaxAttempts = 3;
 constexpr size_t kMaxRequests = 256;
-constexpr size_t kMaxInFlight = 192 * kMiB;
+
+// Enough to fill 700 MB/s at 175 ms. With more, all frames arrive late and at once, since they share the
+// link.
+constexpr size_t kMaxOnLink = 128 * kMiB;
 constexpr size_t kEntryOverhead = 256;
 
 size_t weigh_tail(const PackTail& tail) {
@@ -29,14 +32,18 @@ FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency)
       stored_(memory / 4, [](const Bytes& stored) { return stored.size() + kEntryOverhead; }),
       open_(memory / 4, [](const Frame& frame) { return frame.memory() + kEntryOverhead; }),
       requests_(kMaxRequests),
-      bytes_in_flight_(std::min(memory / 4, kMaxInFlight)),
+      bytes_on_link_(kMaxOnLink),
+      bytes_unopened_(memory / 6),
       frames_in_use_(std::clamp<size_t>(memory / (48 * kMiB), 2, 32)),
       most_ahead_(memory / 6) {}
 
 Task<std::shared_ptr<const PackTail>> FrameSource::tail(PackId pack) {
   return tails_.get(pack, [this, pack]() -> Task<PackTail> {
     const auto request = co_await requests_.acquire();
-    co_return co_await fetch_tail(bucket_, pack, urgency_);
+    PackTail tail = co_await fetch_tail(bucket_, pack, urgency_);
+    const auto& frames = tail.directory.frames;
+    if (frames.empty() || !tail.find(frames.back().stored)) tail.bytes = {};
+    co_return tail;
   });
 }
 
@@ -58,7 +65,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
   try {
     std::optional<Bytes> stored = pack->find(entry.stored);
     if (!frame && !stored) {
-      room = co_await bytes_in_flight_.acquire(entry.stored.length);
+      room = co_await bytes_unopened_.acquire(entry.stored.length);
       stored = *co_await fetch_stored(*pack, entry);
     }
     in_use = co_await frames_in_use_.acquire();
@@ -79,6 +86,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
 
 Task<std::shared_ptr<const Bytes>> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {
   co_return co_await stored_.get({entry.content.pack, entry.stored}, [&]() -> Task<Bytes> {
+    const auto room = co_await bytes_on_link_.acquire(entry.stored.length);
     const auto request = co_await requests_.acquire();
     co_return co_await fetch_range(bucket_, entry.content.pack, entry.stored, urgency_, pack.version);
   });

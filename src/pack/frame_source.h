@@ -37,7 +37,8 @@ class FrameSource {
   SharedCache<std::pair<PackId, Range>, Bytes> stored_;
   SharedCache<PackRange, Frame> open_;
   Semaphore requests_;
-  Semaphore bytes_in_flight_;
+  Semaphore bytes_on_link_;
+  Semaphore bytes_unopened_;
   Semaphore frames_in_use_;
   Semaphore next_ahead_{1};
   size_t most_ahead_;

@@ -9,6 +9,10 @@ namespace {
 
 using Fragment = Gather::Fragment;
 
+// Directories are fetched on a guess only where it is likely to be right.
+constexpr size_t kFewPacks = 8;
+constexpr size_t kMostLookedUp = 16;
+
 // Fills in what this frame holds, and lists under each base what is left for it.
 void resolve(const FrameEntry& entry, const Frame& frame, const Fragment& wanted,
              std::vector<std::vector<Fragment>>& by_base) {
@@ -43,8 +47,28 @@ void Gather::add(PackRange frame, std::vector<Fragment> fragments) {
   tasks_.spawn(visit(frame));
 }
 
+// The directories of a frame's bases are fetched beside it, which saves a round trip for each level.
+Task<> Gather::look_ahead(PackRange range) {
+  const auto tail = co_await frames_.tail(range.pack);
+  std::set<PackId> packs;
+  for (const PackRange& base : tail->directory.frames_of(range).front().bases) {
+    if (base.pack != range.pack && packs.insert(base.pack).second && packs.size() > kFewPacks) co_return;
+  }
+  for (const PackId pack : packs) {
+    if (looked_up_.size() < kMostLookedUp && looked_up_.insert(pack).second) tasks_.spawn(look_up(pack));
+  }
+}
+
+Task<> Gather::look_up(PackId pack) {
+  try {
+    co_await frames_.tail(pack);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a base that is not needed may be gone.
+  }
+}
+
 Task<> Gather::visit(PackRange range) {
   try {
+    co_await look_ahead(range);
     co_await frames_.with_frame(range, [&](const FrameEntry& entry, const Frame& frame) -> Task<> {
       if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
       Fragments wanted = std::move(waiting_.extract(range).mapped());

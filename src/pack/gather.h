@@ -1,6 +1,8 @@
 // One read: copies ranges of packs into memory, following their steps down to the literals.
 #pragma once
 
+#include <set>
+
 #include "base/scope.h"
 #include "pack/frame_source.h"
 
@@ -28,9 +30,12 @@ class Gather {
   using Fragments = std::vector<std::vector<Fragment>>;
 
   Task<> visit(PackRange range);
+  Task<> look_ahead(PackRange range);
+  Task<> look_up(PackId pack);
 
   FrameSource& frames_;
   std::map<PackRange, Fragments> waiting_;  // All that arrive while a frame is fetched share its visit.
+  std::set<PackId> looked_up_;
   size_t visits_ = 0;
   std::exception_ptr failure_;
   Signal changed_;

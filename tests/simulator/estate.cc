@@ -51,6 +51,7 @@ Task<> NodeMachine::live() {
   parts.ship.batch_age = estate_.plan.batch_age;
   parts.ship.cache_size = 4 * kMiB;
   parts.ship.effort = 1;
+  parts.upload_cache = kMiB;
   if (world().chance(0.2)) parts.refresh = {.every = 2s, .least_fetch = 0};
   parts.collect = {.mark_memory = kMiB, .read_memory = 8 * kMiB};
   parts.ship.span_segments = 2 + world().below(4);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/hedged_store.h"
+#include "history/nearby_store.h"
 #include "history/relayed_store.h"
 #include "history/restore.h"
 
@@ -69,7 +71,10 @@ Task<Digests> copy_out(World& world, Source& source, Timestamp label) {
 Task<RestoredPoint> restore_point(Estate& estate, std::string group, Point point, bool from_store) {
   const auto direct = estate.store.attach("admin");
   RelayedStore relayed(estate.admin);
-  Archive archive({from_store ? *direct : relayed, estate.key}, kReaderMemory);
+  HedgedStore hedged(from_store ? *direct : relayed, estate.world.chance(0.5) ? 2 * kMiB : 0);
+  NearbyStore nearby(hedged, estate.admin);
+  const bool is_hurried = !from_store && estate.world.chance(0.3);
+  Archive archive({is_hurried ? static_cast<ObjectStore&>(nearby) : hedged, estate.key}, kReaderMemory);
   Source source(archive, group, from_store ? nullptr : &estate.admin);
   if (!from_store) source.pin();
   RestoredPoint restored{co_await resolve_point(source, point)};

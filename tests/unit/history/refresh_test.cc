@@ -45,5 +45,28 @@ TEST(Refresh, ShortensTheRestoreOfAnAgedVolumeWithinItsBudget) {
   simulate(body, {}, 2);
 }
 
+TEST(Refresh, SpendsNothingOnFramesThatLiveDeltasKeep) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, kVolume);
+    co_await host.protect();
+    const auto edit = [&](uint64_t page) {
+      const Bytes kept = host.primary->content().slice(page * kPage, kPage - 16);
+      return host.make(make_write(page * kPage, flatten({kept, unique_bytes(estate.world, 16)})));
+    };
+    // Of each frame one page stays and one lives on in a delta. The others are overwritten.
+    for (uint64_t round = 0; round < 8; ++round) {
+      for (uint64_t page = 2 * round; page < 32; ++page)
+        co_await host.make(make_write(page * kPage, unique_bytes(estate.world, kPage)));
+      co_await estate.ship();
+      co_await edit(2 * round);
+      co_await estate.ship();
+    }
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(Latest{});
+    EXPECT_EQ((co_await plan_refresh(*moment, {.budget = kVolume, .least_fetch = 0})).cost, 0);
+  };
+  simulate(body, {}, 1);
+}
+
 }  // namespace
 }  // namespace varve

@@ -34,6 +34,7 @@ Task<> Estate::start_node(NodeName name) {
                                        .index_disk = machine.index,
                                        .journal_size = 64 * kMiB,
                                        .index_memory = kMiB,
+                                       .upload_cache = 8 * kMiB,
                                        .ship = {.cache_size = 4 * kMiB, .journal_size = 64 * kMiB}});
 }
 

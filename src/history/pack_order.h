@@ -1,0 +1,28 @@
+// Fetches many extents in the order of their packs, so that each frame is fetched once and the link stays
+// full.
+#pragma once
+
+#include "history/moment.h"
+
+namespace varve {
+
+struct OrderedFetch {
+  // The next few, sorted by piece, and none at the end.
+  std::function<Task<Extents>()> next;
+
+  // Calls may overlap.
+  std::function<Task<>(std::vector<Filled> parts)> use;
+
+  // Optional. Every piece up to this one has been used.
+  std::function<Task<>(Piece done)> reached;
+
+  size_t batch_bytes = 0;
+  size_t batches_in_flight = 0;
+};
+
+Task<> fetch_in_pack_order(Moment& moment, OrderedFetch how);
+
+// As Moment::fetch(), for small extents of large pieces: it holds little more than it returns.
+Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents);
+
+}  // namespace varve
