@@ -46,6 +46,47 @@ The first design put them in the log. The state is copied to etcd at each releas
 30 days is 8,640 entries. Since times rise strictly, a bookmark is just a name for a tick's time, kept in etcd and copied
 to the bucket. The cost: none can be made while etcd is down.
 
+## Which damage casts doubt
+
+At first any damage met at a start made a whole journal unbelievable. One flipped bit, followed 20 s later by a kill of
+everything, cost a gap and a full copy although nothing was lost.
+
+| Option | Outcome |
+| --- | --- |
+| Believe a damaged journal that has all that the leader noted in etcd (`5330ad6`) | 185 more faults passed. Review showed that the note is up to 200 ms old, so two damaged tails could lose a write without a gap. Taken out |
+| Believe it if the damage lies in segments before the stream's last record | Reasoned about only. Only the last two segments are scanned, so the damage is often in the same one |
+| Believe it, stream by stream, if an intact record was appended after the damage | Built |
+
+Two things were not obvious. A repair writes old positions after newer ones, so "a record after the damage" can be a
+mended one with the real end hidden before it: entries now say whether they were filled in. And the old flag had to expire
+some time, or idle groups would be doubted for ever, which could also clear it too early. So there is no flag now. The
+journal takes a new identity for the streams in question, as a wiped one does for all, and the placement already records
+which identity took each copy. Damage to a payload alone names its stream, and costs the others nothing.
+
+## When every copy forgets and the host dies too
+
+etcd's note is up to 200 ms old, and absent while etcd is down. The splitter's tally was never synced. So with a power cut
+of the host as well, writes could go without a gap. Worse, the roll forward could put older bytes over flushed ones, and
+the primary could keep bytes that history would lack for ever. Disks that ignore syncs produce just this in a power cut of
+the site. The options were reasoned about, not measured:
+
+| Option | Against |
+| --- | --- |
+| Sync the tally before each write reaches the primary | Exact, but a third sync in every write |
+| A durable map of the regions being written, as in software RAID, and compare only those | A sync in front of each write to a cold region, which shows in the slowest 1% |
+| Treat slight doubt as strong | A gap and a full copy of the estate after every power cut |
+| Sync the tally with each flush and every 200 ms, and compare everything in the background | Chosen. A flush has a second, parallel sync. After a power cut of the site the estate is read once, slowly |
+
+The comparison's gap must reach back to the loss. A first draft let the lapse name that time, which would have let any
+host withdraw its group's whole past. The log now notes the time itself, while the splitter says that it is comparing.
+
+## Rolling forward before a full copy
+
+A splitter that distrusted the log used to leave its primary as the power cut had left it, without saved writes that the
+log still had. Rolling forward is not always right either: after a mere kill the primary has every write, the lost ones
+too, and a flush may be newer than the log's end. Telling old bytes from new by their content fails when a lost write
+restores an earlier value. So it goes by the host's boot id, and by the position of the last flush, which is in the tally.
+
 ## Bugs found, and how
 
 | Bug | Found by | Fix |
@@ -65,4 +106,5 @@ to the bucket. The cost: none can be made while etcd is down.
 | With both disks old and the splitter down, slight doubt expired and a restore lacked a saved write; a killed splitter then rolled older bytes over it. We had taken two old disks for too unlikely | An independent review, as a user | Leaders note their progress in etcd, so old disks show. Never letting doubt expire would block every group whose host died in a power cut |
 | A leader 92 ms ahead used its own clock, as anything under 250 ms counted as agreement, and reported no error | The promise check on separate machines | Agreement is 5 ms plus what the readings cannot tell |
 | The same leader, by then 107 ms ahead, went back to its own clock for a second after a partition healed: the slowest reading set the tolerance for all. Two restores were 110 ms early, and no write was lost | The promise check on separate machines; a unit test then gave 108 ms | Only the median reading's round trip counts |
-| Bits that had flipped 20 s earlier made a copy unbelievable when everything was then killed, which cost a gap and a full copy | Real processes, 1 fault in 220 | Not fixed. `5330ad6` believed a damaged journal that had all that the leader noted, and 185 more faults passed. Review showed that the note is up to 200 ms old, so two damaged tails could then lose a write without a gap. We took it out: a needless gap is the lesser harm. The way forward is to believe a journal only if its damage lies in segments before the stream's last record |
+| That fix held with four nodes, as its test had, and not with three: the slow reading made the leader's own clock the median | A second reader; the same test on three nodes gave 109 ms | A reading is an interval, and counts as its point nearest the time kept so far |
+| Bits that had flipped 20 s earlier made a copy unbelievable when everything was then killed, which cost a gap and a full copy | Real processes, 1 fault in 220 | See "Which damage casts doubt" |

@@ -23,6 +23,15 @@ that loses data and says so. Each seed therefore fixes in advance how much its f
 cause. That rule catches all four planted bugs in replication: in the first seed that failed on each, the product had
 noticed the loss and recorded a gap. Only the gap's lack of a cause showed the bug.
 
+Those causes were at first flags for the whole estate that never went back: once any host had restarted, any gap of any
+`gap` group passed, and in a seed that allowed harm beyond the copies, one flipped bit excused everything. Now a gap needs
+a stall or a restart of one of its own group's splitters that overlaps it, or harm to two nodes after it began. A primary
+must have every saved write unless two nodes were harmed. The first 1,000 seeds with that judge found the last bug below.
+
+Some seeds end in a blackout in which every node's disk forgets up to a second. There the judge cannot ask for every saved
+write, so it passes over the moments around it. It asks that flushed writes stay on the primaries, and that history comes
+to equal those.
+
 ## What it found
 
 Every one of these had passed its own part's tests.
@@ -41,6 +50,7 @@ Every one of these had passed its own part's tests.
 | A late PUT brought a hollowed pack's first version back | A key was written twice | 2,000 |
 | One failed call to etcd sent a restore to the store's older catalogue | "No such bookmark" for one just made | 300 |
 | A power cut while a volume was attaching | A needless gap | 500 |
+| For a second after a gap had closed, a stall of 200 ms opened the next | A needless gap | 500 |
 
 The rates are rough: each is from a handful of failures, on the generator of the day.
 

@@ -37,4 +37,4 @@ two syncs in front of a quiet volume's next write.
 - After a kill, the note's last write id was up to 10 s old. If both nodes then came back on old disks, the splitter saw
   nothing amiss, and replayed older writes over newer ones. Distrusting every crashed splitter after the nodes restart would
   cost a gap and saved writes at each site-wide power cut. Instead the last acknowledged id goes to a small unsynced file
-  within 5 ms. Old disks on every copy together with a host's power cut can still go unseen.
+  within 5 ms. [log-recovery.md](log-recovery.md) has what came next, for a host that loses power too.
