@@ -17,6 +17,7 @@ constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
 struct S3Problem {
   std::string code;
   std::string message;
+  std::string endpoint;  // Of a redirect.
 };
 
 // Whatever the status: a 200 can carry an error too.
@@ -26,7 +27,7 @@ S3Problem problem_in(const Bytes& body) {
   pugi::xml_document document;
   document.load_buffer(body.data(), body.size());
   const pugi::xml_node error = document.child("Error");
-  return {error.child_value("Code"), error.child_value("Message")};
+  return {error.child_value("Code"), error.child_value("Message"), error.child_value("Endpoint")};
 }
 
 bool is_one_of(std::string_view code, std::initializer_list<std::string_view> codes) {
@@ -39,6 +40,10 @@ std::string advice_on(const S3Problem& problem, const HttpResponse& response, co
   }
   if (problem.code == "NoSuchBucket") return "; check store.url, or create the bucket";
   if (problem.code == "AccessDenied") return "; the key must be allowed to list the bucket, too";
+  if (problem.code == "InvalidObjectState")
+    return "; the object is in an archive class: bring it back, and end the bucket's transition rules";
+  if (!problem.endpoint.empty())
+    return "; the bucket is at " + problem.endpoint + ": check store.url and store.region";
   const std::string actual = response.header("x-amz-bucket-region");
   return actual.empty() || actual == region ? "" : "; the bucket's store.region is " + actual;
 }
@@ -99,7 +104,7 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, unsigned stalls) const
   sign(request.headers, call.method, path, query, {options_.access_key, options_.secret_key, options_.region},
        runtime().wall_time() + clock_error_);
   // So that a throttled upload costs no uplink.
-  if (size >= kAskBeforeSending) request.headers["expect"] = "100-continue";
+  if (size >= kAskBeforeSending && may_ask_before_sending_) request.headers["expect"] = "100-continue";
   return request;
 }
 
@@ -114,8 +119,7 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
   }
   const S3Problem problem = problem_in(response.body);
   const bool answered = problem.code.empty() ? response.status / 100 == 2
-                                             : problem.code == call.expected_error ||
-                                                   (problem.code == "NoSuchKey" && call.method == "GET");
+                                             : std::ranges::count(call.expected_errors, problem.code) > 0;
   if (answered) {
     if (call.accept) call.accept(response, problem.code);
     return;
@@ -124,9 +128,17 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
       date > 0 && problem.code == "RequestTimeTooSkewed") {
     clock_error_ = std::chrono::system_clock::from_time_t(date) - runtime().wall_time();
   }
-  throw Error(classify_s3_error(response.status, problem.code), "{}: the store answered {} {} ({:.200}){}",
-              what, response.status, problem.code, problem.message,
-              advice_on(problem, response, options_.region));
+  ErrorCode kind = classify_s3_error(response.status, problem.code);
+  if (response.status == 417) {
+    may_ask_before_sending_ = false;
+    kind = ErrorCode::kUnavailable;
+  } else if (problem.message.find("Content-MD5") != std::string::npos &&
+             !call.headers.contains("content-md5") && call.method == "PUT") {
+    wants_md5_ = true;
+    kind = ErrorCode::kUnavailable;
+  }
+  throw Error(kind, "{}: the store answered {} {} ({:.200}){}", what, response.status, problem.code,
+              problem.message, advice_on(problem, response, options_.region));
 }
 
 Task<> S3Store::Session::call(S3Call call) {
@@ -138,6 +150,9 @@ Task<> S3Store::Session::call(S3Call call) {
   std::optional<Instant> deadline;
   unsigned stalls = 0;
   for (unsigned failures = 0;; ++failures) {
+    if ((call.method == "POST" || (call.method == "PUT" && wants_md5_)) &&
+        !call.headers.contains("content-md5"))
+      call.headers["content-md5"] = co_await md5_of(call.body);
     ++requests_;
     const Instant began = now();
     const HttpResponse response = co_await http_.send(prepare(call, stalls));

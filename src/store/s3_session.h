@@ -19,7 +19,7 @@ struct S3Call {
   HttpHeaders headers;
   Chain body;
   Urgency urgency = Urgency::kMetadata;
-  std::string expected_error;  // An error code that counts as an answer, besides NoSuchKey.
+  std::vector<std::string> expected_errors;  // The error codes that count as answers.
 
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
   std::function<void(const HttpResponse&, const std::string& error)> accept;
@@ -51,6 +51,8 @@ class S3Store::Session {
   HttpClient http_;
   RetryBudget budget_;
   Duration clock_error_{};  // The store's clock less ours, once it has refused ours.
+  bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.
+  bool may_ask_before_sending_ = true;  // Some proxies refuse "Expect: 100-continue".
   uint64_t requests_ = 0;
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.

@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kKeysPerDelete = 1000;
 constexpr size_t kDeletesInFlight = 8;
+constexpr size_t kSingleDeletesInFlight = 32;
+constexpr int kMostRepeats = 20;  // An empty page may leave the cursor as it was.
 
 // Throws kUnavailable, for a retry, unless the body is a whole document of that kind.
 pugi::xml_node parse(pugi::xml_document& document, const HttpResponse& response, const char* root) {
@@ -74,7 +76,8 @@ Task<> S3Store::put(std::string key, Chain content, Urgency urgency) {
 
 Task<std::optional<Bytes>> S3Store::read(std::string key, std::optional<uint64_t> offset, uint64_t length,
                                          Urgency urgency) {
-  S3Call call{.key = session_->prefix() + key, .urgency = urgency, .expected_error = "InvalidRange"};
+  S3Call call{
+      .key = session_->prefix() + key, .urgency = urgency, .expected_errors = {"NoSuchKey", "InvalidRange"}};
   const uint64_t asked = std::clamp<uint64_t>(length, 1, kWhole);
   if (!offset) {
     call.headers["range"] = fmt::format("bytes=-{}", asked);
@@ -101,36 +104,47 @@ Task<std::optional<Bytes>> S3Store::get_tail(std::string key, uint64_t length, U
   return read(std::move(key), std::nullopt, length, urgency);
 }
 
-Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
-  std::vector<ListedObject> objects;
-  S3Call call{.query = {{"list-type", "2"}, {"prefix", session_->prefix() + prefix}},
-              .urgency = Urgency::kBackground};
+Task<> S3Store::read_pages(const Listing& kind, std::map<std::string, std::string> query,
+                           std::function<void(pugi::xml_node)> take) {
+  S3Call call{.query = std::move(query), .urgency = Urgency::kBackground};
   bool more = true;
-  constexpr int kMostRepeats = 20;  // An empty page may leave the token as it was.
   int repeats = 0;
   call.accept = [&](const HttpResponse& response, const std::string& /*error*/) {
     pugi::xml_document document;
-    const pugi::xml_node page = parse(document, response, "ListBucketResult");
-    for (const pugi::xml_node object : page.children("Contents")) {
-      const std::string key = object.child_value("Key");
-      if (!key.starts_with(session_->prefix())) continue;
-      objects.push_back({key.substr(session_->prefix().size()), object.child("Size").text().as_ullong()});
-    }
+    const pugi::xml_node page = parse(document, response, kind.root);
+    take(page);
     more = page.child("IsTruncated").text().as_bool();
-    const std::string token = page.child_value("NextContinuationToken");
-    repeats = std::exchange(call.query["continuation-token"], token) == token ? repeats + 1 : 0;
-    if (more && (token.empty() || repeats > kMostRepeats)) {
+    const auto before = call.query;
+    for (const auto& [element, parameter] : kind.cursor) {
+      call.query.erase(parameter);
+      if (*page.child_value(element) != 0) call.query[parameter] = page.child_value(element);
+    }
+    repeats = call.query == before ? repeats + 1 : 0;
+    if (more && (!call.query.contains(kind.cursor.front().second) || repeats > kMostRepeats)) {
       throw Error(ErrorCode::kFailed, "the store cut a listing short, and does not say how to go on");
     }
   };
   while (more) co_await session_->call(call);
+}
+
+Task<std::vector<ListedObject>> S3Store::list(std::string prefix) {
+  static const Listing kObjects{"ListBucketResult", {{"NextContinuationToken", "continuation-token"}}};
+  std::vector<ListedObject> objects;
+  co_await read_pages(
+      kObjects, {{"list-type", "2"}, {"prefix", session_->prefix() + prefix}}, [&](pugi::xml_node page) {
+        for (const pugi::xml_node object : page.children("Contents")) {
+          const std::string key = object.child_value("Key");
+          if (!key.starts_with(session_->prefix())) continue;
+          objects.push_back({key.substr(session_->prefix().size()), object.child("Size").text().as_ullong()});
+        }
+      });
   co_return objects;
 }
 
 Task<std::vector<std::string>> S3Store::remove_batch(std::vector<Version> objects) {
   std::vector<std::string> hidden;
   // Each key can fail by itself. Those that do go again, for as long as others succeed.
-  while (!objects.empty()) {
+  while (!objects.empty() && deletes_in_batches_) {
     pugi::xml_document request;
     pugi::xml_node root = request.append_child("Delete");
     for (const auto& [key, version] : objects) {
@@ -139,7 +153,11 @@ Task<std::vector<std::string>> S3Store::remove_batch(std::vector<Version> object
       if (!version.empty()) object.append_child("VersionId").text() = version.c_str();
     }
     const Bytes body = print(request);
-    const auto accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+    const auto accept = [&](const HttpResponse& response, const std::string& refusal) {
+      if (!refusal.empty()) {
+        deletes_in_batches_ = false;
+        return;
+      }
       pugi::xml_document document;
       const pugi::xml_node result = parse(document, response, "DeleteResult");
       std::vector<Version> failed;
@@ -160,27 +178,47 @@ Task<std::vector<std::string>> S3Store::remove_batch(std::vector<Version> object
     };
     co_await session_->call({.method = "POST",
                              .query = {{"delete", ""}},
-                             .headers = {{"content-md5", md5_base64(body.text())}},
                              .body = {body},
                              .urgency = Urgency::kBackground,
+                             .expected_errors = {"NotImplemented", "InvalidArgument"},
                              .accept = accept});
   }
+  co_await parallel_for(objects.size(), kSingleDeletesInFlight, [&](size_t i) -> Task<> {
+    if (co_await remove_one(objects[i])) hidden.push_back(objects[i].first);
+  });
+  co_return hidden;
+}
+
+Task<bool> S3Store::remove_one(Version object) {
+  bool hidden = false;
+  S3Call call{.method = "DELETE",
+              .key = object.first,
+              .urgency = Urgency::kBackground,
+              .expected_errors = {"NoSuchKey", "NoSuchVersion"},
+              .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+                hidden = response.header("x-amz-delete-marker") == "true";
+              }};
+  if (!object.second.empty()) call.query["versionId"] = object.second;
+  co_await session_->call(std::move(call));
   co_return hidden;
 }
 
 Task<> S3Store::remove_versions(std::string key) {
+  static const Listing kVersions{
+      "ListVersionsResult", {{"NextKeyMarker", "key-marker"}, {"NextVersionIdMarker", "version-id-marker"}}};
   std::vector<Version> versions;
-  const auto accept = [&](const HttpResponse& response, const std::string& /*error*/) {
-    pugi::xml_document document;
-    // The marker stays, so that no version can come back.
-    for (const pugi::xml_node version : parse(document, response, "ListVersionsResult").children("Version")) {
-      if (version.child_value("Key") == key) versions.emplace_back(key, version.child_value("VersionId"));
-    }
-  };
   try {
-    co_await session_->call(
-        {.query = {{"prefix", key}, {"versions", ""}}, .urgency = Urgency::kBackground, .accept = accept});
-    co_await remove_batch(std::move(versions));
+    co_await read_pages(kVersions, {{"prefix", key}, {"versions", ""}}, [&](pugi::xml_node page) {
+      // The marker stays, so that no version can come back.
+      for (const pugi::xml_node version : page.children("Version")) {
+        if (version.child_value("Key") == key) versions.emplace_back(key, version.child_value("VersionId"));
+      }
+    });
+    for (size_t first = 0; first < versions.size(); first += kKeysPerDelete) {
+      const auto batch =
+          std::span(versions).subspan(first, std::min(kKeysPerDelete, versions.size() - first));
+      co_await remove_batch({batch.begin(), batch.end()});
+    }
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDenied) throw;
     spdlog::warn("the bucket keeps an old version of {}, which is still billed: {}", key, error.what());
@@ -202,7 +240,7 @@ Task<> S3Store::remove(std::vector<std::string> keys) {
 }
 
 Task<> S3Store::create_bucket() {
-  S3Call call{.method = "PUT", .expected_error = "BucketAlreadyOwnedByYou"};
+  S3Call call{.method = "PUT", .expected_errors = {"BucketAlreadyOwnedByYou"}};
   if (session_->region() != "us-east-1") {
     pugi::xml_document request;
     request.append_child("CreateBucketConfiguration").append_child("LocationConstraint").text() =

@@ -1,7 +1,10 @@
 // An ObjectStore on any S3-compatible service. Use it on one event loop, and let it outlive its calls.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
+#include <pugixml.hpp>
 #include <string>
 
 #include "base/time.h"
@@ -63,12 +66,22 @@ class S3Store : public ObjectStore {
   Task<std::optional<Bytes>> read(std::string key, std::optional<uint64_t> offset, uint64_t length,
                                   Urgency urgency);
 
+  struct Listing {
+    const char* root;
+    std::vector<std::pair<const char*, const char*>>
+        cursor;  // Each element, and the parameter that it fills.
+  };
+  Task<> read_pages(const Listing& kind, std::map<std::string, std::string> query,
+                    std::function<void(pugi::xml_node)> take);
+
   // Returns the keys that the bucket hid behind a delete marker.
   Task<std::vector<std::string>> remove_batch(std::vector<Version> objects);
+  Task<bool> remove_one(Version object);  // True if the bucket only hid it.
   Task<> remove_versions(std::string key);
 
   std::unique_ptr<Session> session_;
   uint64_t queued_bytes_ = 0;
+  bool deletes_in_batches_ = true;  // Until the store says that it lacks DeleteObjects.
 };
 
 }  // namespace varve

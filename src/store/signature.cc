@@ -44,24 +44,8 @@ std::string hmac(std::string_view key, std::string_view message) {
   return code;
 }
 
-}  // namespace
-
-std::string uri_encode(std::string_view text, std::string_view keep) {
-  constexpr std::string_view kUnreserved =
-      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~";
-  std::string encoded;
-  for (const char letter : text) {
-    if (kUnreserved.find(letter) != std::string_view::npos || keep.find(letter) != std::string_view::npos) {
-      encoded += letter;
-    } else {
-      encoded += fmt::format("%{:02X}", static_cast<uint8_t>(letter));
-    }
-  }
-  return encoded;
-}
-
-Task<std::string> sha256_of(const Chain& content) {
-  Digest digest(EVP_sha256());
+Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
+  Digest digest(algorithm);
   size_t piece = 0;
   size_t offset = 0;
   const auto step = [&] {
@@ -79,11 +63,31 @@ Task<std::string> sha256_of(const Chain& content) {
   if (size_of(content) <= kMostHashedOnLoop) step();
   // Not on the compute pool, where the uplink would idle behind compression.
   while (piece < content.size()) co_await offload(Pool::kBlocking, step);
-  co_return hex(digest.finish());
+  co_return digest.finish();
 }
 
-std::string md5_base64(std::string_view content) {
-  return to_base64(Digest(EVP_md5()).add(content).finish());
+}  // namespace
+
+std::string uri_encode(std::string_view text, std::string_view keep) {
+  constexpr std::string_view kUnreserved =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~";
+  std::string encoded;
+  for (const char letter : text) {
+    if (kUnreserved.find(letter) != std::string_view::npos || keep.find(letter) != std::string_view::npos) {
+      encoded += letter;
+    } else {
+      encoded += fmt::format("%{:02X}", static_cast<uint8_t>(letter));
+    }
+  }
+  return encoded;
+}
+
+Task<std::string> sha256_of(const Chain& content) {
+  co_return hex(co_await digest_of(content, EVP_sha256()));
+}
+
+Task<std::string> md5_of(const Chain& content) {
+  co_return to_base64(co_await digest_of(content, EVP_md5()));
 }
 
 void sign(HttpHeaders& headers, std::string_view method, std::string_view path, std::string_view query,

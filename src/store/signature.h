@@ -16,9 +16,9 @@ struct SigningKey {
 // Percent-encodes all but the unreserved characters, and those in `keep`.
 std::string uri_encode(std::string_view text, std::string_view keep = {});
 
-// In hexadecimal. Large content is hashed off the event loop.
-Task<std::string> sha256_of(const Chain& content);
-std::string md5_base64(std::string_view content);
+// Large content is hashed off the event loop.
+Task<std::string> sha256_of(const Chain& content);  // In hexadecimal.
+Task<std::string> md5_of(const Chain& content);     // In base64.
 
 // Adds x-amz-date and authorization to `headers`, which must hold host and x-amz-content-sha256. `path` and
 // `query` are as they are sent: encoded, and the query sorted.

@@ -47,7 +47,11 @@ class S3QuirksTest : public testing::Test {
       script_.front()(response);
       if (script_.size() > 1) script_.pop_front();
     };
-    server_.Get(".*", handle).Put(".*", handle).Post(".*", handle).set_keep_alive_timeout(1);
+    server_.Get(".*", handle)
+        .Put(".*", handle)
+        .Post(".*", handle)
+        .Delete(".*", handle)
+        .set_keep_alive_timeout(1);
     options_.url = fmt::format("http://127.0.0.1:{}/b", server_.bind_to_any_port("127.0.0.1"));
     thread_ = std::thread([this] { server_.listen_after_bind(); });
     while (!server_.is_running()) std::this_thread::yield();
@@ -171,6 +175,72 @@ TEST_F(S3QuirksTest, FreesTheVersionsThatADeleteOnlyHides) {
          answer(200, "<DeleteResult/>")});
     co_await store.remove({"a"});
     EXPECT_THAT(requests().at(2).body, AllOf(HasSubstr("mine"), Not(HasSubstr("other"))));
+  });
+}
+
+TEST_F(S3QuirksTest, ReadsEveryPageOfVersions) {
+  run([&](S3Store& store) -> Task<> {
+    script(
+        {answer(
+             200,
+             "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>"),
+         answer(200,
+                "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>a</NextKeyMarker>"
+                "<NextVersionIdMarker>v1</NextVersionIdMarker></ListVersionsResult>"),
+         answer(200,
+                "<ListVersionsResult><Version><Key>a</Key><VersionId>v2</VersionId></Version></"
+                "ListVersionsResult>"),
+         answer(200, "<DeleteResult/>")});
+    co_await store.remove({"a"});
+    EXPECT_EQ(requests().at(2).get_param_value("key-marker"), "a");
+    EXPECT_EQ(requests().at(2).get_param_value("version-id-marker"), "v1");
+    EXPECT_THAT(requests().at(3).body, HasSubstr("v2"));
+  });
+}
+
+TEST_F(S3QuirksTest, DeletesKeyByKeyWhereBatchesAreUnknown) {
+  run([&](S3Store& store) -> Task<> {
+    script({error(400, "NotImplemented"), answer(204, ""), error(404, "NoSuchKey")});
+    co_await store.remove({"a", "b"});
+    co_await store.remove({"c"});
+    std::set<std::string> asked;
+    for (const auto& request : requests()) asked.insert(request.method + " " + request.path);
+    EXPECT_THAT(asked, testing::ElementsAre("DELETE /b/a", "DELETE /b/b", "DELETE /b/c", "POST /b"));
+    EXPECT_EQ(requests().size(), 4);
+    script({error(403, "AccessDenied")});
+    EXPECT_EQ(co_await failure_of(store.remove({"a"})), ErrorCode::kDenied);
+  });
+}
+
+TEST_F(S3QuirksTest, SendsTheDigestThatObjectLockAsksFor) {
+  run([&](S3Store& store) -> Task<> {
+    const Answer refusal = answer(400,
+                                  "<Error><Code>InvalidRequest</Code><Message>Content-MD5 is required with "
+                                  "Object Lock</Message></Error>");
+    script({refusal, answer(200, ""), refusal});
+    co_await store.put("k", {Bytes(std::string("a")), Bytes(std::string("bc"))}, kData);
+    EXPECT_FALSE(requests().at(0).has_header("content-md5"));
+    EXPECT_EQ(requests().at(1).get_header_value("content-md5"), "kAFQmDzST7DWlj99KOF/cg==");
+    EXPECT_EQ(co_await failure_of(store.put("k", {Bytes(std::string("abc"))}, kData)), ErrorCode::kFailed);
+    EXPECT_EQ(requests().size(), 3);
+  });
+}
+
+TEST_F(S3QuirksTest, StopsAskingBeforeSendingWhereThatIsRefused) {
+  run([&](S3Store& store) -> Task<> {
+    script({answer(417, ""), answer(200, "")});
+    co_await store.put("k", {Bytes(std::string(kMiB, 'x'))}, kData);
+    EXPECT_TRUE(requests().front().has_header("expect"));
+    EXPECT_FALSE(requests().back().has_header("expect"));
+  });
+}
+
+TEST_F(S3QuirksTest, SaysWhereARedirectLeadsAndWhatIsArchived) {
+  run([&](S3Store& store) -> Task<> {
+    script({answer(307, "<Error><Code>TemporaryRedirect</Code><Endpoint>there.example</Endpoint></Error>")});
+    EXPECT_THAT((co_await error_of(store.get("k", kData))).value().what(), HasSubstr("there.example"));
+    script({error(403, "InvalidObjectState")});
+    EXPECT_THAT((co_await error_of(store.get("k", kData))).value().what(), HasSubstr("archive"));
   });
 }
 
