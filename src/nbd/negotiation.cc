@@ -35,6 +35,8 @@ class Negotiation {
     co_await send();
     client_flags_ = FieldReader(co_await stream_.read(sizeof client_flags_)).take<uint32_t>();
     if ((client_flags_ & ~uint32_t{kOffered}) != 0) throw Error(ErrorCode::kUsage, "it does not speak NBD");
+    if (awaited_tls_ != nullptr && (client_flags_ & kFixedNewstyle) == 0)
+      throw Error(ErrorCode::kDenied, "it is too old for TLS");
   }
 
   Task<> answer_option() {
@@ -44,11 +46,19 @@ class Negotiation {
     option_ = Option{header.take<uint32_t>()};
     const auto length = header.take<uint32_t>();
 
+    if (option_ == Option::kSetMetaContext) block_status_for_.clear();  // Even if it fails.
+
     // This option has no way to be refused but to hang up.
     if (option_ == Option::kExportName) {
       if (length > kMaxTextSize) throw Error(ErrorCode::kUsage, "the export's name is too long");
       if (awaited_tls_ != nullptr) throw Error(ErrorCode::kDenied, "it did not start TLS");
       choose_the_old_way(std::string((co_await stream_.read(length)).text()));
+    } else if (option_ == Option::kAbort) {
+      co_await stream_.skip(length);
+      reply(OptionReply::kAck);
+    } else if (awaited_tls_ != nullptr && option_ != Option::kStartTls) {
+      co_await stream_.skip(length);
+      reply(OptionReply::kTlsRequired, "this server needs TLS, with a client certificate");
     } else if (length > kMaxOptionSize) {
       co_await stream_.skip(length);
       reply(OptionReply::kTooBig, "the option is too large");
@@ -66,13 +76,7 @@ class Negotiation {
   }
 
   void dispatch(FieldReader body) {
-    if (awaited_tls_ != nullptr && option_ != Option::kStartTls && option_ != Option::kAbort) {
-      reply(OptionReply::kTlsRequired, "this server needs TLS, with a client certificate");
-      return;
-    }
     switch (option_) {
-      case Option::kAbort:
-        break;
       case Option::kList:
         body.expect_end();
         for (const auto& [name, unused] : exports_)
@@ -118,7 +122,6 @@ class Negotiation {
 
   void offer_contexts(FieldReader body) {
     const bool listing = option_ == Option::kListMetaContext;
-    if (!listing) block_status_for_.clear();
     if (!listing && !terms_.structured_replies)
       throw Error(ErrorCode::kUsage, "block status needs structured replies");
     const std::string asked = body.take_text();

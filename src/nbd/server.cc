@@ -46,6 +46,7 @@ class Server::Impl {
       if (error.code() != ErrorCode::kUnavailable)
         spdlog::warn("turned an NBD client away: {}", error.what());
     }
+    co_await stream.end_tls();
   }
 
   Task<Terms> give_up_on_handshake() {

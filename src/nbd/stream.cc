@@ -104,4 +104,14 @@ Task<> Stream::start_tls(TlsContext& context) {
   }
 }
 
+Task<> Stream::end_tls() {
+  if (!layers_->tls) co_return;
+  // The protocol asks for our closing alert, and nothing is gained by waiting for the client's.
+  SSL_set_shutdown(layers_->tls->native_handle(), SSL_RECEIVED_SHUTDOWN);
+  const Promise<size_t> done;
+  const auto timer = runtime().at(now() + 1s, [done] { done.set(0); });
+  layers_->tls->async_shutdown([done, kept = layers_](boost::system::error_code) { done.set(0); });
+  co_await done.get();
+}
+
 }  // namespace varve::nbd

@@ -30,6 +30,7 @@ class Stream {
   Task<> write(Chain pieces);
 
   Task<> start_tls(TlsContext& context);
+  Task<> end_tls();  // Tells the client, if TLS runs and it still listens. Never throws.
   void close();
 
  private:

@@ -2,6 +2,8 @@
 
 import os
 import random
+import socket
+import ssl
 import stat
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +16,9 @@ from lab.harness.programs import VARVE, KiB, MiB, run
 
 SIZE = 64 * MiB
 OPTION_MAGIC = 0x49484156454F5054
-ACK, UNSUPPORTED, POLICY, INVALID, UNKNOWN, TOO_BIG = 1, *(2**31 + n for n in (1, 2, 3, 6, 9))
+ACK, UNSUPPORTED, POLICY, INVALID, TLS_REQUIRED, UNKNOWN, TOO_BIG = 1, *(
+    2**31 + n for n in (1, 2, 3, 5, 6, 9)
+)
 
 
 @pytest.fixture(scope="module")
@@ -192,6 +196,29 @@ def make_certificates(folder):
     return folder
 
 
+def assert_tls_is_demanded_and_closed_properly(port, certificates):
+    def ask(connection, option, body=b""):
+        connection.sendall(struct.pack(">QII", OPTION_MAGIC, option, len(body)) + body)
+        with connection.makefile("rb") as replies:
+            while True:
+                _, _, kind, length = struct.unpack(">QIII", replies.read(20))
+                replies.read(length)
+                if kind != 3:
+                    return kind
+
+    context = ssl.create_default_context(cafile=certificates / "ca-cert.pem")
+    context.load_cert_chain(certificates / "client-cert.pem", certificates / "client-key.pem")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    with socket.create_connection(("127.0.0.1", port), timeout=60) as plain:
+        plain.recv(18, socket.MSG_WAITALL)
+        plain.sendall(struct.pack(">I", 3))
+        assert [ask(plain, 99), ask(plain, 7, bytes(MiB)), ask(plain, 5)] == [TLS_REQUIRED, TLS_REQUIRED, ACK]
+        with context.wrap_socket(plain, server_hostname="127.0.0.1", suppress_ragged_eofs=False) as secure:
+            assert ask(secure, 7, bytes(6)) == ACK
+            secure.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))
+            assert secure.recv(1) == b""
+
+
 def test_tls_admits_only_clients_with_our_certificates(shared_lab, folder):
     shared_lab.create_group("tls")
     ours, theirs = make_certificates(folder / "ours"), make_certificates(folder / "theirs")
@@ -212,6 +239,7 @@ def test_tls_admits_only_clients_with_our_certificates(shared_lab, folder):
             f"driver=nbd,host=127.0.0.1,port={port},export=tls/v,tls-creds=tls",
             *("-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M"),
         )
+        assert_tls_is_demanded_and_closed_properly(port, ours)
         for settings in ({}, {"set_handshake_flags": 0}):
             with pytest.raises(nbd.Error):
                 connect(server.uri("tls/v"), **settings)
