@@ -23,6 +23,11 @@ Task<> serve(Invocation& invocation) {
   LocalDisk journal_disk(config.node.data_dir / "journal");
   LocalDisk index_disk(config.node.data_dir / "index");
   Etcd etcd(etcd_options(config.etcd));
+  Scope upkeep;
+  upkeep.spawn(repeat("watching etcd's quota", 1min, [&]() -> Task<> {
+    co_await etcd.get("quorum");
+    if (co_await etcd.reclaim_space()) spdlog::warn("etcd had run out of space, and has been shrunk");
+  }));
   S3Store store(config.store.s3);
   const Bucket bucket{store, *config.store.encryption_key};
   const auto node = co_await Node::start(

@@ -37,6 +37,11 @@ class Etcd : public Kv {
   Task<KvListing> list(std::string prefix) override;
   Task<std::optional<Revision>> commit(KvTransaction transaction) override;
   std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override;
+  Task<std::vector<std::string>> silent_members() override;
+
+  // Once its database has outgrown the quota, etcd refuses every change until someone shrinks it and says so.
+  // This does that if it is needed, and returns whether it was.
+  Task<bool> reclaim_space();
 
   // As a member that has a quorum lists them. A change that throws kUnavailable may still take effect.
   Task<std::vector<EtcdMember>> members();

@@ -129,6 +129,14 @@ Task<Json> Etcd::Gateway::write(std::string path, Json request) {
   co_return co_await with_timeout(patience_, "a change in etcd", send_once(path, request));
 }
 
+Task<Json> Etcd::Gateway::maintain(size_t member, std::string path, Json request) {
+  const HttpResponse response =
+      co_await with_timeout(1min, "maintaining etcd", http_.send(request_to(member, path, request)));
+  // These replies may have no header, and show no quorum.
+  Json reply = Json::parse(response.body.text(), nullptr, false);
+  co_return response.status == 200 && reply.is_object() ? reply : parse(member, response);
+}
+
 std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string& path, const Json& request) {
   return http_.open(request_to(member, path, request));
 }

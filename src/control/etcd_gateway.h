@@ -20,6 +20,11 @@ class Etcd::Gateway {
   // For one that is not: it reaches one member at most.
   Task<Json> write(std::string path, Json request);
 
+  // For one that may take a minute, to that very member.
+  Task<Json> maintain(size_t member, std::string path, Json request);
+
+  const std::vector<Address>& endpoints() const { return endpoints_; }
+
   // The member that last answered a read.
   size_t member() const { return member_; }
   std::unique_ptr<HttpStream> open(size_t member, const std::string& path, const Json& request);

@@ -57,6 +57,9 @@ class Kv {
   virtual Task<std::optional<Revision>> commit(KvTransaction transaction) = 0;
 
   virtual std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) = 0;
+
+  // The members that do not answer within a second, or have no quorum.
+  virtual Task<std::vector<std::string>> silent_members() { co_return {}; }
 };
 
 }  // namespace varve

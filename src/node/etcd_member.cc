@@ -86,8 +86,10 @@ class Preparation {
         "--advertise-client-urls=" + url_of(endpoint),
         "--listen-peer-urls=" + url_of(listen_address(config_.member)),
         "--initial-advertise-peer-urls=" + url_of(config_.member), "--pre-vote", "--heartbeat-interval=50",
-        "--election-timeout=500", "--enable-v2=false", "--auto-compaction-mode=revision",
-        "--auto-compaction-retention=10000", "--snapshot-count=10000", "--logger=zap",
+        "--election-timeout=500",
+        // Old revisions fill the quota, and by count they would be dropped only every five minutes.
+        "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
+        "--quota-backend-bytes=8000000000", "--snapshot-count=10000", "--logger=zap",
         // At "warn" it logs a line for every request through its gateway.
         "--log-level=error",
         // The strict check refuses a rejoin for five seconds after any member has connected.

@@ -32,12 +32,13 @@ class EtcdTest : public testing::Test {
     const std::string client = "https://" + clients_[member].address();
     const std::string peer = "http://" + peers_[member].address();
     members_[member].emplace(
-        std::vector<std::string>{
-            "etcd", "--name=" + name, "--data-dir=" + folder_ / name, "--initial-cluster=" + cluster,
-            "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
-            "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
-            "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_, "--key-file=" + key_file_,
-            "--heartbeat-interval=50", "--election-timeout=500"},
+        std::vector<std::string>{"etcd", "--name=" + name, "--data-dir=" + folder_ / name,
+                                 "--initial-cluster=" + cluster, "--listen-client-urls=" + client,
+                                 "--advertise-client-urls=" + client, "--listen-peer-urls=" + peer,
+                                 "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
+                                 "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_,
+                                 "--key-file=" + key_file_, "--heartbeat-interval=50",
+                                 "--election-timeout=500", fmt::format("--quota-backend-bytes={}", quota_)},
         folder_ / (name + ".log"));
   }
 
@@ -69,6 +70,7 @@ class EtcdTest : public testing::Test {
   std::string certificate_file_ = folder_.write("server.pem", server_.certificate);
   std::string key_file_ = folder_.write("server.key", server_.key);
   size_t count_ = 0;
+  uint64_t quota_ = kGiB;
   std::array<ReservedPort, 3> clients_;
   std::array<ReservedPort, 3> peers_;
   std::array<std::optional<ChildProcess>, 3> members_;
@@ -96,6 +98,24 @@ TEST_F(EtcdTest, CommitsOnlyWhatIsExpected) {
     EXPECT_FALSE(co_await etcd_->get(key));
     co_await put("large", std::string(kMiB, 'x'));
     EXPECT_EQ((co_await etcd_->get("large")).value().value.size(), kMiB);
+  });
+}
+
+TEST_F(EtcdTest, TakesChangesAgainAfterItsQuotaWasFull) {
+  quota_ = 16 * kMiB;
+  start(3);
+  loop_.run([&]() -> Task<> {
+    EXPECT_FALSE(co_await etcd_->reclaim_space());
+    std::optional<Error> refusal;
+    for (int i = 0; i < 1000 && !(refusal && std::string(refusal->what()).find("space") != std::string::npos);
+         ++i)
+      refusal = co_await error_of(put("large", std::string(kMiB / 2, 'x')));
+    EXPECT_THAT(refusal.value().what(), testing::HasSubstr("space exceeded"));
+    EXPECT_TRUE(co_await error_of(put("small", "1")));
+    EXPECT_TRUE(co_await etcd_->reclaim_space());
+    co_await put("small", "2");
+    EXPECT_EQ((co_await etcd_->get("large")).value().value.size(), kMiB / 2);
+    EXPECT_FALSE(co_await etcd_->reclaim_space());
   });
 }
 
