@@ -1,25 +1,24 @@
 """The HTTP API, the metrics, and the console in a real browser."""
 
-import http.client
 import json
-import os
 import random
 import re
-import shutil
 import socket
-import ssl
-import tomllib
+from contextlib import closing, suppress
+from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlencode
 
 import nbd
 import pytest
-from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
-from lab.harness.programs import MiB, run
+from lab.harness.exports import free_port
+from lab.harness.programs import Background, MiB, run, wait_until
+from lab.harness.web import authority, get, open_browser
 
 MONITORING = Path(__file__).parents[2] / "packaging/monitoring"
 PLAIN = b"orders and invoices ".ljust(32) * (8 * MiB // 32)
@@ -44,18 +43,6 @@ def lab(shared_lab):
 
 def token(lab, role="admin", *arguments):
     return lab.varve("token", "--role", role, *arguments).stdout.strip()
-
-
-def connect(lab):
-    trust = ssl.create_default_context(cadata=tomllib.loads(lab.admin_config.read_text())["tls"]["ca"])
-    return http.client.HTTPSConnection("127.0.0.1", lab.process("node3")["ports"][1], context=trust)
-
-
-def get(lab, path, bearer="", **headers):
-    connection = connect(lab)
-    connection.request("GET", path, headers={"Authorization": f"Bearer {bearer}"} | headers)
-    response = connection.getresponse()
-    return response.status, response.read()
 
 
 def test_everything_but_the_login_page_needs_a_good_token(lab):
@@ -109,28 +96,35 @@ def test_promtool_accepts_the_metrics_and_the_rules_use_real_ones(lab, folder):
     assert 'varve_group_lag_known{group="g"} 1' in metrics
     used = re.findall(r"varve_\w+", "".join(path.read_text() for path in MONITORING.iterdir()))
     assert set(used) - set(re.findall(r"varve_\w+", metrics)) == {"varve_group_full_in_seconds"}
-    panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
-    queries = [panel["targets"][0]["expr"].replace("$__rate_interval", "1m") for panel in panels]
-    rules = [{"record": f"panel{i}", "expr": query} for i, query in enumerate(queries)]
-    (folder / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
-    run("promtool", "check", "rules", folder / "panels.yml")
+
+
+def test_prometheus_scrapes_two_nodes_and_every_panel_has_data(lab, folder):
+    (folder / "ca.pem").write_text(authority(lab))
+    targets = [node["url"].removeprefix("https://") for node in lab.processes("node")[:2]]
+    job = {"job_name": "varve", "scheme": "https", "static_configs": [{"targets": targets}]}
+    job |= {"authorization": {"credentials": token(lab, "viewer")}, "tls_config": {"ca_file": "ca.pem"}}
+    config = {"global": {"scrape_interval": "2s"}, "rule_files": [str(MONITORING / "alerts.yml")]}
+    (folder / "config.yml").write_text(json.dumps(config | {"scrape_configs": [job]}))
+    address = f"127.0.0.1:{free_port()}"
+
+    def ask(query):
+        with suppress(OSError), closing(HTTPConnection(address)) as connection:
+            connection.request("GET", "/api/v1/query?" + urlencode({"query": query}))
+            reply = connection.getresponse()
+            return reply.status != 503 and json.load(reply)["data"]["result"]
+
+    command = ("prometheus", "--config.file=config.yml", f"--web.listen-address={address}")
+    with Background(*command, "--storage.tsdb.path=data", log=folder / "prometheus.log", cwd=folder):
+        for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
+            query = panel["targets"][0]["expr"].replace("$__rate_interval", "1m")
+            series = wait_until(partial(ask, query), panel["title"])
+            assert all("instance" not in each["metric"] for each in series), panel["title"]
+        wait_until(lambda: ask("sum(up) == 2"), "both nodes")
 
 
 @pytest.fixture
 def browser(folder):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    options.accept_insecure_certs = True
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    for flag in (
-        *("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking"),
-        *("disable-component-update", "disable-sync", "no-proxy-server", "disable-dev-shm-usage"),
-        *("host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "window-size=1300,1100"),
-        *(f"user-data-dir={folder}", *["no-sandbox"] * (os.geteuid() == 0)),
-    ):
-        options.add_argument(f"--{flag}")
-    options.ignore_local_proxy_environment_variables()
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with open_browser(folder) as driver:
         yield driver
 
 

@@ -1,0 +1,45 @@
+"""A lab's HTTP API, and a real browser for its console."""
+
+import http.client
+import os
+import shutil
+import ssl
+import tomllib
+from contextlib import closing
+from pathlib import Path
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from lab.harness.estate import Lab
+
+
+def authority(lab: Lab) -> str:
+    return str(tomllib.loads(lab.admin_config.read_text())["tls"]["ca"])
+
+
+def get(lab: Lab, path: str, bearer: str = "", **headers: str) -> tuple[int, bytes]:
+    """The status and the body, from node3."""
+    trust = ssl.create_default_context(cadata=authority(lab))
+    port = lab.process("node3")["ports"][1]
+    with closing(http.client.HTTPSConnection("127.0.0.1", port, context=trust)) as connection:
+        connection.request("GET", path, headers={"Authorization": f"Bearer {bearer}"} | headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def open_browser(profile: Path) -> webdriver.Chrome:
+    """Headless Chromium that reaches only loopback. It is a context manager."""
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium") or "chromium"
+    options.accept_insecure_certs = True
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for flag in (
+        *("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking"),
+        *("disable-component-update", "disable-sync", "no-proxy-server", "disable-dev-shm-usage"),
+        *("host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "window-size=1300,1100"),
+        *(f"user-data-dir={profile}", *["no-sandbox"] * (os.geteuid() == 0)),
+    ):
+        options.add_argument(f"--{flag}")
+    options.ignore_local_proxy_environment_variables()
+    return webdriver.Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)
