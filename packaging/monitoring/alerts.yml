@@ -72,6 +72,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd has no quorum: nothing ships, and no group can fail over."
+      - alert: VarveEtcdMemberDown
+        expr: min(varve_etcd_silent_members) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An etcd member does not answer. varve status names it."
+      - alert: VarveStoreRefused
+        expr: max by (node) (varve_node_store_refused) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot use the bucket. varve status says why."
+      - alert: VarveNotProtected
+        expr: max by (group) (varve_group_protected == 0 and varve_group_in_gap == 0 and varve_group_volumes > 0) == 0
+        for: 3d
+        labels: {severity: warning}
+        annotations:
+          summary: "A first copy in {{ $labels.group }} has not ended in three days, so no new moment can be restored."
       - alert: VarveClockWrong
         expr: max by (node) (abs(varve_node_clock_error_seconds)) > 1
         for: 5m

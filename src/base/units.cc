@@ -185,6 +185,10 @@ std::chrono::sys_time<nanoseconds> parse_time(std::string_view text) {
   return std::clamp(instant, sys_seconds(-kLast.time_since_epoch()), kLast) + fraction;
 }
 
+std::string format_count(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string format_size(uint64_t bytes) {
   if (bytes < 1000) return fmt::format("{} B", bytes);
   auto value = static_cast<double>(bytes) / 1000;

@@ -22,6 +22,9 @@ std::chrono::nanoseconds parse_duration(std::string_view text);
 // Without a zone it is local time, and is refused if the clocks skipped or repeated it.
 std::chrono::sys_time<std::chrono::nanoseconds> parse_time(std::string_view text);
 
+// "1 pack", "2 packs".
+std::string format_count(uint64_t count, std::string_view noun);
+
 // Rounded, for people: "1.50 GB", "400 MB/s", "2h5m".
 std::string format_size(uint64_t bytes);
 std::string format_rate(double bytes_per_second);

@@ -48,7 +48,8 @@ Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {
   const auto newest = co_await series.newest();
   if (!newest) {
     co_await require_our_bucket(bucket);
-    throw Error(ErrorCode::kNotFound, "the store has no group {}", group);
+    throw Error(ErrorCode::kNotFound, "the store has no group {}: see `varve group list --from-store KIT`",
+                group);
   }
   auto catalogue = decode<Catalogue>(newest->content);
   catalogue.later_is_damaged = newest->later != Series::Later::kNone;

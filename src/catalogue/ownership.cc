@@ -29,7 +29,8 @@ Task<Versioned<Owner>> load_owner(Kv& kv) {
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   auto [owner, revision] = co_await load_owner(kv);
   if (owner.adopting)
-    throw Error(ErrorCode::kFailed, "the bucket's adoption has not ended: run `varve adopt` again");
+    throw Error(ErrorCode::kFailed,
+                "the bucket is being adopted; if that was cut short, run `varve adopt` again");
   std::array<std::optional<Label>, 2> labels;
   co_await parallel_for(2, 2, [&](size_t later) -> Task<> {
     labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));

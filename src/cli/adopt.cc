@@ -28,10 +28,10 @@ Task<> run(Invocation& invocation, const Options& options) {
                      "The bucket is this cluster's already.");
     co_return;
   }
-  confirm(fmt::format(
-              "{}\nThe cluster that wrote this will never ship again, and what it has not shipped is left "
-              "out of the history.",
-              describe(report)),
+  confirm(fmt::format("The bucket holds:\n{}\nThe cluster that wrote this will never ship again, and what it "
+                      "has not shipped "
+                      "is left out of the history.",
+                      describe(report)),
           options.yes);
   report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
   Json groups = Json::array();
@@ -40,16 +40,20 @@ Task<> run(Invocation& invocation, const Options& options) {
                       {"newest_point", group.newest_point ? Json(format_time(*group.newest_point)) : Json()},
                       {"hosts", group.hosts}});
   }
-  invocation.print(
-      {{"adopted", true}, {"groups", groups}},
-      fmt::format("{}\nAdopted. Each group is in a gap until `varve protect` has copied its volumes again.",
-                  describe(report)));
+  std::string text =
+      "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"
+      "refused. These restore the newest points:";
+  for (const AdoptedGroup& group : report.groups) {
+    if (group.newest_point)
+      text += fmt::format("\n  varve restore {0}@{1} --to {0}", group.name, format_time(*group.newest_point));
+  }
+  invocation.print({{"adopted", true}, {"groups", groups}}, text);
 }
 
 const Registration kAdopt([](CLI::App& varve) {
   auto [command, options] =
       add_command(varve, "adopt", "Take over a lost cluster's bucket, with all its history", run);
-  command.add_flag("--yes", options.yes, "Do not ask");
+  command.add_flag("-y,--yes", options.yes, "Do not ask");
   add_examples(command, {"varve cluster create ... --kit recovery-kit.toml", "varve adopt"});
 });
 

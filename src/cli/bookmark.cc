@@ -1,6 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include "base/names.h"
 #include "base/units.h"
-#include "cli/command.h"
+#include "catalogue/catalogue.h"
+#include "cli/stored_groups.h"
 #include "hosts/frozen_bookmark.h"
 #include "node/report_json.h"
 
@@ -12,6 +15,8 @@ struct Options {
   std::string name;
   bool pin = false;
   bool freeze = false;
+  bool yes = false;
+  std::string kit;
 };
 
 template <class Request>
@@ -39,10 +44,36 @@ Task<> create(Invocation& invocation, const Options& options) {
   print_bookmark(invocation, options, co_await ask(invocation, options, request));
 }
 
-template <bool kPinned>
 Task<> pin(Invocation& invocation, const Options& options) {
-  print_bookmark(invocation, options,
-                 co_await ask(invocation, options, PinBookmarkRequest{.pinned = kPinned}));
+  print_bookmark(invocation, options, co_await ask(invocation, options, PinBookmarkRequest{.pinned = true}));
+}
+
+// Whether that bookmark's pin is all that keeps its moment.
+Task<bool> rests_on_its_pin(Invocation& invocation, const Options& options) {
+  std::optional<Timestamp> time;
+  std::vector<Timestamp> others;
+  for (const Bookmark& bookmark : co_await ask(invocation, options, ListBookmarksRequest{})) {
+    if (bookmark.pinned && bookmark.name == options.name) time = bookmark.time;
+    if (bookmark.pinned && bookmark.name != options.name) others.push_back(bookmark.time);
+  }
+  if (!time) co_return false;
+  const ClusterReport report = co_await survey(
+      invocation.cluster(), {.group = options.group, .with_history = true, .patience = kPatience});
+  const GroupReport& group = report.groups.at(0);
+  const Retention kept = group.stored ? group.stored->retention : Retention{};
+  co_return !plan_retention(group.group.policy, group.state(), kept, group.state().time, others).keeps(*time);
+}
+
+// A script that names a bookmark means it, so only a person is asked.
+Task<> unpin(Invocation& invocation, const Options& options) {
+  if (co_await rests_on_its_pin(invocation, options)) {
+    confirm(fmt::format(
+                "Only its pin keeps {0}@{1}, so the next collection drops that moment for good. Until then, "
+                "`varve bookmark pin {0} {1}` saves it.",
+                options.group, options.name),
+            options.yes || !can_ask());
+  }
+  print_bookmark(invocation, options, co_await ask(invocation, options, PinBookmarkRequest{.pinned = false}));
 }
 
 Task<> remove(Invocation& invocation, const Options& options) {
@@ -51,10 +82,18 @@ Task<> remove(Invocation& invocation, const Options& options) {
                    fmt::format("Deleted the bookmark {}@{}.", options.group, options.name));
 }
 
+Task<std::vector<Bookmark>> find_bookmarks(Invocation& invocation, const Options& options) {
+  if (options.kit.empty()) co_return co_await ask(invocation, options, ListBookmarksRequest{});
+  const Catalogue catalogue = co_await find_catalogue(invocation.open_kit(options.kit), options.group);
+  if (catalogue.later_is_damaged)
+    spdlog::warn("the newest catalogue is damaged or missing, so later bookmarks may be too");
+  co_return catalogue.bookmarks;
+}
+
 Task<> list(Invocation& invocation, const Options& options) {
   Json result = Json::array();
   Table rows = {{"BOOKMARK", "TIME", ""}};
-  for (const Bookmark& bookmark : co_await ask(invocation, options, ListBookmarksRequest{})) {
+  for (const Bookmark& bookmark : co_await find_bookmarks(invocation, options)) {
     result.push_back(describe(bookmark));
     rows.push_back({bookmark.name, format_time(bookmark.time), bookmark.pinned ? "pinned" : ""});
   }
@@ -73,9 +112,12 @@ const Registration kBookmark([](CLI::App& varve) {
   command.add_flag("--pin", options.pin, "Keep it until it is unpinned, whatever the retention");
   command.add_flag("--freeze", options.freeze, "Run the hosts' freeze commands before, and thaw after");
   add_examples(command, {"varve bookmark create orders before-upgrade --pin"});
-  add("list", "List a group's bookmarks", list);
-  add("pin", "Keep a bookmark's moment until it is unpinned", pin<true>);
-  accept_yes(add("unpin", "Let a bookmark's moment expire with the rest", pin<false>).first);
+  const auto listing = add("list", "List a group's bookmarks", list);
+  add_kit_option(listing.first, listing.second.kit);
+  add("pin", "Keep a bookmark's moment until it is unpinned", pin);
+  const auto unpinning = add("unpin", "Let a bookmark's moment expire with the rest", unpin);
+  unpinning.first.add_flag("-y,--yes", unpinning.second.yes,
+                           "Do not ask, though only the pin keeps the moment");
   accept_yes(add("delete", "Delete a bookmark that is not pinned", remove).first);
 });
 

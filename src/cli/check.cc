@@ -2,6 +2,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/steps.h"
+#include "cli/stored_groups.h"
 #include "collect/checker.h"
 #include "collect/jobs.h"
 
@@ -85,11 +86,11 @@ Task<> run(Invocation& invocation, const Options& options) {
     damage.push_back(to_json(each));
     text += describe(each);
   }
-  text +=
-      fmt::format("Checked {} groups, {} packs and {} timeline objects{}.{}", report.groups.size(),
-                  report.packs, report.timeline_objects,
-                  options.read_data ? fmt::format(", and read back {}", format_size(report.read_bytes)) : "",
-                  report.damage.empty() ? " No damage was found." : "");
+  text += fmt::format(
+      "Checked {}, {} and {}{}.{}", format_count(report.groups.size(), "group"),
+      format_count(report.packs, "pack"), format_count(report.timeline_objects, "timeline object"),
+      options.read_data ? fmt::format(", and read back {}", format_size(report.read_bytes)) : "",
+      report.damage.empty() ? " No damage was found." : "");
   invocation.print({{"ok", report.damage.empty()},
                     {"groups", report.groups},
                     {"packs", report.packs},
@@ -106,8 +107,8 @@ const Registration kCheck([](CLI::App& varve) {
       add_command(varve, "check", "Verify that every retained point can be restored", run);
   command.add_option("GROUP", options.group, "Only this group");
   command.add_flag("--read-data", options.read_data, "Also download and verify every byte");
-  command.add_option("--from-store", options.kit, "Use this recovery kit and no cluster; nothing is healed")
-      ->type_name("KIT");
+  add_kit_option(command, options.kit)
+      ->description("Use this recovery kit and no cluster; nothing is healed");
   add_examples(command, {"varve check", "varve check orders --read-data"});
 });
 

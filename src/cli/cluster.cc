@@ -79,6 +79,16 @@ void place_etcd(EtcdConfig& etcd, std::vector<std::string> hosts, const std::vec
   }
 }
 
+std::string next_steps(const Options& options) {
+  const std::string varve = "varve --config " + (options.folder / "cluster.toml").string();
+  return fmt::format(
+      "Copy each machine its files, and there run as root:\n"
+      "  install -m 640 -g varve node.toml etcd.toml /etc/varve/\n"
+      "  systemctl enable --now --no-block varve-etcd varve-node\n"
+      "Then, here:\n  {} doctor{}",
+      varve, options.kit.empty() ? "" : fmt::format("\n  {} adopt    # before you create any group", varve));
+}
+
 Task<> create(Invocation& invocation, const Options& options) {
   const std::vector<NewNode> nodes = parse_nodes(options.nodes);
   Config layout{
@@ -125,11 +135,7 @@ Task<> create(Invocation& invocation, const Options& options) {
   Json result = Json::array();
   for (const auto& row : std::span(files).subspan(1))
     result.push_back({{"file", row[0]}, {"goes_to", row[1]}});
-  invocation.print({{"files", result}},
-                   fmt::format("{}\n\nCopy the files, and on those machines run: systemctl enable --now "
-                               "--no-block varve-etcd varve-node\n"
-                               "Then check it all with: varve --config {} doctor",
-                               format_table(files), (options.folder / "cluster.toml").string()));
+  invocation.print({{"files", result}}, format_table(files) + "\n\n" + next_steps(options));
 }
 
 const Registration kCluster([](CLI::App& varve) {

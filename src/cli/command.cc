@@ -86,8 +86,14 @@ std::string describe_stray(const CLI::App& varve) {
 
 // Returns false if it has printed the help or the version, and nothing is to run.
 bool parse(CLI::App& varve, int argc, char** argv) {
+  std::vector<std::string> words(argv + 1, argv + argc);
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
+  std::ranges::reverse(words);  // As CLI11 takes them.
   try {
-    varve.parse(argc, argv);
+    varve.parse(words);
     return true;
   } catch (const CLI::Success& done) {
     varve.exit(done);

@@ -32,7 +32,7 @@ Task<> examine_disk(Doctor& doctor, const NodeConfig& node) { co_return doctor.c
 Task<> examine_bucket(Invocation& invocation, Doctor& doctor) {
   StoreConfig store = invocation.config().store;
   store.s3.patience = kDoctorPatience;
-  co_await doctor.check_bucket(invocation.open_store(store));
+  co_await doctor.check_bucket(invocation.open_store(store), !invocation.config().nodes.empty());
 }
 
 // It checks whatever the config gives it the means to.

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/policy_options.h"
 #include "cli/report_text.h"
+#include "cli/stored_groups.h"
 #include "node/report_json.h"
 
 namespace varve::cli {
@@ -12,6 +13,7 @@ struct Options {
   std::string group;
   PolicyChange change;
   std::vector<NodeName> nodes;
+  std::string kit;
   bool yes = false;
 };
 
@@ -80,11 +82,18 @@ Task<> remove(Invocation& invocation, const Options& options) {
 }
 
 Task<> show(Invocation& invocation, const Options& options) {
-  const ClusterReport report = co_await survey_group(invocation, options.group);
+  check_name("group", options.group);
+  const ClusterReport report =
+      co_await (options.kit.empty() ? survey_group(invocation, options.group)
+                                    : survey_store(invocation.open_kit(options.kit), options.group));
   invocation.print(describe(report.groups.at(0), report), format_group(report.groups.at(0), report));
 }
 
-Task<> list(Invocation& invocation) {
+Task<> list(Invocation& invocation, const Options& options) {
+  if (!options.kit.empty()) {
+    const ClusterReport report = co_await survey_store(invocation.open_kit(options.kit), "");
+    co_return invocation.print(describe(report)["groups"], format_stored_groups(report));
+  }
   const ClusterReport report =
       co_await survey(invocation.cluster(), {.with_history = invocation.json(), .patience = kPatience});
   invocation.print(describe(report)["groups"], format_groups(report));
@@ -113,8 +122,16 @@ const Registration kGroup([](CLI::App& varve) {
                            "varve group create mail --keep-all 24h --keep 1h:7d --keep 1d:365d",
                            "varve group create scratch --on-overload gap --max-stall 2s --keep none"});
   }
-  add_runner(family, "list", "List the groups", list);
-  add("show", "Show a group's state, lag, restorable times, gaps and volumes", show);
+  {
+    auto [command, options] = add_command(family, "list", "List the groups", list);
+    add_kit_option(command, options.kit);
+    add_examples(command, {"varve group list", "varve group list --from-store recovery-kit.toml"});
+  }
+  {
+    auto [command, options] =
+        add("show", "Show a group's state, lag, restorable times, gaps and volumes", show);
+    add_kit_option(command, options.kit);
+  }
   {
     auto [command, options] = add("set", "Change the parts of a group's policy that are named", set);
     options.change = add_policy_options(command);

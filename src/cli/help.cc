@@ -23,7 +23,21 @@ class PlainHelp : public CLI::Formatter {
   std::string make_option_desc(const CLI::Option* option) const override {
     const std::string& preset = option->get_default_str();
     return option->get_description() +
+           (option->get_required() && !option->get_positional() ? " (required)" : "") +
            (preset.empty() || option->get_expected_max() == 0 ? "" : " [" + preset + "]");
+  }
+
+  std::string make_description(const CLI::App* command) const override {
+    is_inner_ = command->get_parent() != nullptr;
+    return Formatter::make_description(command);
+  }
+
+  std::string make_group(std::string group, bool is_positional,
+                         std::vector<const CLI::Option*> options) const override {
+    const std::string text = Formatter::make_group(std::move(group), is_positional, std::move(options));
+    if (is_positional || !is_inner_) return text;
+    return text +
+           fmt::format("  {:<28}As for every command: see `varve --help`\n", "--config, --set, --json");
   }
 
   std::string make_subcommands(const CLI::App* command, CLI::AppFormatMode /*mode*/) const override {
@@ -34,6 +48,9 @@ class PlainHelp : public CLI::Formatter {
     for (const auto& [title, lines] : sections) text += fmt::format("\n{}:\n{}", title, lines);
     return text;
   }
+
+ private:
+  mutable bool is_inner_ = false;
 };
 
 }  // namespace

@@ -51,12 +51,14 @@ void Progress::update(uint64_t done, uint64_t total) {
   std::cerr << (on_terminal_ ? std::string(kClearLine) + line : line + "\n");
 }
 
+bool can_ask() { return isatty(STDIN_FILENO) == 1; }
+
 void confirm(const std::string& consequence, bool yes) {
   if (yes) {
     std::cerr << consequence << '\n';
     return;
   }
-  if (isatty(STDIN_FILENO) == 0) {
+  if (!can_ask()) {
     throw Error(ErrorCode::kUsage, "{}\nNothing was changed. To go ahead, add --yes.", consequence);
   }
   std::cerr << consequence << "\nGo ahead? [y/N] ";

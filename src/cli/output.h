@@ -33,6 +33,9 @@ class Progress {
   bool on_terminal_;
 };
 
+// Whether a person is at the terminal.
+bool can_ask();
+
 // Says what will be lost, and returns if `yes` is set or the user agrees. Without a terminal it throws
 // kUsage.
 void confirm(const std::string& consequence, bool yes);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/stored_groups.h"
 #include "history/hedged_store.h"
 #include "history/nearby_store.h"
 #include "history/relayed_store.h"
@@ -37,9 +38,7 @@ const std::string kPointHelp =
     "as -15m";
 
 void add_reading_options(CLI::App& command, ReadingOptions& options) {
-  command.add_option("--from-store", options.kit, "Read the store alone, with this recovery kit")
-      ->type_name("KIT")
-      ->check(CLI::ExistingFile);
+  add_kit_option(command, options.kit);
   add_size(command, "--cache", options.cache, "Memory for what has been fetched");
 }
 

@@ -53,7 +53,8 @@ std::string format_nodes(const ClusterReport& cluster) {
 }
 
 std::string format_groups(const ClusterReport& cluster) {
-  if (cluster.groups.empty()) return "There are no groups: `varve group create` makes one.";
+  if (cluster.groups.empty())
+    return "There are no groups. `varve group create` makes one; `varve adopt` takes over a lost cluster's.";
   Table rows = {{"GROUP", "STATE", "VOLUMES", "LEADER", "WRITES", "LAG", "BACKLOG", "GAPS", ""}};
   for (const GroupReport& group : cluster.groups) {
     if (!group.log) {
@@ -77,7 +78,7 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   if (group.log)
     rows.push_back(
         {"Journals", fmt::format("{} ({} leads)", fmt::join(group.log->copies, ", "), group.log->leader)});
-  rows.push_back({"Lag", format_lag(group)});
+  if (!group.from_store) rows.push_back({"Lag", format_lag(group)});
   if (group.ship.lag) {
     rows.push_back(
         {"Backlog", fmt::format("{}; {} in, {} out", format_size(group.ship.backlog_bytes),
@@ -91,8 +92,9 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
 
   Table volumes = {{"VOLUME", "SIZE", "HOST", "STATE"}};
   for (const auto& [id, volume] : group.state().volumes) {
-    volumes.push_back({volume.name, format_size(volume.size), volume.host,
-                       std::string(phase_name(volume.phase)) + (volume.attached ? "" : ", detached")});
+    volumes.push_back(
+        {volume.name, format_size(volume.size), volume.host,
+         std::string(phase_name(volume.phase)) + (volume.attached || group.from_store ? "" : ", detached")});
   }
   return format_table(rows) + (volumes.size() > 1 ? "\n\n" + format_table(volumes) : "");
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <thread>
@@ -32,6 +33,7 @@ ScratchCopy::ScratchCopy(Moment& moment, Shapes volumes, size_t memory, const st
 ScratchCopy::~ScratchCopy() {
   while (!files_.empty()) {
     const fs::path file = files_.extract(files_.begin()).key();
+    if (umount2(file.c_str(), MNT_DETACH) == 0) continue;  // Root may, and need not have fusermount3.
     try {
       Child unmount({"fusermount3", "-uzq", file});
       while (!unmount.poll()) std::this_thread::sleep_for(1ms);

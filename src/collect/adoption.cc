@@ -29,7 +29,8 @@ Task<LastOwner> find_last_owner(Bucket bucket) {
 Task<> require_no_groups(Kv& kv) {
   for (const std::string& prefix : {group_key(""), catalogue_key("")}) {
     if (!(co_await kv.list(prefix)).entries.empty())
-      throw Error(ErrorCode::kFailed, "only a new cluster, with no groups, can adopt a bucket");
+      throw Error(ErrorCode::kFailed,
+                  "only a cluster that has no groups, and has shipped none, can adopt a bucket");
   }
 }
 

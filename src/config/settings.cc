@@ -34,6 +34,7 @@ struct Size {
   static uint64_t parse(const std::string& text, const Path& /*base*/) { return parse_size(text); }
   static std::string format(uint64_t value) {
     if (value % kGiB == 0) return fmt::format("{}GiB", value / kGiB);
+    if (value % 1'000'000'000 == 0) return fmt::format("{}GB", value / 1'000'000'000);
     return value % kMiB == 0 ? fmt::format("{}MiB", value / kMiB) : fmt::format("{}B", value);
   }
 };

@@ -136,7 +136,8 @@ Point parse_point(std::string_view text) {
 GroupPoint parse_group_point(std::string_view text) {
   const size_t at = text.find('@');
   if (at == std::string_view::npos)
-    throw Error(ErrorCode::kUsage, "name a group and a point, such as {0}@latest or {0}@-15m", text);
+    throw Error(ErrorCode::kUsage, "{:?} must name a group and a point, as in shop@latest or shop@-15m",
+                text);
   check_name("group", text.substr(0, at));
   return {std::string(text.substr(0, at)), parse_point(text.substr(at + 1))};
 }

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/defer.h"
+#include "net/role.h"
 
 namespace varve {
 namespace {
 
-// Peers of different versions refuse each other. Appending a field or a method needs no new version.
+// Appending a field or a method needs no new version. A server refuses one that it does not speak, and every
+// reply names its own, so that a later caller can step down to it.
 constexpr uint8_t kProtocolVersion = 1;
 
 // Past these, a server stops reading from that caller.
@@ -23,6 +25,15 @@ struct Header {
   std::string method;              // Of a request.
   std::optional<ErrorCode> error;  // Of a reply, whose body is then the error's text.
 };
+
+// Leaves out nodes, unless nobody else may.
+std::string name_roles(const Roles& roles) {
+  std::vector<std::string_view> names;
+  for (const Role role : roles) {
+    if (role != Role::kNode || roles.size() == 1) names.push_back(role_name(role));
+  }
+  return fmt::format("{}", fmt::join(names, " or "));
+}
 
 Chain frame(const Header& header, Chain body) {
   const Bytes encoded = encode(header);
@@ -168,7 +179,8 @@ Task<> RpcServer::answer(std::shared_ptr<Caller> caller, Bytes message) {
     if (method == methods_.end())
       throw Error(ErrorCode::kFailed, "this node has no call {:?}", request.method);
     if (!method->second.allowed.contains(who.role)) {
-      throw Error(ErrorCode::kDenied, "the credentials of {} do not allow {}", who.name, request.method);
+      throw Error(ErrorCode::kDenied, "{} has the role {}, and this needs a config with the role {} ({})",
+                  who.name, role_name(who.role), name_roles(method->second.allowed), request.method);
     }
     body = co_await method->second.run(who, std::move(arguments));
     if (size_of(body) > kMaxMessageSize - kKiB) throw Error(ErrorCode::kFailed, "the reply is too large");

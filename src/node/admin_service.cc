@@ -43,6 +43,8 @@ void check_policy(const GroupPolicy& policy) {
 
 AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
   const Roles admins = {Role::kAdmin};
+  server.handle<SilentEtcdMembersRequest>(kViewersAndUp,
+                                          [this](auto, auto) { return parts_.kv.silent_members(); });
   server.handle<InventoryRequest>(kViewersAndUp,
                                   [this](auto, auto request) { return inventory(request.group); });
   server.handle<StoredHistoryRequest>(kViewersAndUp,

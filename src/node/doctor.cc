@@ -132,7 +132,7 @@ Task<> Doctor::check_etcd(const EtcdConfig& etcd) {
   }
 }
 
-Task<> Doctor::check_bucket(Bucket bucket) {
+Task<> Doctor::check_bucket(Bucket bucket, bool may_be_new) {
   ObjectStore& store = bucket.store;
   const std::string key = fmt::format("doctor/{:016x}", runtime().random());
   const Bytes content(key);
@@ -149,6 +149,8 @@ Task<> Doctor::check_bucket(Bucket bucket) {
   note({kOk, "bucket", "it writes, reads, lists and deletes; a write took " + format_rough_duration(took)});
   if (co_await read_label(bucket, 0)) {
     note({kOk, "bucket", "the encryption key opens it"});
+  } else if (may_be_new) {
+    note({kOk, "bucket", "it holds no history yet"});
   } else {
     note({kWarning, "bucket", "it holds no Varve history",
           "If a cluster has used it, check the bucket and the prefix in store.url."});
@@ -187,8 +189,8 @@ void Doctor::check_cluster(const ClusterReport& report) {
   }
   if (findings_.size() > noted_before) return;
   note({kOk, "cluster",
-        fmt::format("{} nodes and {} groups are healthy, and the nodes' clocks agree", report.nodes.size(),
-                    report.groups.size())});
+        fmt::format("{} and {} are healthy, and the nodes' clocks agree",
+                    format_count(report.nodes.size(), "node"), format_count(report.groups.size(), "group"))});
 }
 
 }  // namespace varve

@@ -25,7 +25,7 @@ class Doctor {
   void check_clock();
   void check_disk(const NodeConfig& node);
   Task<> check_etcd(const EtcdConfig& etcd);
-  Task<> check_bucket(Bucket bucket);
+  Task<> check_bucket(Bucket bucket, bool may_be_new);
   void check_cluster(const ClusterReport& report);
 
   // Awaits `check`, and turns an Error into a problem.

@@ -20,6 +20,11 @@ struct InventoryRequest {
   std::string group;  // If set, only this one. Throws kNotFound.
 };
 
+struct SilentEtcdMembersRequest {
+  static constexpr std::string_view kMethod = "admin.silent_etcd_members";
+  using Reply = std::vector<Address>;
+};
+
 struct StoredHistory {
   GroupState state;  // After the last shipped record.
   Retention retention;

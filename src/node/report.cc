@@ -52,6 +52,10 @@ Task<> ask_chores(ClusterClient& cluster, ClusterReport& report) {
   report.collector = co_await cluster.call_any(CollectorStatusRequest{}, kGroupPatience);
 }
 
+Task<> ask_etcd(ClusterClient& cluster, ClusterReport& report) {
+  report.silent_etcd_members = co_await cluster.call_any(SilentEtcdMembersRequest{}, kGroupPatience);
+}
+
 Duration time_to_move(double bytes, double rate) {
   constexpr double kYear = 365 * 86400;
   return from_seconds(std::clamp(bytes / rate, 0.0, kYear));
@@ -72,7 +76,7 @@ const GroupState& GroupReport::state() const {
 }
 
 std::string_view GroupReport::condition() const {
-  if (!log) return "unavailable";
+  if (!log) return from_store ? "stored" : "unavailable";
   if (log->state.volumes.empty()) return "empty";
   if (const auto all = gaps(); !all.empty() && !all.back().to) return "gap";
   if (!log->state.is_protected()) return "first-copy";
@@ -126,6 +130,9 @@ std::vector<std::string> ClusterReport::warnings() const {
   if (!etcd_answered) {
     warnings.emplace_back(
         "etcd does not answer. Writes go on, but nothing ships, and no group can fail over.");
+  }
+  for (const Address& member : silent_etcd_members) {
+    warnings.push_back(fmt::format("The etcd member at {} does not answer: start varve-etcd there.", member));
   }
   for (const NodeReport& node : nodes) {
     if (!node.health || abs(node.health->clock_error) < kWorstClockError) continue;
@@ -192,9 +199,6 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
     if (options.with_history) co_await unless_unavailable(ask_history(cluster, group), group.ship.trouble);
     co_await unless_unavailable(ask_leader(cluster, group), group.ship.trouble);
   });
-  if (std::string ignored; options.with_groups && options.group.empty() && report.etcd_answered) {
-    co_await unless_unavailable(ask_chores(cluster, report), ignored);
-  }
   for (const NodeInfo& node : inventory.nodes) {
     const auto holds_copy = [&](const GroupReport& group) {
       return group.log && std::ranges::count(group.log->copies, node.name) > 0;
@@ -202,10 +206,16 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
     if (options.group.empty() || std::ranges::any_of(report.groups, holds_copy))
       report.nodes.push_back({node});
   }
-  co_await parallel_for(report.nodes.size(), kCallsAtOnce, [&](size_t index) {
-    return unless_unavailable(ask_node(cluster.rpc(), report.nodes[index]),
-                              report.nodes[index].shipped.trouble);
-  });
+  std::vector<Task<>> questions;
+  std::string ignored;
+  if (options.with_groups && options.group.empty() && report.etcd_answered) {
+    questions.push_back(unless_unavailable(ask_chores(cluster, report), ignored));
+    questions.push_back(unless_unavailable(ask_etcd(cluster, report), ignored));
+  }
+  for (NodeReport& node : report.nodes)
+    questions.push_back(unless_unavailable(ask_node(cluster.rpc(), node), node.shipped.trouble));
+  co_await parallel_for(questions.size(), kCallsAtOnce,
+                        [&](size_t index) { return std::move(questions[index]); });
   // Last, so that no wait for a silent node makes the lag older than it says.
   co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) {
     return unless_unavailable(ask_shipper(cluster, report.groups[index]), report.groups[index].ship.trouble);

@@ -31,11 +31,12 @@ struct GroupReport {
   std::optional<LogStatus> log;  // Not set if no leader answered.
   ShipStatus ship;
   std::optional<StoredHistory> stored;
+  bool from_store = false;  // No cluster was asked.
 
   // The newest that is known.
   const GroupState& state() const;
 
-  // "unavailable", "empty", "gap", "first-copy", "degraded", "slowed" or "protected".
+  // "stored", "unavailable", "empty", "gap", "first-copy", "degraded", "slowed" or "protected".
   std::string_view condition() const;
 
   // The recorded gaps, and an open one while a splitter that may have gone on alone is overdue.
@@ -53,6 +54,7 @@ struct ClusterReport {
   std::vector<NodeReport> nodes;
   std::vector<GroupReport> groups;
   bool etcd_answered = false;
+  std::vector<Address> silent_etcd_members;  // While the others have a quorum.
   Timestamp time;                            // Of the survey.
   std::optional<CollectorStatus> collector;  // These two need etcd, and a survey of all groups.
   std::map<std::string, Drill> drills;

@@ -146,6 +146,7 @@ json describe(const GroupReport& group, const ClusterReport& cluster) {
 
 json describe(const ClusterReport& cluster) {
   json result = {{"etcd", cluster.etcd_answered ? "up" : "down"},
+                 {"silent_etcd_members", cluster.silent_etcd_members},
                  {"nodes", json::array()},
                  {"groups", json::array()},
                  {"reduction", number_or_null(reduction_of(cluster))}};

@@ -98,6 +98,9 @@ void add_certificates(Page& page, const std::vector<Credential>& credentials) {
 std::string format_metrics(const ClusterReport& cluster, const std::vector<Credential>& credentials) {
   Page page;
   page.add("etcd_up", "Whether etcd has a quorum.", cluster.etcd_answered);
+  if (cluster.etcd_answered)
+    page.add("etcd_silent_members", "Members of etcd that do not answer.",
+             cluster.silent_etcd_members.size());
   if (const auto& collector = cluster.collector) {
     page.add("damaged_objects", "Stored objects that retained points need, and that are damaged or missing.",
              collector->damage.size());

@@ -2,9 +2,10 @@
 
 import os
 import signal
+import subprocess
 import time
 
-from lab.harness.programs import wait_until
+from lab.harness.programs import VARVE, wait_until
 
 
 def test_losing_history_needs_consent(shared_lab):
@@ -53,6 +54,49 @@ def test_bookmarks(shared_lab):
     lab.varve("bookmark", "delete", "marks", "a")
     lab.varve("bookmark", "pin", "marks", "b")
     assert [(each["name"], each["pinned"]) for each in lab.json("bookmark", "list", "marks")] == [("b", True)]
+
+
+def test_unpinning_asks_a_person_if_only_the_pin_keeps_the_moment(shared_lab):
+    lab = shared_lab
+
+    def unpin_at_a_terminal(group, answer):
+        keyboard, terminal = os.openpty()
+        os.write(keyboard, answer)
+        command = (VARVE, "--config", lab.admin_config, "bookmark", "unpin", group, "a")
+        code = subprocess.run(command, stdin=terminal, capture_output=True, timeout=60).returncode
+        os.close(keyboard)
+        os.close(terminal)
+        return code, lab.json("bookmark", "list", group)[0]["pinned"]
+
+    lab.create_group("long")
+    lab.create_group("brief", keep_all="1s", keep="none")
+    lab.protect("long/v", "brief/v")
+    for group in ("long", "brief"):
+        lab.bookmark(group, "a", "--pin")
+    time.sleep(1.1)
+    lab.bookmark("brief", "later")
+    assert unpin_at_a_terminal("long", b"n\n") == (0, False)
+    assert unpin_at_a_terminal("brief", b"n\n") == (1, True)
+    assert "for good" in lab.varve("bookmark", "unpin", "brief", "a").stderr
+    assert not lab.json("bookmark", "list", "brief")[0]["pinned"]
+
+
+def test_the_kit_alone_lists_groups_points_and_bookmarks(lab):
+    for group in ("kept", "gone"):
+        lab.create_group(group)
+        lab.protect(f"{group}/v")
+        lab.bookmark(group, "a")
+        lab.wait(group, "shipped")
+    lab.varve("group", "delete", "gone", "--yes")
+    lab.varve("gc")
+    lab.kill(*lab.names("node"))
+    kit = ("--from-store", lab.kit)
+    (group,) = lab.json("group", "list", *kit)
+    assert (group["name"], group["state"], group["volumes"][0]["name"]) == ("kept", "stored", "v")
+    assert group["restorable"][-1]["to"] == group["shipped_until"]
+    assert group["shipped_until"] in lab.varve("group", "show", "kept", *kit).stdout
+    assert [each["name"] for each in lab.json("bookmark", "list", "kept", *kit)] == ["a"]
+    lab.varve("restore", f"kept@{group['shipped_until']}", "--to", lab.fresh_path("back"), *kit)
 
 
 def test_nodes_are_added_drained_and_removed_while_hosts_write(lab):
@@ -107,10 +151,18 @@ def test_status_and_doctor_tell_what_is_down(lab):
         in lab.varve("doctor", *too_large, config=lab.process("node1")["config"], expect=1).stdout
     )
 
+    lab.kill("etcd2")
+    silent = [lab.process("etcd2")["address"]]
+    wait_until(lambda: lab.json("status")["silent_etcd_members"] == silent, "the member to be missed")
     dead = lab.group("g")["journal_nodes"]
-    lab.kill("etcd2", *dead)
+    lab.kill(*dead)
     findings = lab.json("doctor", config=founder, expect=1)["findings"]
-    assert {each["subject"] for each in findings if each["severity"] == "problem"} == {"etcd", "g", *dead}
+    assert {each["subject"] for each in findings if each["severity"] == "problem"} == {
+        "etcd",
+        "cluster",
+        "g",
+        *dead,
+    }
     group = lab.group("g")
     assert (group["state"], group["leader"], group["lag_seconds"]) == ("unavailable", None, None)
 
