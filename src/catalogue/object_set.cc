@@ -4,6 +4,28 @@
 
 namespace varve {
 
+ObjectSet::ObjectSet(const Encoded& encoded) {
+  for (const auto& [writer, serials] : encoded) add_encoded(writer, serials);
+}
+
+ObjectSet::Encoded ObjectSet::encode() const {
+  Encoded encoded;
+  for (const auto& [writer, serials] : serials_) encoded[writer] = encode_bitmap(serials);
+  return encoded;
+}
+
+std::vector<ObjectSet> ObjectSet::split(size_t size) const {
+  std::vector<ObjectSet> parts;
+  size_t count = 0;
+  for (const auto& [writer, serials] : serials_) {
+    for (const uint32_t serial : serials) {
+      if (count++ % size == 0) parts.emplace_back();
+      parts.back().add({writer, serial});
+    }
+  }
+  return parts;
+}
+
 bool ObjectSet::contains(PackId id) const {
   const auto found = serials_.find(id.writer);
   return found != serials_.end() && found->second.contains(id.serial);

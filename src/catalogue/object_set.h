@@ -15,6 +15,12 @@ Roaring decode_bitmap(const Bytes& encoded);
 
 class ObjectSet {
  public:
+  using Encoded = std::map<uint64_t, Bytes>;  // By writer.
+
+  ObjectSet() = default;
+  explicit ObjectSet(const Encoded& encoded);
+  Encoded encode() const;
+
   // Returns whether it is new.
   bool add(PackId id) { return serials_[id.writer].addChecked(id.serial); }
   void remove(PackId id) { serials_[id.writer].remove(id.serial); }
@@ -29,6 +35,9 @@ class ObjectSet {
 
   Bytes encode_writer(uint64_t writer) const { return encode_bitmap(serials_.at(writer)); }
   void add_encoded(uint64_t writer, const Bytes& encoded) { serials_[writer] |= decode_bitmap(encoded); }
+
+  // Parts of at most `size`, in order.
+  std::vector<ObjectSet> split(size_t size) const;
 
   // Adds the serials from 1 up to, but not including, that of `end`.
   void add_before(PackId end);

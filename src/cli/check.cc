@@ -55,17 +55,21 @@ Json to_json(const Damage& damage) {
   for (const SpoiledPoints& spoiled : damage.spoils) {
     spoils.push_back({{"group", spoiled.group},
                       {"from", spoiled.from == Timestamp{} ? Json() : Json(format_time(spoiled.from))},
+                      {"to", spoiled.until ? Json(format_time(*spoiled.until)) : Json()},
                       {"volumes", spoiled.volumes},
                       {"healing", spoiled.healing}});
   }
-  return {{"key", damage.key}, {"what", damage.what}, {"spoils", spoils}};
+  return {
+      {"key", damage.key}, {"what", damage.what}, {"spoils", spoils}, {"stored_again", !damage.cure.empty()}};
 }
 
 std::string describe(const Damage& damage) {
   std::string text = fmt::format("Damaged: {}\n", damage.what);
+  if (!damage.cure.empty()) text += fmt::format("  {}\n", damage.cure);
   for (const SpoiledPoints& spoiled : damage.spoils) {
-    text += fmt::format("  It may spoil points of {}{}{}{}.\n", spoiled.group,
+    text += fmt::format("  It may spoil points of {}{}{}{}{}.\n", spoiled.group,
                         spoiled.from == Timestamp{} ? "" : " from " + format_time(spoiled.from),
+                        spoiled.until ? " to " + format_time(*spoiled.until) : "",
                         spoiled.healing.empty() ? "" : "; ", spoiled.healing);
   }
   return text;

@@ -75,7 +75,7 @@ Task<> condemn_what_may_vanish(const Collector::Parts& parts, const std::vector<
   Marks named(kMiB, 0);
   for (const Catalogue& catalogue : catalogues) {
     try {
-      co_await mark_timeline(parts.bucket, catalogue.timeline, {}, named);
+      co_await mark_timeline(parts.bucket, catalogue.timeline, {}, named, {.lost = [](const Loss&) {}});
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kDamaged) throw;  // More is condemned, which deletes nothing.
     }

@@ -23,23 +23,26 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   doing_ = "reading timelines";
   Marks named(kMarkMemory, 0);
   std::vector<const Catalogue*> walked;
+  Semaphore adding{1};
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const Catalogue& catalogue = catalogues[index];
     Marks marks(kMarkMemory / kGroupsAtOnce, 0);
     try {
-      co_await walk_timeline(archive_.bucket, catalogue.timeline, {.reads_all = true});
-      co_await mark_timeline(archive_.bucket, catalogue.timeline, {}, marks);
+      co_await mark_timeline(
+          archive_.bucket, catalogue.timeline, {}, marks,
+          {.reads_all = true, .lost = [&](const Loss& loss) { note_loss(catalogue.group.name, loss); }});
       walked.push_back(&catalogue);
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kDamaged) throw;
-      report_.damage.push_back({.what = error.what(), .spoils = {{.group = catalogue.group.name}}});
+      note_loss(catalogue.group.name, {catalogue.timeline.points.value_or(ObjectId{}), error.what()});
     }
-    named.add(marks);
+    const auto alone = co_await adding.acquire();
+    co_await offload(Pool::kCompute, [&] { named.add(marks); });
   });
   for (const Catalogue& catalogue : catalogues) report_.groups.push_back(catalogue.group.name);
 
   doing_ = "reading the directories of packs";
-  const Trace trace = co_await trace_bases(frames_, named, {}, 0);
+  const Trace trace = co_await trace_bases(archive_.bucket, frames_, named, {});
   needed_ = trace.needed.packs();
   report_.packs = needed_.size() - trace.unreadable.size();
   report_.timeline_objects = named.objects().size();
@@ -54,6 +57,7 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
     if (needed_.contains(pack)) whole.add(pack);
   }
   co_await verify_packs(whole, named.packs());
+  needed_ += named.objects();
 
   std::set<PackId> doubted = unreadable_;
   for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
@@ -94,7 +98,8 @@ Task<> Checker::read_group(const Catalogue& catalogue, Taint* only) {
     co_await yield();
     if (wanted.size() >= kPiecesInRead) co_await read_pieces(group, std::exchange(wanted, {}));
   };
-  co_await walk_timeline(archive_.bucket, catalogue.timeline, {.pieces = on_pieces});
+  co_await walk_timeline(archive_.bucket, catalogue.timeline,
+                         {.pieces = on_pieces, .lost = [&](const Loss& loss) { note_loss(group, loss); }});
   co_await read_pieces(group, std::move(wanted));
 }
 
@@ -141,6 +146,14 @@ Task<> Checker::read_pieces(const std::string& group, std::vector<Wanted> wanted
   }
 }
 
+void Checker::note_loss(const std::string& group, const Loss& loss) {
+  const Damage first{
+      timeline_key(loss.object), loss.what, {{.group = group, .from = loss.from, .until = loss.until}}};
+  SpoiledPoints& spoiled = lost_.try_emplace(loss.object, first).first->second.spoils.front();
+  spoiled.from = std::min(spoiled.from, loss.from);
+  spoiled.until = spoiled.until && loss.until ? std::max(spoiled.until, loss.until) : std::nullopt;
+}
+
 Damage& Checker::note_damage(PackId pack, std::string what) {
   return damaged_.try_emplace(pack, Damage{pack_key(pack), std::move(what)}).first->second;
 }
@@ -149,10 +162,10 @@ Taint& Checker::taint_of(PackId pack) {
   return taints_.try_emplace(pack, frames_, std::set{pack}, unreadable_).first->second;
 }
 
-Task<std::map<std::string, std::vector<Range>>> Checker::spoiled_ranges(std::string group, PackId pack) {
+Task<RangesByVolume> Checker::spoiled_ranges(std::string group, PackId pack) {
   Source source(archive_, std::move(group));
   const auto moment = co_await Moment::open(source, {(co_await source.catalogue())->state.time});
-  std::map<std::string, std::vector<Range>> by_volume;
+  RangesByVolume by_volume;
   co_await moment->scan_all({}, [&](Extents extents) -> Task<> {
     for (const Extent& extent : extents) {
       if (!co_await taint_of(pack).touches(range_of(extent.piece))) continue;
@@ -167,6 +180,7 @@ Task<std::map<std::string, std::vector<Range>>> Checker::spoiled_ranges(std::str
 
 CheckReport Checker::report() const {
   CheckReport report = report_;
+  for (const auto& [object, damage] : lost_) report.damage.push_back(damage);
   for (const auto& [pack, damage] : damaged_) report.damage.push_back(damage);
   return report;
 }

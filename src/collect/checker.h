@@ -6,6 +6,7 @@
 #include "collect/messages.h"
 #include "collect/taint.h"
 #include "history/archive.h"
+#include "ship/messages.h"
 
 namespace varve {
 
@@ -23,11 +24,12 @@ class Checker {
 
   // For healing, once it has run.
   std::map<PackId, Damage>& damaged_packs() { return damaged_; }
+  std::map<ObjectId, Damage>& lost_timeline_objects() { return lost_; }
   const std::set<PackId>& unreadable_packs() const { return unreadable_; }  // Those rightly gone too.
-  const ObjectSet& needed_packs() const { return needed_; }
+  const ObjectSet& needed() const { return needed_; }                       // Of both kinds.
 
   // By volume: the ranges of the newest shipped moment that may need `pack`.
-  Task<std::map<std::string, std::vector<Range>>> spoiled_ranges(std::string group, PackId pack);
+  Task<RangesByVolume> spoiled_ranges(std::string group, PackId pack);
 
  private:
   struct Wanted {
@@ -39,6 +41,7 @@ class Checker {
   Task<> verify_packs(const ObjectSet& packs, const ObjectSet& named);
   Task<> read_group(const Catalogue& catalogue, Taint* only);
   Task<> read_pieces(const std::string& group, std::vector<Wanted> wanted);
+  void note_loss(const std::string& group, const Loss& loss);
   Damage& note_damage(PackId pack, std::string what);
   Taint& taint_of(PackId pack);
 
@@ -49,6 +52,7 @@ class Checker {
   ObjectSet needed_;
   std::set<PackId> unreadable_;
   std::map<PackId, Damage> damaged_;
+  std::map<ObjectId, Damage> lost_;
   std::map<PackId, Taint> taints_;
 };
 

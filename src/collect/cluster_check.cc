@@ -2,19 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/units.h"
 #include "catalogue/condemned.h"
 #include "catalogue/ownership.h"
 #include "collect/checker.h"
 #include "collect/damage.h"
-#include "hosts/orders.h"
-#include "ship/messages.h"
+#include "collect/heal.h"
+#include "collect/rebuild.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGroupsAtOnce = 16;
-constexpr size_t kRangesInOrder = 50'000;
+constexpr size_t kMaxRebuilds = 32;
 constexpr Duration kPatience = 15s;
 
 class ClusterCheck {
@@ -41,7 +40,7 @@ class ClusterCheck {
     std::ranges::sort(catalogues_, {}, [](const Catalogue& catalogue) { return catalogue.group.name; });
 
     const auto known = co_await load_damage(parts_.kv);
-    for (const auto& [pack, damage] : known) suspects.insert(pack);
+    for (const auto& [object, damage] : known) suspects.insert(object);
     co_await checker_.run(catalogues_, read_data, std::move(suspects));
     co_await act(known);
     CheckReport report = checker_.report();
@@ -82,8 +81,8 @@ class ClusterCheck {
     if (readable < stored.highest || (has_predecessor && (lacks_copy || readable + 1 < catalogue.sequence))) {
       damaged_catalogues_.push_back(
           {.key = catalogue_series(parts_.bucket, group).folder(),
-           .what =
-               fmt::format("the newest catalogue of {} was damaged or missing, and is stored again", group)});
+           .what = fmt::format("the newest catalogue of {} is damaged or missing", group),
+           .cure = "It was stored again from etcd, so no point is spoiled."});
     }
   }
 
@@ -93,48 +92,40 @@ class ClusterCheck {
     for (const PackId pack : checker_.unreadable_packs()) unusable.add(pack);
     for (const auto& [pack, damage] : checker_.damaged_packs()) unusable.add(pack);
     co_await Condemned(parts_.kv).add(std::move(unusable));
+    const std::vector<std::string> checked = checker_.report().groups;
+    std::map<std::string, SpoiledPoints> mended;
+    for (auto& [object, damage] : checker_.lost_timeline_objects()) {
+      spdlog::error("{}", damage.what);
+      SpoiledPoints& spoiled = damage.spoils.front();
+      if (!spoiled.until) {
+        const auto [outcome, is_first] = mended.try_emplace(spoiled.group, spoiled);
+        if (is_first) co_await heal_timeline(cluster_, outcome->second);
+        outcome->second.from = spoiled.from;
+        spoiled = outcome->second;
+      }
+      co_await save_damage(parts_.kv, object, damage, checked);
+    }
+    size_t rebuilds = 0;
     for (auto& [pack, damage] : checker_.damaged_packs()) {
       spdlog::error("{}", damage.what);
-      for (SpoiledPoints& spoiled : damage.spoils) co_await heal(pack, spoiled);
-      co_await save_damage(parts_.kv, pack, damage);
-    }
-    for (const auto& [pack, damage] : known) {
-      if (checker_.needed_packs().contains(pack) && !checker_.damaged_packs().contains(pack) &&
-          !checker_.unreadable_packs().contains(pack))
-        co_await clear_damage(parts_.kv, pack);
-    }
-  }
-
-  Task<> heal(PackId pack, SpoiledPoints& spoiled) {
-    try {
-      // What is on its way to the store may lean on the pack too. That is now stored again instead.
-      co_await cluster_.call_leader(spoiled.group, WaitShippedRequest{.patience = kPatience}, 2 * kPatience);
-    } catch (const Error& error) {
-      spdlog::info("healing {}: {}", spoiled.group, error.what());
-    }
-    try {
-      uint64_t bytes = 0;
-      const auto by_volume = co_await checker_.spoiled_ranges(spoiled.group, pack);
-      for (const auto& [volume, ranges] : by_volume) spoiled.volumes.push_back(volume);
-      for (const auto& [volume, ranges] : by_volume) {
-        for (size_t first = 0; first < ranges.size(); first += kRangesInOrder) {
-          Order order{.kind = OrderKind::kRecopy};
-          for (const ByteRange& range :
-               std::span(ranges).subspan(first, std::min(kRangesInOrder, ranges.size() - first))) {
-            order.ranges.push_back({range.offset, range.length});
-            bytes += range.length;
-          }
-          co_await give_order(cluster_, spoiled.group, volume, std::move(order));
-        }
+      if (pack != kLostPack && !known.contains(pack) && ++rebuilds <= kMaxRebuilds &&
+          co_await rebuild_from_journals(parts_, pack)) {
+        damage.cure = "It was stored again from the journals, so no point is spoiled.";
+        damage.spoils.clear();
+        continue;
       }
-      spoiled.healing = bytes == 0 ? "the present does not need it"
-                                   : fmt::format(
-                                         "{} were copied again from the primary, so points from now on are "
-                                         "whole",
-                                         format_size(bytes));
-    } catch (const Error& error) {
-      spoiled.healing =
-          fmt::format("new points are spoiled too, until `varve check` can heal them: {}", error.what());
+      for (SpoiledPoints& spoiled : damage.spoils) co_await heal_pack(cluster_, checker_, pack, spoiled);
+      co_await save_damage(parts_.kv, pack, damage, checked);
+    }
+    for (const auto& [object, damage] : known) {
+      const bool is_sound = !checker_.damaged_packs().contains(object) &&
+                            !checker_.unreadable_packs().contains(object) &&
+                            !checker_.lost_timeline_objects().contains(object);
+      if (is_sound && checker_.needed().contains(object)) {
+        co_await clear_damage(parts_.kv, object);
+      } else if (is_sound) {
+        co_await save_damage(parts_.kv, object, {damage.key, damage.what}, checked);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
-// A check on a running cluster, which also acts on what it finds: a damaged pack is condemned, so that no new
-// point leans on it, and the ranges that the present still needs from it are copied again from the primary.
+// A check on a running cluster, which also acts on what it finds. A damaged pack is condemned, so that no new
+// point leans on it. What etcd or the journals still have is stored again, and otherwise the present is
+// healed.
 #pragma once
 
 #include "collect/collector.h"

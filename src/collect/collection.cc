@@ -1,7 +1,9 @@
 #include "collect/collection.h"
 
 #include "base/offload.h"
+#include "base/units.h"
 #include "collect/damage.h"
+#include "collect/hold.h"
 #include "collect/hollow.h"
 #include "collect/hollower.h"
 #include "collect/mark.h"
@@ -13,6 +15,9 @@ constexpr size_t kGroupsAtOnce = 8;
 constexpr Duration kThinPatience = 2min;
 constexpr Duration kLeaderPatience = 5s;
 constexpr uint64_t kMaxOpenedBytes = 32 * kGiB;
+
+// Marking reads only part of a timeline. One mark in this many reads all of it, to find damage.
+constexpr uint64_t kMarksForOneScrub = 24;
 
 // Packs that are condemned but still stored, and that the listing does not show yet.
 constexpr std::string_view kUnlistedKey = "collection/unlisted";
@@ -55,9 +60,12 @@ Task<CollectReport> Collection::run() {
   Stocktake stock(parts_.bucket);
   co_await stock.list(needed_);
   co_await ask_open_objects();  // A node may have started since.
-  ObjectSet doomed = is_blind_ ? ObjectSet{} : stock.unneeded(needed_, open_);
+  const ObjectSet held = co_await hold(stock);
+  const uint64_t lost = lost_.size();
+  ObjectSet doomed = stock.unneeded(needed_, open_);
+  doomed -= held;
   Hollower hollower(parts_, live_nodes_, settings_.saved_up, report_);
-  if (settings_.looks_inside_packs && !is_blind_) co_await hollower.choose(frames_, needed_, open_);
+  if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_, held);
   ObjectSet swept_before = condemned_before;
   for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
     swept_before.remove(pack);
@@ -72,8 +80,9 @@ Task<CollectReport> Collection::run() {
       // From here on no commit can begin to need any of those. Some may have begun since the first mark.
       roots = co_await load_roots(kv);
       co_await mark(roots);
-      std::erase_if(garbage,
-                    [&](const StoredObject& object) { return is_blind_ || needed_.contains(object.id); });
+      if (lost_.size() > lost)
+        throw Error(ErrorCode::kDamaged, "nothing was collected, as an object was lost meanwhile: try again");
+      std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
       co_await hollower.prepare(doomed);
       co_await secure_roots(kv, parts_.bucket, roots);
       doing_ = "sweeping";
@@ -87,14 +96,14 @@ Task<CollectReport> Collection::run() {
       keys.insert(keys.end(), notes.begin(), notes.end());
       if (!keys.empty()) co_await parts_.bucket.store.remove(std::move(keys));
       doing_ = "hollowing half-dead packs";
-      if (!is_blind_) co_await hollower.hollow(needed_);
+      co_await hollower.hollow(needed_);
     } else {
       co_await secure_roots(kv, parts_.bucket, roots);  // It mends what the store has lost of them.
     }
     co_await note_unlisted(stock);
     co_await prune_catalogues(kv, parts_.bucket, roots);
     for (const auto& [pack, damage] : co_await load_damage(kv)) {
-      if (doomed.contains(pack) && !needed_.contains(pack)) co_await clear_damage(kv, pack);
+      if (!needed_.contains(pack)) co_await clear_damage(kv, pack);
     }
   } else {
     hollower.report_estimates();
@@ -104,6 +113,22 @@ Task<CollectReport> Collection::run() {
   report_.deleted_objects = garbage.size();
   for (const StoredObject& object : garbage) report_.deleted_bytes += object.size;
   co_return report_;
+}
+
+Task<ObjectSet> Collection::hold(const Stocktake& stock) {
+  ObjectSet drawn = stock.listed();
+  drawn += needed_.packs();
+  drawn += needed_.objects();
+  for (const OpenObjects& node : open_) drawn.add_before(node.first);
+  Held held = co_await renew_hold(parts_.kv, lost_, std::move(drawn), settings_.dry_run);
+  if (held.left > 0s) {
+    report_.problems.push_back(
+        fmt::format("{} lost objects may refer to anything older, so that is kept until they are put back or "
+                    "no point needs them, "
+                    "and for {} at most",
+                    lost_.size(), format_rough_duration(held.left)));
+  }
+  co_return std::move(held.objects);
 }
 
 ObjectSet Collection::needed_packs() const {
@@ -161,12 +186,13 @@ Task<std::map<GroupId, Timeline>> Collection::thin() {
   co_return thinned;
 }
 
-Task<EncodedMarks> Collection::mark_elsewhere(MarkRequest request, size_t turn) {
+template <class Request>
+Task<Marked> Collection::ask_node(size_t turn, Request request, std::function<Task<Marked>(Request)> here) {
   if (!live_nodes_.empty()) {
     const Address node = live_nodes_[turn % live_nodes_.size()];
-    const auto watch = [&]() -> Task<EncodedMarks> {
+    const auto watch = [&]() -> Task<Marked> {
       co_await cluster_.watch_alive(node);
-      co_return EncodedMarks{};
+      co_return Marked{};
     };
     try {
       co_return co_await race(parts_.rpc.call(node, request, 24h, Lane::kBulk), watch());
@@ -174,14 +200,15 @@ Task<EncodedMarks> Collection::mark_elsewhere(MarkRequest request, size_t turn) 
       if (error.code() != ErrorCode::kUnavailable) throw;
     }
   }
-  co_return co_await answer_mark(parts_.bucket, std::move(request));
+  co_return co_await here(std::move(request));
 }
 
 Task<> Collection::mark(const Roots& roots) {
   std::vector<std::pair<std::string, MarkRequest>> requests;
   const auto want = [&](const GroupInfo& group, const Timeline& timeline, Position after) {
     const bool is_new = marked_.emplace(encode(timeline).text()).second;
-    if (is_new) requests.emplace_back(group.name, MarkRequest{timeline, after, seed_});
+    const bool reads_all = after == Position{} && runtime().random() % kMarksForOneScrub == 0;
+    if (is_new) requests.emplace_back(group.name, MarkRequest{timeline, after, seed_, reads_all});
   };
   // Each commit since the last mark was derived from the catalogue that it saw. A pin may be older.
   for (const Catalogue& catalogue : roots.catalogues) {
@@ -190,30 +217,41 @@ Task<> Collection::mark(const Roots& roots) {
   }
   for (const auto& [group, timeline] : roots.pinned) want(group, timeline, {});
 
+  const auto damaged = co_await load_damage(parts_.kv);
   Marks named = needed_.fresh();
   Semaphore adding{1};
   co_await parallel_for(
       requests.size(), std::max<size_t>(kGroupsAtOnce, live_nodes_.size()), [&](size_t index) -> Task<> {
-        EncodedMarks marks;
+        Marked marked;
         try {
-          marks = co_await mark_elsewhere(requests[index].second, index);
+          marked = co_await ask_node<MarkRequest>(index, requests[index].second,
+                                                  std::bind_front(answer_mark, parts_.bucket));
+          for (const auto& [object, what] : marked.lost) {
+            if (!damaged.contains(object)) throw Error(ErrorCode::kDamaged, "{}; run `varve check`", what);
+            lost_.add(object);
+          }
         } catch (const Error& error) {
           throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
                       requests[index].first, error.what());
         }
         const auto alone = co_await adding.acquire();
-        co_await offload(Pool::kCompute, [&] { named.add(marks); });
+        co_await offload(Pool::kCompute, [&] { named.add(marked.marks); });
       });
 
-  // A lost pack should hold up the sweep only while some needed byte really copies from it.
-  const auto damaged = co_await load_damage(parts_.kv);
+  // A lost pack should hold other packs only while some needed byte really copies from it.
   const auto wants_exact = [&](PackId base) -> Task<bool> {
     if (damaged.contains(base)) co_return true;
     co_return co_await is_sparse(base, named);
   };
-  const Trace trace =
-      co_await trace_bases(frames_, named, wants_exact, settings_.looks_inside_packs ? kMaxOpenedBytes : 0);
-  co_await accept_unreadable(trace, named);
+  const auto ask = [&](TraceRequest request, size_t helper) {
+    return ask_node<TraceRequest>(helper, std::move(request),
+                                  std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
+  };
+  const TraceOptions options{wants_exact, settings_.looks_inside_packs ? kMaxOpenedBytes : 0, ask,
+                             std::max<size_t>(live_nodes_.size(), 1), parts_.options.packs_in_share};
+  const Trace trace = co_await trace_bases(parts_.bucket, frames_,
+                                           co_await offload(Pool::kCompute, [&] { return named; }), options);
+  co_await accept_unreadable(trace, named, damaged);
   report_.downloaded_bytes += trace.opened_bytes;
   co_await offload(Pool::kCompute, [&] { needed_.add(trace.needed); });
 }
@@ -229,22 +267,19 @@ Task<bool> Collection::is_sparse(PackId pack, const Marks& named) {
 }
 
 // The bases of a pack whose directory cannot be read are unknown. That is fine for one that an earlier
-// collection deleted. One that is known to be lost may yet be put back, so nothing is swept meanwhile.
+// collection deleted. One that is known to be lost may yet be put back, so it calls for a hold.
 // Anything else may be a passing fault.
-Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named) {
+Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named,
+                                     const std::map<PackId, Damage>& damaged) {
   if (trace.unreadable.empty()) co_return;
   co_await condemned_.refresh();
-  const auto damaged = co_await load_damage(parts_.kv);
   ObjectSet unreadable;
   for (const auto& [pack, why] : trace.unreadable) unreadable.add(pack);
   unreadable -= unreadable_;
   co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
+    if (pack == kLostPack) co_return;
     if (damaged.contains(pack)) {
-      if (!std::exchange(is_blind_, true)) {
-        report_.problems.push_back(fmt::format(
-            "no space is freed until {} is put back or no point needs it, as its bases are unknown",
-            pack_key(pack)));
-      }
+      lost_.add(pack);
       co_return;
     }
     const bool may_be_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack);

@@ -33,9 +33,11 @@ class Collection {
   Task<> note_unlisted(const Stocktake& stock);
   Task<std::map<GroupId, Timeline>> thin();
   Task<> mark(const Roots& roots);
-  Task<EncodedMarks> mark_elsewhere(MarkRequest request, size_t turn);
+  template <class Request>
+  Task<Marked> ask_node(size_t turn, Request request, std::function<Task<Marked>(Request)> here);
+  Task<ObjectSet> hold(const Stocktake& stock);
   Task<bool> is_sparse(PackId pack, const Marks& named);
-  Task<> accept_unreadable(const Trace& trace, const Marks& named);
+  Task<> accept_unreadable(const Trace& trace, const Marks& named, const std::map<PackId, Damage>& damaged);
 
   const Collector::Parts& parts_;
   ClusterClient& cluster_;
@@ -50,7 +52,7 @@ class Collection {
   std::set<std::string> marked_;  // Encoded timelines.
   Marks needed_;
   ObjectSet unreadable_;
-  bool is_blind_ = false;  // A needed pack is lost, so any other may be its base.
+  ObjectSet lost_;  // Needed, and so is what they refer to, which is not known.
   CollectReport report_;
 };
 

@@ -24,6 +24,7 @@ constexpr int kCollectionsInRetention = 10;
 
 constexpr Duration kScrubCycle = 30 * 24h;
 constexpr size_t kMaxProblemsKept = 20;
+constexpr size_t kMarksAtOnce = 3;
 
 class NodeCollector : public Collector {
  public:
@@ -50,9 +51,16 @@ class NodeCollector : public Collector {
     server.handle<CollectorStatusRequest>(kViewersAndUp, [this](const Identity&, CollectorStatusRequest) {
       return load_collector_status(parts_.kv);
     });
-    server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<EncodedMarks> {
+    server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<Marked> {
       const auto room = co_await marking_.acquire();
       co_return co_await answer_mark(parts_.bucket, std::move(request));
+    });
+    server.handle<TraceRequest>({Role::kNode}, [this](Identity, TraceRequest request) -> Task<Marked> {
+      const auto room = co_await marking_.acquire(kMarksAtOnce);
+      co_return co_await answer_trace(parts_.bucket, parts_.options.read_memory, std::move(request));
+    });
+    server.handle<SalvageRequest>({Role::kNode}, [this](const Identity&, SalvageRequest request) {
+      return parts_.journal.salvage(request.group, request.from, std::min(request.max_bytes, 16 * kMiB));
     });
     tasks_.spawn(repeat("dropping stale pins", kPinLifetime / 5, [this] { return pins_.reap(); }));
     if (parts_.options.automatic)
@@ -147,8 +155,14 @@ class NodeCollector : public Collector {
       met_damage = error.code() == ErrorCode::kDamaged;
     }
     co_await save(std::move(status));
-    if (met_damage || !suspects.empty())
-      co_await check_and_heal(parts_, cluster_, {}, false, std::move(suspects), doing);
+    std::set<std::string> groups;
+    if (met_damage || !suspects.empty()) {
+      groups.emplace();
+    } else {
+      groups = co_await load_unhealed_groups(parts_.kv);
+    }
+    for (const std::string& group : groups)
+      co_await check_and_heal(parts_, cluster_, group, false, suspects, doing);
   }
 
   // Verifies the next few packs, so that all get their turn in kScrubCycle. Returns those that are damaged.
@@ -178,7 +192,7 @@ class NodeCollector : public Collector {
   ClusterClient cluster_;
   PinReaper pins_;
   Semaphore collecting_{1};
-  Semaphore marking_{3};
+  Semaphore marking_{kMarksAtOnce};
   Revision last_revision_;
   Instant last_seen_ = now();
   Jobs<CollectReport> collections_;

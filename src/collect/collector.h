@@ -14,6 +14,7 @@ struct CollectOptions {
   bool automatic = true;
   size_t mark_memory = 128 * kMiB;
   size_t read_memory = 192 * kMiB;
+  size_t packs_in_share = 8192;  // Of those whose directories another node is asked to read.
 };
 
 class Collector {
@@ -23,6 +24,7 @@ class Collector {
     Kv& kv;
     Directory& directory;
     LogService& logs;
+    Journal& journal;
     Bucket bucket;
     RpcClient& rpc;
     RpcServer& server;  // Stop it before destroying the collector.

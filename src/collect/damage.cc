@@ -1,5 +1,7 @@
 #include "collect/damage.h"
 
+#include "control/directory.h"
+
 namespace varve {
 namespace {
 
@@ -16,7 +18,22 @@ Task<std::map<PackId, Damage>> load_damage(Kv& kv) {
   co_return all;
 }
 
-Task<> save_damage(Kv& kv, PackId pack, Damage damage) {
+Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
+  std::set<std::string> groups;
+  for (const auto& [object, damage] : co_await load_damage(kv)) {
+    for (const SpoiledPoints& spoiled : damage.spoils) {
+      if (!spoiled.is_unhealed || groups.contains(spoiled.group)) continue;
+      if (co_await kv.get(group_key(spoiled.group))) groups.insert(spoiled.group);
+    }
+  }
+  co_return groups;
+}
+
+Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
+  const auto before = co_await load<std::pair<PackId, Damage>>(kv, key_of(pack));
+  std::ranges::copy_if(
+      before.value.second.spoils, std::back_inserter(damage.spoils),
+      [&](const SpoiledPoints& spoiled) { return std::ranges::count(checked, spoiled.group) == 0; });
   co_await kv.commit({.changes = {{key_of(pack), encode(std::pair(pack, std::move(damage)))}}});
 }
 

@@ -1,5 +1,7 @@
-// The packs that are known to be missing or damaged, in etcd.
+// The packs and timeline objects that are known to be missing or damaged, in etcd.
 #pragma once
+
+#include <set>
 
 #include "collect/messages.h"
 #include "control/kv.h"
@@ -7,7 +9,11 @@
 namespace varve {
 
 Task<std::map<PackId, Damage>> load_damage(Kv& kv);
-Task<> save_damage(Kv& kv, PackId pack, Damage damage);
+// Those that exist, and whose present is still spoiled.
+Task<std::set<std::string>> load_unhealed_groups(Kv& kv);
+
+// It keeps what is known of the groups that were not `checked`.
+Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked);
 Task<> clear_damage(Kv& kv, PackId pack);
 
 }  // namespace varve

@@ -50,6 +50,14 @@ double link_rate(const CollectOptions& options) {
 double upload_allowance(const CollectOptions& options) { return kShareOfUplink * link_rate(options); }
 double download_allowance(const CollectOptions& options) { return kShareOfDownlink * link_rate(options); }
 
+Task<bool> allot_first_version(Kv& kv, PackId pack) {
+  while (true) {
+    auto [allotted, revision] = co_await load<Allotted>(kv, std::string(kAllottedKey));
+    if (allotted.size() >= kMaxAllotted || !allotted.emplace(pack, 1).second) co_return false;
+    if (co_await replace(kv, std::string(kAllottedKey), revision, allotted)) co_return true;
+  }
+}
+
 bool Hollower::is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory) {
   return live_share(marks, pack, directory) <= kWorthHollowing[0];
 }
@@ -65,10 +73,12 @@ Task<bool> Hollower::uplink_is_full() const {
   co_return is_full;
 }
 
-Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open) {
+Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
+                        const ObjectSet& held) {
   std::vector<std::tuple<double, PackId, uint64_t>> candidates;
-  co_await for_each_object(needed.packs(), kPacksAtOnce, [&](PackId pack) -> Task<> {
-    if (needed.cells(pack) == nullptr) co_return;
+  ObjectSet packs = needed.partly_needed_packs();
+  packs -= held;
+  co_await for_each_object(packs, 8 * kPacksAtOnce, [&](PackId pack) -> Task<> {
     if (std::ranges::any_of(open, [&](const OpenObjects& node) { return node.contains(pack); })) co_return;
     try {
       const auto tail = co_await frames.tail(pack);

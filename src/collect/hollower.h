@@ -11,6 +11,9 @@ namespace varve {
 double upload_allowance(const CollectOptions& options);
 double download_allowance(const CollectOptions& options);
 
+// Takes version 1 of a pack that was never hollowed, unless it has been taken.
+Task<bool> allot_first_version(Kv& kv, PackId pack);
+
 class Hollower {
  public:
   // `saved_up` is as in Collection::Settings.
@@ -22,7 +25,8 @@ class Hollower {
   static bool is_sparse(const Marks& marks, PackId pack, const PackDirectory& directory);
 
   // The deadest first, and as many as its allowance permits.
-  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open);
+  Task<> choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
+                const ObjectSet& held);
   ObjectSet chosen() const;
 
   // Leaves their notes, and allots their new versions. `doomed` packs will need no more of those.

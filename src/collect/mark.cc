@@ -6,23 +6,25 @@
 
 namespace varve {
 
-Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks) {
+Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks,
+                     TimelineVisitor visitor) {
   ObjectSet objects;
-  Semaphore marking{1};
-  co_await walk_timeline(bucket, std::move(timeline),
-                         {.object = [&](ObjectId id) { objects.add(id); },
-                          .pieces = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
-                            const auto alone = co_await marking.acquire();
-                            co_await offload(Pool::kCompute, [&] { marks.add(pieces); });
-                          }},
-                         after);
+  visitor.object = [&](ObjectId id) { objects.add(id); };
+  visitor.pieces = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+    co_await offload(Pool::kCompute, [&] { marks.add(std::exchange(pieces, {})); });
+  };
+  co_await walk_timeline(bucket, std::move(timeline), std::move(visitor), after);
   marks.add_objects(objects);
 }
 
-Task<EncodedMarks> answer_mark(Bucket bucket, MarkRequest request) {
-  Marks marks(kMaxMessageSize / 3, request.seed);
-  co_await mark_timeline(bucket, std::move(request.timeline), request.after, marks);
-  co_return co_await offload(Pool::kCompute, [&] { return marks.encode(); });
+Task<Marked> answer_mark(Bucket bucket, MarkRequest request) {
+  Marks marks(kMarksInReply, request.seed);
+  Marked marked;
+  co_await mark_timeline(bucket, std::move(request.timeline), request.after, marks,
+                         {.reads_all = request.reads_all,
+                          .lost = [&](Loss loss) { marked.lost.emplace(loss.object, loss.what); }});
+  marked.marks = co_await offload(Pool::kCompute, [&] { return marks.encode(); });
+  co_return marked;
 }
 
 Task<> for_each_object(const ObjectSet& ids, size_t limit, std::function<Task<>(PackId)> visit) {

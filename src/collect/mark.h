@@ -7,10 +7,12 @@
 
 namespace varve {
 
-// As walk_timeline(). Throws kDamaged if it cannot see all of it.
-Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks);
+constexpr size_t kMarksInReply = kMaxMessageSize / 3;
 
-Task<EncodedMarks> answer_mark(Bucket bucket, MarkRequest request);
+// As walk_timeline(), with the `reads_all` and `lost` of `visitor`.
+Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks, TimelineVisitor visitor);
+
+Task<Marked> answer_mark(Bucket bucket, MarkRequest request);
 
 // Calls `visit` with every id, `limit` at a time.
 Task<> for_each_object(const ObjectSet& ids, size_t limit, std::function<Task<>(PackId)> visit);

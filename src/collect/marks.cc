@@ -11,6 +11,17 @@ const Cells* Marks::cells(PackId pack) const {
   return found == cells_.end() ? nullptr : &found->second;
 }
 
+ObjectSet Marks::partly_needed_packs() const {
+  ObjectSet packs;
+  for (const auto& [pack, cells] : cells_) packs.add(pack);
+  return packs;
+}
+
+void Marks::add_whole(const ObjectSet& packs) {
+  packs_ += packs;
+  std::erase_if(cells_, [&](const auto& entry) { return packs.contains(entry.first); });
+}
+
 void Marks::add(std::span<const Piece> pieces) {
   std::map<PackId, Cells> by_pack;
   for (size_t i = 0; i < pieces.size();) {
@@ -37,16 +48,14 @@ void Marks::add(const Marks& other) {
 
 void Marks::add(const EncodedMarks& encoded) {
   Marks other = fresh();
-  for (const auto& [writer, serials] : encoded.objects) other.objects_.add_encoded(writer, serials);
-  for (const auto& [writer, serials] : encoded.packs) other.packs_.add_encoded(writer, serials);
+  other.objects_ = ObjectSet(encoded.objects);
+  other.packs_ = ObjectSet(encoded.packs);
   for (const auto& [pack, cells] : encoded.cells) other.cells_.emplace(pack, decode_bitmap(cells));
   add(other);
 }
 
 EncodedMarks Marks::encode() const {
-  EncodedMarks encoded;
-  for (const uint64_t writer : objects_.writers()) encoded.objects[writer] = objects_.encode_writer(writer);
-  for (const uint64_t writer : packs_.writers()) encoded.packs[writer] = packs_.encode_writer(writer);
+  EncodedMarks encoded{objects_.encode(), packs_.encode()};
   for (const auto& [pack, cells] : cells_) encoded.cells[pack] = encode_bitmap(cells.bitmap());
   return encoded;
 }

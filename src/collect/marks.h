@@ -13,8 +13,8 @@
 namespace varve {
 
 struct EncodedMarks {
-  std::map<uint64_t, Bytes> objects;  // By writer.
-  std::map<uint64_t, Bytes> packs;
+  ObjectSet::Encoded objects;
+  ObjectSet::Encoded packs;
   std::map<PackId, Bytes> cells;
 };
 
@@ -25,6 +25,9 @@ class Marks {
   // Another with the same limits.
   Marks fresh() const { return {memory_, seed_}; }
 
+  uint64_t seed() const { return seed_; }
+
+  void add_whole(const ObjectSet& packs);
   void add_objects(const ObjectSet& ids) { objects_ += ids; }
   void add(std::span<const Piece> pieces);
   void add(PackId pack, const Cells& cells);
@@ -34,6 +37,7 @@ class Marks {
 
   const ObjectSet& objects() const { return objects_; }
   const ObjectSet& packs() const { return packs_; }
+  ObjectSet partly_needed_packs() const;
   bool contains(PackId id) const { return packs_.contains(id) || objects_.contains(id); }
 
   // Null if the pack is wholly needed. Valid until the next change.

@@ -2,8 +2,9 @@
 #pragma once
 
 #include "collect/marks.h"
+#include "format/record.h"
 #include "net/rpc.h"
-#include "timeline/timeline.h"
+#include "timeline/walk.h"
 
 namespace varve {
 
@@ -27,12 +28,15 @@ struct SpoiledPoints {
   Timestamp from;                    // No earlier point needs the damaged part.
   std::vector<std::string> volumes;  // Those whose newest point needs it too.
   std::string healing;               // What was done about those.
+  std::optional<Timestamp> until;    // No later point needs it. Known only for a timeline's objects.
+  bool is_unhealed = false;
 };
 
 struct Damage {
   std::string key;  // In the bucket.
   std::string what;
   std::vector<SpoiledPoints> spoils;
+  std::string cure;  // Set if it has been stored again, and so spoils nothing.
 };
 
 struct CheckReport {
@@ -102,13 +106,41 @@ struct CollectorStatusRequest {
   using Reply = CollectorStatus;
 };
 
-// Between nodes, to share the work: mark_timeline().
+// The rest pass between nodes.
+
+struct Marked {
+  EncodedMarks marks;
+  std::map<PackId, std::string> lost;  // Each with the reason.
+  uint64_t opened_bytes = 0;
+};
+
+// To share the work: mark_timeline().
 struct MarkRequest {
   static constexpr std::string_view kMethod = "collect.mark";
-  using Reply = EncodedMarks;
+  using Reply = Marked;
   Timeline timeline;
   Position after;
   uint64_t seed = 0;
+  bool reads_all = false;  // As TimelineVisitor's.
+};
+
+// To share the work: marks the bases of packs that are wholly needed.
+struct TraceRequest {
+  static constexpr std::string_view kMethod = "collect.trace";
+  using Reply = Marked;
+  ObjectSet::Encoded packs;
+  ObjectSet::Encoded dense;  // Bases for which no frame is worth fetching.
+  uint64_t max_opened_bytes = 0;
+  uint64_t seed = 0;
+};
+
+// Journal::salvage().
+struct SalvageRequest {
+  static constexpr std::string_view kMethod = "collect.salvage";
+  using Reply = std::vector<Record>;
+  GroupId group;
+  Position from;
+  uint64_t max_bytes = 0;
 };
 
 }  // namespace varve

@@ -36,7 +36,7 @@ Task<> Stocktake::list(const Marks& needed) {
        size > kObjectsInListing && digits < 2; size /= 16)
     ++digits;
   const size_t parts = size_t{1} << 4 * digits;
-  co_await parallel_for(2 * parts, 2, [&](size_t part) {
+  co_await parallel_for(2 * parts, digits == 2 ? 16 : 2, [&](size_t part) {
     const std::string_view folder = part < parts ? kPackPrefix : kTimelinesFolder;
     return list_prefix(
         digits == 0 ? std::string(folder) : fmt::format("{}{:0{}x}", folder, part % parts, digits), needed);

@@ -1,7 +1,7 @@
 // The second half of marking: from the bytes that timelines name, to the bytes that those are copies of.
 #pragma once
 
-#include "collect/marks.h"
+#include "collect/messages.h"
 #include "pack/frame_source.h"
 
 namespace varve {
@@ -12,12 +12,22 @@ struct Trace {
   uint64_t opened_bytes = 0;                 // Of the frames that were fetched.
 };
 
-// Whether it is worth fetching a frame to learn exactly which bytes it needs of a base in this pack.
-// Otherwise all of that base frame counts as needed.
-using WantsExact = std::function<Task<bool>(PackId base)>;
+struct TraceOptions {
+  // Whether it is worth fetching a frame to learn exactly which bytes it needs of a base in this pack.
+  // Otherwise all of that base frame counts as needed.
+  std::function<Task<bool>(PackId base)> wants_exact;
+  uint64_t max_opened_bytes = 0;  // It stops fetching frames after this.
 
-// Stops fetching frames after `max_opened_bytes`.
-Task<Trace> trace_bases(FrameSource& frames, Marks named, WantsExact wants_exact, uint64_t max_opened_bytes);
+  // If set, it has other nodes do answer_trace() for the wholly needed packs, which are nearly all of a large
+  // store's. `helper` counts from 0, and has one request at a time.
+  std::function<Task<Marked>(TraceRequest, size_t helper)> ask;
+  size_t helpers = 1;
+  size_t packs_in_share = 0;
+};
+
+Task<Trace> trace_bases(Bucket bucket, FrameSource& frames, Marks named, TraceOptions options);
+
+Task<Marked> answer_trace(Bucket bucket, size_t memory, TraceRequest request);
 
 // `wanted`, and all that it copies from inside the frame. `by_base`, if given, gets what they copy from
 // others.

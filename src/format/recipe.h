@@ -20,6 +20,9 @@ struct Piece {
   bool is_zeros() const { return pack == PackId{}; }
 };
 
+// No such pack is ever stored. Its pieces stand for bytes whose place was lost with a timeline object.
+constexpr PackId kLostPack{2, 0};
+
 inline uint32_t piece_checksum(ByteView content) { return static_cast<uint32_t>(checksum(content)); }
 
 // The pieces, end to end, are the write.

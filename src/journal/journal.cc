@@ -65,6 +65,22 @@ class DiskJournal : public Journal {
     co_return records;
   }
 
+  Task<std::vector<Record>> salvage(GroupId group, Position from, size_t max_bytes) override {
+    Pin holder;
+    Stretch best;
+    for (const auto& used : used_) {
+      const Pin segment = used.lock();
+      if (!segment) continue;
+      for (Stretch stretch : segment->stretches()) {
+        if (stretch.stream.group != group || stretch.last < from) continue;
+        stretch.first = std::max(stretch.first, from);
+        if (!holder || stretch.first <= best.first) std::tie(holder, best) = std::tie(segment, stretch);
+      }
+    }
+    if (!holder) co_return std::vector<Record>{};
+    co_return co_await holder->read(best.stream, best.first, best.last, max_bytes);
+  }
+
   void trim(StreamId stream, Position through) override {
     map_.trim(stream, through);
     if (entries_synced_ < entries_queued_) late_trims_.push_back({stream, through, entries_queued_});
@@ -163,7 +179,11 @@ class DiskJournal : public Journal {
   Task<> make_room(uint64_t needed) {
     while (!writing_.empty()) co_await work_.wait();
     if (head_ && room() <= pool_.segment_size() / kWastedPart) seal_head();
-    if (!head_) head_ = co_await pool_.take_empty();
+    if (!head_) {
+      head_ = co_await pool_.take_empty();
+      std::erase_if(used_, [](const auto& segment) { return segment.expired(); });
+      used_.push_back(head_);
+    }
     if (room() < needed) co_await pool_.extend(*head_, head_end_ + needed);
   }
 
@@ -239,6 +259,7 @@ class DiskJournal : public Journal {
   SegmentPool pool_;
   StreamMap map_;
 
+  std::vector<std::weak_ptr<Segment>> used_;  // Since the start, oldest first.
   Pin head_;
   uint64_t head_end_ = 0;
   SyncMark synced_;

@@ -53,6 +53,10 @@ class Journal {
   // `max_bytes`, the end or a hole. Throws kNotFound, or kDamaged, if it cannot give the first.
   virtual Task<std::vector<Record>> read(StreamId stream, Position from, size_t max_bytes) = 0;
 
+  // For healing: the group's first records at or after `from`, of any epoch, that a segment in use still has,
+  // also if they are trimmed or were never committed. In order, and up to about `max_bytes`.
+  virtual Task<std::vector<Record>> salvage(GroupId group, Position from, size_t max_bytes) = 0;
+
   // Only what is synced.
   virtual const std::map<StreamId, StreamExtent>& streams() const = 0;
 

@@ -51,8 +51,8 @@ class WiredNode : public Node {
         orders_(*logs_, server_),
         schedule_(*logs_, cluster_),
         refresher_(*logs_, *shipper_, cluster_, parts.bucket, parts.refresh),
-        collector_(
-            Collector::start({name_, kv_, *directory_, *logs_, parts.bucket, rpc_, server_, parts.collect})),
+        collector_(Collector::start(
+            {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, rpc_, server_, parts.collect})),
 
         credentials_(kv_, server_),
         audit_(name_, kv_, server_),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "base/ids.h"
+#include "format/recipe.h"
 
 namespace varve {
 
@@ -9,7 +9,10 @@ namespace varve {
 class PackError : public Error {
  public:
   PackError(PackId pack, std::string_view what)
-      : Error(ErrorCode::kDamaged, "pack {}: {}", pack, what), pack_(pack) {}
+      : Error(ErrorCode::kDamaged, "{}",
+              pack == kLostPack ? "some ranges were lost with a timeline object"
+                                : fmt::format("pack {}: {}", pack, what)),
+        pack_(pack) {}
 
   PackId pack() const { return pack_; }
 

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::string_view kMagic = "VPK1";
 constexpr size_t kTrailerSize = 4 + kMagic.size();
-constexpr size_t kUsualTail = 32 * kKiB;
 constexpr size_t kMaxDirectorySize = 256 * kMiB;
 
 using Hooks = std::vector<std::vector<uint64_t>>;
@@ -56,14 +55,14 @@ PackTail open_tail(const Key& key, PackId pack, Bytes tail) {
 }
 
 // The tail of version 0, or else of the highest. One can replace another while they are asked for.
-Task<std::pair<uint32_t, Bytes>> find_tail(Bucket bucket, PackId pack, Urgency urgency) {
-  if (const auto tail = co_await bucket.store.get_tail(pack_key(pack), kUsualTail, urgency))
+Task<std::pair<uint32_t, Bytes>> find_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length) {
+  if (const auto tail = co_await bucket.store.get_tail(pack_key(pack), length, urgency))
     co_return std::pair(0, *tail);
   std::optional<std::pair<uint32_t, Bytes>> found;
   for (int round = 0; round < 2 && !found; ++round) {
     co_await parallel_for(kMaxPackVersion, kMaxPackVersion, [&](size_t index) -> Task<> {
       const auto version = static_cast<uint32_t>(index + 1);
-      const auto tail = co_await bucket.store.get_tail(pack_key(pack, version), kUsualTail, urgency);
+      const auto tail = co_await bucket.store.get_tail(pack_key(pack, version), length, urgency);
       if (tail && (!found || found->first < version)) found.emplace(version, *tail);
     });
   }
@@ -126,9 +125,9 @@ std::optional<Bytes> PackTail::find(Range range) const {
   return bytes.slice(range.offset - start, range.length);
 }
 
-Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency) {
+Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length) {
   while (true) {
-    auto [version, bytes] = co_await find_tail(bucket, pack, urgency);
+    auto [version, bytes] = co_await find_tail(bucket, pack, urgency, length);
     if (const size_t needed = directory_size(pack, bytes) + kTrailerSize; needed > bytes.size()) {
       const auto longer = co_await bucket.store.get_tail(pack_key(pack, version), needed, urgency);
       if (!longer) continue;
@@ -156,8 +155,8 @@ Task<Hooks> fetch_hooks(Bucket bucket, PackId pack, Urgency urgency) {
 Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
   std::optional<Bytes> object = co_await bucket.store.get(pack_key(pack), urgency);
   while (!object)
-    object =
-        co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency)).first), urgency);
+    object = co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency, 1)).first),
+                                       urgency);
   const PackTail whole = open_tail(bucket.key, pack, *std::move(object));
   const PackDirectory& directory = whole.directory;
   if (whole.bytes.size() != directory.stored_size)

@@ -48,7 +48,9 @@ struct PackTail {
   std::optional<Bytes> find(Range range) const;
 };
 
-Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency);
+// It asks for `length` bytes, and for more if the directory is longer.
+constexpr size_t kUsualTail = 32 * kKiB;
+Task<PackTail> fetch_tail(Bucket bucket, PackId pack, Urgency urgency, size_t length = kUsualTail);
 Task<Bytes> fetch_range(Bucket bucket, PackId pack, Range range, Urgency urgency, uint32_t version = 0);
 
 // Those of each frame.

@@ -220,13 +220,19 @@ Task<> GroupShipper::after_publishing() {
 }
 
 Task<Timeline> GroupShipper::thin(bool dry_run) {
+  Timeline left;
+  co_await between_commits([&]() -> Task<> { left = co_await thin_now(dry_run); });
+  co_return left;
+}
+
+Task<> GroupShipper::between_commits(std::function<Task<>()> edit) {
   co_await wait_for_claim();
   const auto alone = co_await committing_.acquire();
   require_leadership();
   if (!claimed_)
     throw Error(ErrorCode::kUnavailable, "{} is not shipping yet: {}", log_->group().name, trouble());
   try {
-    co_return co_await thin_now(dry_run);
+    co_await edit();
   } catch (const Error&) {
     claimed_ = false;
     throw;

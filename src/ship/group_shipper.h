@@ -53,6 +53,7 @@ class GroupShipper {
   Task<ShipStatus> status();
   Task<Timestamp> wait_shipped(std::optional<Timestamp> until, Duration patience);
   Task<Timeline> thin(bool dry_run);
+  Task<Mended> mend();
 
   std::set<ObjectId> open_objects() const { return timeline_.drawn(); }
   uint64_t backlog_bytes() const;
@@ -69,7 +70,9 @@ class GroupShipper {
   bool is_commit_due() const;
   Task<> commit_windows(size_t count);
   Task<> after_publishing();
+  Task<> between_commits(std::function<Task<>()> edit);
   Task<Timeline> thin_now(bool dry_run);
+  Task<Mended> mend_now();
   Duration idle_period() const;
   std::optional<Duration> lag() const;
   std::string trouble() const;

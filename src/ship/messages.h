@@ -104,6 +104,20 @@ struct ThinRequest {
   bool dry_run = false;
 };
 
+using RangesByVolume = std::map<std::string, std::vector<Range>>;
+
+struct Mended {
+  Timestamp shipped;
+  RangesByVolume unknown;  // Copy these to history again, and ask again once that is shipped.
+};
+
+// Frees the group's present from timeline objects that are lost, as timeline/mend.h says.
+struct MendRequest {
+  static constexpr std::string_view kMethod = "ship.mend";
+  using Reply = Mended;
+  GroupId group;
+};
+
 // What a node may yet commit, so that a collector does not take it for an orphan.
 struct OpenObjects {
   PackId first;               // This one, and all later ones of its writer,

@@ -151,6 +151,9 @@ class NodeShipper : public Shipper {
         co_return Thinned{.trouble = error.what()};
       }
     });
+    server.handle<MendRequest>({Role::kNode}, [this](Identity, MendRequest request) -> Task<Mended> {
+      co_return co_await find(request.group)->mend();
+    });
     server.handle<OpenObjectsRequest>({Role::kNode},
                                       [this](Identity, OpenObjectsRequest) -> Task<OpenObjects> {
                                         OpenObjects open{.first = uploader_.first_open()};

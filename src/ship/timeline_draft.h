@@ -14,12 +14,13 @@ class TimelineDraft {
 
   // The last result has been committed or dropped. Returns the writer, for one call.
   TimelineWriter& begin() {
-    if (!writer_)
-      writer_.emplace(bucket_, [this] { return drawn_.emplace_back(uploader_.next_id()); }, chores_);
+    if (!writer_) writer_.emplace(bucket_, [this] { return draw(); }, chores_);
     const std::optional<ObjectId> pending = writer_->first_pending();
     drawn_.erase(drawn_.begin(), std::ranges::find(drawn_, pending.value_or(ObjectId{})));
     return *writer_;
   }
+
+  ObjectId draw() { return drawn_.emplace_back(uploader_.next_id()); }
 
   // Every new object that the result of that call, or of a later one, may name.
   std::set<ObjectId> drawn() const { return {drawn_.begin(), drawn_.end()}; }

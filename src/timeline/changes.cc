@@ -84,6 +84,12 @@ void count_activity(const Change& write, Activity& activity) {
     (write.is_copy ? activity.copied_random_bytes : activity.random_bytes) += write.length;
 }
 
+void count_activity(const Changes& changes, std::map<VolumeId, Activity>& by_volume) {
+  for (const Change& change : changes.list) {
+    if (change.kind == Change::Kind::kWrite) count_activity(change, by_volume[change.volume]);
+  }
+}
+
 void Replay::apply(const Changes& changes, const Mark& until, const Mark& after) {
   std::span<const Piece> pieces = changes.pieces;
   auto name = changes.names.begin();

@@ -44,6 +44,7 @@ struct Changes {
 bool looks_random(const Record& write);
 
 void count_activity(const Change& write, Activity& activity);
+void count_activity(const Changes& changes, std::map<VolumeId, Activity>& by_volume);
 
 // The effect of successive changes on a group.
 class Replay {

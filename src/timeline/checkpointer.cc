@@ -133,9 +133,7 @@ Task<> Checkpointer::close(Closing& job) {
   OpenView replayed{.replay = Replay(span.base)};
   co_await for_each_segment(bucket_, span.segments, [&](const Changes& changes) {
     replayed.replay.apply(changes, span.end);
-    for (const Change& change : changes.list) {
-      if (change.kind == Change::Kind::kWrite) count_activity(change, span.activity[change.volume]);
-    }
+    count_activity(changes, span.activity);
   });
   const View view = co_await replayed.finish();
   job.volumes = view.volumes;

@@ -11,6 +11,15 @@ namespace {
 constexpr uint64_t kSpansInPage = 512;
 constexpr size_t kPagesInFlight = 8;
 
+Task<std::optional<std::vector<Span>>> read_unless_lost(Bucket bucket, ObjectId page) {
+  try {
+    co_return co_await get_value<std::vector<Span>>(bucket, page);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  co_return std::nullopt;
+}
+
 // Returns whether anything went.
 bool thin_spans(std::vector<Span>& spans, const Retention& keep) {
   bool changed = false;
@@ -59,8 +68,12 @@ Task<> merge_pages(Bucket bucket, const std::function<ObjectId()>& next_id, std:
     if (!run) co_return;
     std::vector<std::vector<Span>> parts(run->count);
     co_await parallel_for(run->count, 2 * kPagesInFlight, [&](size_t i) -> Task<> {
-      parts[i] = co_await get_value<std::vector<Span>>(bucket, pages[run->first + i].id);
+      PageRef& page = pages[run->first + i];
+      auto spans = co_await read_unless_lost(bucket, page.id);
+      if (spans) parts[i] = *std::move(spans);
+      if (!spans) page.spans = kSpansInPage;  // So that it is never chosen again.
     });
+    if (std::ranges::any_of(parts, &std::vector<Span>::empty)) continue;
     std::vector<Span> spans;
     for (auto& part : parts) std::ranges::move(part, std::back_inserter(spans));
     const PageRef merged = co_await put_page(bucket, next_id(), spans);
@@ -71,13 +84,21 @@ Task<> merge_pages(Bucket bucket, const std::function<ObjectId()>& next_id, std:
 }
 
 Task<> thin_pages(Bucket bucket, const std::function<ObjectId()>& next_id, const Retention& keep,
-                  std::vector<PageRef>& pages) {
+                  Timeline& timeline) {
+  std::vector<PageRef>& pages = timeline.pages;
+  std::vector<Span> reaches(pages.size());
+  for (size_t i = 0; i < pages.size(); ++i) {
+    reaches[i].base.mark = pages[i].first;
+    reaches[i].end = i + 1 < pages.size() ? pages[i + 1].first : timeline.open.base.mark;
+  }
   co_await parallel_for(pages.size(), kPagesInFlight, [&](size_t i) -> Task<> {
     if (pages[i].first.time >= keep.all_since) co_return;
-    auto spans = co_await get_value<std::vector<Span>>(bucket, pages[i].id);
-    if (!thin_spans(spans, keep)) co_return;
+    auto spans = co_await read_unless_lost(bucket, pages[i].id);
+    if (!spans && reaches[i].end.time <= keep.all_since && points_in(reaches[i], keep).empty())
+      pages[i].spans = 0;
+    if (!spans || !thin_spans(*spans, keep)) co_return;
     pages[i].spans = 0;
-    if (!spans.empty()) pages[i] = co_await put_page(bucket, next_id(), spans);
+    if (!spans->empty()) pages[i] = co_await put_page(bucket, next_id(), *spans);
   });
   std::erase_if(pages, [](const PageRef& page) { return page.spans == 0; });
 }

@@ -19,11 +19,12 @@ std::optional<Neighbours> find_run_to_merge(std::span<const uint64_t> sizes, uin
 
 Task<PageRef> put_page(Bucket bucket, ObjectId id, const std::vector<Span>& spans);
 
+// It leaves out those that are lost: damage to old history must not stop new history.
 Task<> merge_pages(Bucket bucket, const std::function<ObjectId()>& next_id, std::vector<PageRef>& pages);
 
-// Drops the spans and the segments that no moment of `keep` reads.
+// Drops the spans and the segments that no moment of `keep` reads. A lost page stays while it may hold one.
 Task<> thin_pages(Bucket bucket, const std::function<ObjectId()>& next_id, const Retention& keep,
-                  std::vector<PageRef>& pages);
+                  Timeline& timeline);
 
 // Those of `keep.points` that the span holds.
 std::span<const Timestamp> points_in(const Span& span, const Retention& keep);

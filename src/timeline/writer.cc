@@ -1,7 +1,5 @@
 #include "timeline/writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "timeline/checkpointer.h"
@@ -24,16 +22,6 @@ class TimelineWriter::Work {
  public:
   Work(Bucket into, const std::function<ObjectId()>& ids, TimelineChores& chores)
       : bucket(into), next_id(ids), checkpointer(into, ids, chores) {}
-
-  // Damage to old history must not stop new history.
-  Task<> tidy_pages(std::vector<PageRef>& pages) const {
-    try {
-      co_await merge_pages(bucket, next_id, pages);
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDamaged) throw;
-      spdlog::error("a timeline's pages cannot be merged: {}", error.what());
-    }
-  }
 
   Bucket bucket;
   std::function<ObjectId()> next_id;
@@ -64,7 +52,7 @@ Task<Timeline> TimelineWriter::extend(Timeline timeline, const GroupState& befor
     timeline.open.segments.push_back(co_await put_segment(work_->bucket, work_->next_id(), changes));
   const size_t pages = timeline.pages.size();
   co_await work_->checkpointer.advance(timeline);
-  if (timeline.pages.size() != pages) co_await work_->tidy_pages(timeline.pages);
+  if (timeline.pages.size() != pages) co_await merge_pages(work_->bucket, work_->next_id, timeline.pages);
   co_return timeline;
 }
 
@@ -86,8 +74,8 @@ Task<Timeline> TimelineWriter::thin(Timeline timeline, Retention keep) {
     timeline.points = work_->next_id();
     co_await put_value(work_->bucket, *timeline.points, keep.points);
   }
-  co_await thin_pages(work_->bucket, work_->next_id, keep, timeline.pages);
-  co_await work_->tidy_pages(timeline.pages);
+  co_await thin_pages(work_->bucket, work_->next_id, keep, timeline);
+  co_await merge_pages(work_->bucket, work_->next_id, timeline.pages);
   co_return timeline;
 }
 

@@ -98,6 +98,8 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     host = lab.protect("g/v", size=4 * MiB)
     overwrite(lab, host, "g", "8MiB", seed=7)
     spoiled = lab.bookmark("g", "spoiled")
+    lab.kill(*lab.names("node"))  # a node that restarts lets go of the writes that it has shipped
+    lab.lab("up")
     pack = objects(lab, "packs")[0]
     flip_a_bit(pack)
 
@@ -112,26 +114,61 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     lab.assert_exact(healed, from_store=True)
 
 
-def test_a_missing_object_fails_the_check_and_stops_the_collection(make_lab):
+@pytest.mark.parametrize("harm", [Path.unlink, flip_a_bit])
+def test_a_pack_whose_writes_the_journals_still_have_is_stored_again(make_lab, harm):
+    lab = make_lab(**FAST_STORE)
+    for group in "gh":
+        lab.create_group(group)
+    host = lab.protect("g/v", "h/v", size=4 * MiB)
+    points = []
+    for _ in range(2):
+        lab.load(host, bytes="6MiB").wait()
+        points += [lab.bookmark(group, f"b{len(points)}") for group in "gh"]
+        for group in "gh":
+            lab.wait(group, "shipped")
+    host.kill()
+    packs = objects(lab, "packs")
+    for pack in packs:
+        harm(pack)
+
+    damage = lab.json("check", "--read-data", expect=6)["damage"]
+    assert [each["stored_again"] for each in damage] == [True] * len(packs)
+    lab.varve("gc")
+    lab.varve("check", "--read-data")
+    for point in points:
+        lab.assert_exact(point, from_store=True)
+
+
+def test_a_lost_timeline_object_is_named_and_healed_and_can_be_put_back(make_lab):
     lab = make_lab(**FAST_STORE)
     lab.create_group("g")
-    host = lab.protect("g/v")
+    host = lab.protect("g/v", size=8 * MiB)
+    early = lab.bookmark("g", "early")
+    overwrite(lab, host, "g", "4KiB")
     overwrite(lab, host, "g", "4MiB")
-    point = lab.bookmark("g", "b")
-    for folder in ("timelines", "packs"):
-        victim = objects(lab, folder)[0]
-        content = victim.read_bytes()
-        victim.unlink()
-        before = pack_bytes(lab)
-        assert "nothing was collected" in lab.varve("gc", expect=6).stderr
-        assert pack_bytes(lab) == before
-        assert "missing" in lab.varve("check", expect=6).stdout
-        assert "missing" in lab.varve("check", "--from-store", lab.kit, expect=6).stdout
-        victim.write_bytes(content)
-        lab.varve("check")
-    lab.varve("gc")
+    spoiled = lab.bookmark("g", "spoiled")
     lab.wait("g", "shipped")
-    lab.assert_exact(point, from_store=True)
+    victim = objects(lab, "timelines")[0]
+    content = victim.read_bytes()
+    victim.unlink()
+    assert "nothing was collected" in lab.varve("gc", expect=6).stderr
+    assert "missing" in lab.varve("check", "--from-store", lab.kit, expect=6).stdout
+
+    (damage,) = lab.json("check", expect=6)["damage"]
+    (spoils,) = damage["spoils"]
+    assert damage["key"].removeprefix("timelines/") in victim.name and spoils["from"] < spoils["to"]
+    overwrite(lab, host, "g", "1MiB")
+    healed = lab.bookmark("g", "healed")
+    lab.wait("g", "shipped")
+    lab.varve("gc")
+    for point in (early, healed):
+        lab.assert_exact(point, from_store=True)
+    lab.try_restore(spoiled, lab.fresh_path("to"), True, expect=6)
+
+    victim.write_bytes(content)
+    lab.varve("check", "--read-data")
+    assert lab.json("gc")["problems"] == []
+    lab.assert_exact(spoiled, from_store=True)
     lab.varve("check", "nobody", expect=1)
 
 

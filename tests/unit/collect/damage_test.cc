@@ -1,9 +1,150 @@
 // Each kind of object in the bucket, damaged or lost under a running cluster.
 #include "catalogue/layout.h"
+#include "collect/hold.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
 namespace {
+
+const GroupPolicy kShort{.keep_all = 2s, .keep = {}};
+
+// Runs `work`, and returns the objects that it added under `prefix`.
+Task<std::map<std::string, Bytes>> added_by(Task<KnownPoint> work, sim::SimStore& store, std::string prefix) {
+  const auto before = store.objects();
+  co_await work;
+  auto added = store.objects();
+  std::erase_if(added, [&](const auto& object) {
+    return !object.first.starts_with(prefix) || before.contains(object.first);
+  });
+  co_return added;
+}
+
+// Its pack holds little but copies from the pack before.
+Task<KnownPoint> write_delta(Site& site) {
+  std::string image = (co_await site.point("g")).image;
+  for (size_t at = 0; at < image.size(); at += 512) image[at] ^= 1;
+  co_await site.write("g", 0, image);
+  co_return co_await site.ship("g");
+}
+
+TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrAWeekHasPassed) {
+  for (const std::string_view ending : {"put back", "overwritten", "given up"}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(ending);
+      co_await site.create("g", kShort);
+      const std::string base = (co_await added_by(site.fill("g", 1), store, "packs/")).begin()->first;
+      auto lost = co_await added_by(write_delta(site), store, "packs/");
+      co_await site.forget_released_records();
+      for (const auto& [key, content] : lost) store.objects().erase(key);
+      EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kDamaged);
+      EXPECT_FALSE((co_await site.check()).damage.empty());
+      EXPECT_FALSE((co_await site.collect()).problems.empty());
+
+      co_await site.create("later", kShort);
+      for (uint64_t seed = 2; seed <= 4; ++seed) co_await site.fill("later", seed);
+      co_await sleep_for(3s);
+      EXPECT_GT((co_await site.collect()).deleted_bytes, 2 * kVolumeSize);
+      EXPECT_TRUE(store.objects().contains(base));
+      if (ending == "put back") {
+        store.objects().merge(lost);
+        co_await site.expect_exact(co_await site.ship("g"));
+        EXPECT_TRUE((co_await site.collect()).problems.empty());
+        co_return;
+      }
+      if (ending == "overwritten") co_await site.fill("g", 5);
+      for (Duration age{}; ending == "given up" && age < kHoldLasts; age += 2h) {
+        EXPECT_TRUE(store.objects().contains(base));
+        for (auto& [name, machine] : site.machines)
+          machine.process.shift_wall_clock(age < 2h ? 400 * 24h : 2h);
+        co_await site.collect();
+      }
+      co_await sleep_for(3s);
+      EXPECT_TRUE((co_await site.collect()).problems.empty());
+      EXPECT_FALSE(store.objects().contains(base));
+      co_await site.expect_exact(co_await site.ship("later"));
+    });
+  }
+}
+
+TEST(Damage, APackIsStoredAgainFromTheJournalsAndItsDeltasStillWork) {
+  for (const bool is_missing : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.write("g", 0, noise(100 * kKiB, 1));
+      const std::string key = (co_await added_by(site.ship("g"), store, "packs/")).begin()->first;
+      const KnownPoint first = co_await site.point("g");
+      co_await site.write("g", 200 * kKiB, first.image.substr(0, 90 * kKiB) + "and more");
+      const KnownPoint second = co_await site.ship("g");
+      EXPECT_LT(bytes_under(store, "packs/"), 130 * kKiB) << "it should be a delta";
+      if (is_missing) store.objects().erase(key);
+      if (!is_missing) store.damage(key, 100);
+      EXPECT_FALSE((co_await site.check()).damage.at(0).cure.empty());
+      co_await site.collect();
+      for (const KnownPoint& point : {first, second}) co_await site.expect_exact(point);
+      EXPECT_TRUE((co_await site.check()).damage.empty());
+    });
+  }
+}
+
+TEST(Damage, ALostListOfPointsIsMadeAgain) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    KnownPoint pinned = co_await site.fill("g", 1);
+    const CreateBookmarkRequest request{.name = "b", .pinned = true};
+    pinned.time = (co_await site.admin.call_leader("g", request, kPatience)).time;
+    for (uint64_t seed = 2; seed <= 6; ++seed) co_await site.fill("g", seed);
+    co_await sleep_for(3s);
+    co_await site.collect();
+    const Catalogue catalogue = co_await site.admin.call_any(CatalogueRequest{"g"}, kPatience);
+    store.damage(timeline_key(catalogue.timeline.points.value()));
+    EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kDamaged);
+    EXPECT_EQ((co_await site.check()).damage.size(), 1U);
+    EXPECT_TRUE((co_await site.collect()).problems.empty());
+    co_await site.expect_exact(pinned);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
+}
+
+// The rig's volume takes no orders, so it stands for one whose host is down, and its own writes heal it.
+TEST(Damage, ALostSegmentIsHealedUnaskedAndSpoilsNothingOnceItIsBack) {
+  for (const int commits_meanwhile : {0, 14}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.collect_by_itself();
+      co_await site.create("g", {.keep_all = 10min});
+      std::map<std::string, Bytes> lost;
+      const KnownPoint early = co_await site.fill("g", 1);
+      for (Catalogue now; now.timeline.pages.empty() || now.timeline.open.segments.size() != 1;) {
+        co_await site.write("g", 0, "x");
+        co_await site.ship("g");
+        now = co_await site.admin.call_any(CatalogueRequest{"g"}, kPatience);
+        lost = {*store.objects().find(timeline_key(now.timeline.open.segments.back().id))};
+      }
+      const KnownPoint spoiled = co_await site.point("g");
+      for (const auto& [key, content] : lost) store.objects().erase(key);
+      for (int i = 0; i < commits_meanwhile; ++i) {
+        co_await site.write("g", i, "x");
+        co_await site.ship("g");
+      }
+      co_await sleep_for(3min);
+      CollectorStatus status = co_await site.admin.call_any(CollectorStatusRequest{}, kPatience);
+      EXPECT_EQ(status.trouble, "");
+      const Catalogue catalogue = co_await site.admin.call_any(CatalogueRequest{"g"}, kPatience);
+      EXPECT_LT(catalogue.timeline.open.segments.size(), 4U);
+      EXPECT_EQ(co_await failure_of(site.expect_exact(co_await site.ship("g"))), ErrorCode::kDamaged);
+
+      co_await site.write("g", 0, noise(kVolumeSize, 2));
+      co_await sleep_for(3min);
+      co_await site.expect_exact(co_await site.ship("g"));
+      co_await site.expect_exact(early);
+      EXPECT_EQ(co_await failure_of(site.expect_exact(spoiled)), ErrorCode::kDamaged);
+      const SpoiledPoints named = (co_await site.check()).damage.at(0).spoils.at(0);
+      EXPECT_TRUE(named.from <= spoiled.time && spoiled.time < named.until);
+      store.objects().merge(lost);
+      co_await site.expect_exact(spoiled);
+      if (commits_meanwhile == 0) EXPECT_TRUE((co_await site.check()).damage.empty());
+    });
+  }
+}
 
 TEST(Damage, ACheckOrACollectionStoresLostCataloguesAndRostersAgain) {
   for (const bool by_check : {true, false}) {

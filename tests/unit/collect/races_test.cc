@@ -190,38 +190,6 @@ TEST(Check, ABaseThatIsRightlyCollectedMeanwhileIsNoDamage) {
   });
 }
 
-TEST(Collection, KeepsTheBasesOfALostPackWhileAPointNeedsIt) {
-  for (const bool is_put_back : {true, false}) {
-    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-      co_await site.create("g", kShort);
-      std::string image = (co_await site.fill("g", 1)).image;
-      const auto before = store.objects();
-      const std::string base = before.lower_bound("packs/")->first;
-      for (size_t at = 0; at < image.size(); at += 512) image[at] ^= 1;
-      co_await site.write("g", 0, image);
-      co_await site.ship("g");
-      co_await sleep_for(3s);
-      std::map<std::string, Bytes> lost;
-      for (const auto& [key, content] : store.objects()) {
-        if (key.starts_with("packs/") && !before.contains(key)) lost[key] = content;
-      }
-      for (const auto& [key, content] : lost) store.objects().erase(key);
-      EXPECT_FALSE((co_await site.check()).damage.empty());
-      EXPECT_FALSE((co_await site.collect()).problems.empty());
-      EXPECT_TRUE(store.objects().contains(base));
-      if (is_put_back) {
-        store.objects().merge(lost);
-        co_await site.expect_exact(co_await site.ship("g"));
-      } else {
-        co_await site.fill("g", 2);
-        co_await sleep_for(3s);
-        EXPECT_TRUE((co_await site.collect()).problems.empty());
-        EXPECT_FALSE(store.objects().contains(base));
-      }
-    });
-  }
-}
-
 TEST(Collection, TrustsNoListing) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     store.faults().list_delay = 10min;
@@ -344,14 +312,11 @@ TEST(Collection, FailoversDoNotHoldExpiryBack) {
 
 TEST(Collection, TheScrubFindsDamageAndDedupStopsChoosingIt) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    site.collects_by_itself = true;
-    for (auto& [name, machine] : site.machines) {
-      site.kill(name);
-      site.start(name);
-    }
+    co_await site.collect_by_itself();
     co_await site.create("g", {.keep_all = 60s});
     co_await site.fill("g", 1);
     const std::string key = store.objects().lower_bound("packs/")->first;
+    co_await site.forget_released_records();
     store.damage(key, 100);
     co_await sleep_for(2min);
     const CollectorStatus status = co_await site.admin.call_any(CollectorStatusRequest{}, kPatience);

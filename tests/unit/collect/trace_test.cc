@@ -37,14 +37,55 @@ TEST(Trace, FollowsAPackAgainAfterItsCellsWereDroppedForMemory) {
   ample.add(std::vector<Piece>{{top, 0, 4096}, {middle, 0, 4096}});
   world.run([&]() -> Task<> {
     const auto client = store.attach();
-    FrameSource frames({*client, Key{1}}, 8 * kMiB, Urgency::kData);
+    const Bucket bucket{*client, Key{1}};
+    FrameSource frames(bucket, 8 * kMiB, Urgency::kData);
     for (size_t memory = 0; memory < 2 * kKiB; memory += 8) {
       for (uint64_t seed = 0; seed < 8; ++seed) {
         Marks named(memory, seed);
         named.add(ample);
-        EXPECT_TRUE((co_await trace_bases(frames, named, {}, 0)).needed.contains(bottom)) << memory;
+        EXPECT_TRUE((co_await trace_bases(bucket, frames, named, {})).needed.contains(bottom)) << memory;
       }
     }
+  });
+}
+
+TEST(Trace, HelpersFindTheSameBasesInAFractionOfTheTimeAndReadEachDirectoryOnce) {
+  constexpr uint32_t kPacks = 6000;
+  sim::World world(1);
+  sim::SimStore store(world);
+  store.faults().least = store.faults().most = 175ms;
+  ObjectSet upper;
+  for (uint32_t serial = 1; serial <= kPacks; ++serial) {
+    std::vector<PackRange> bases;
+    if (serial > 100) bases = {frame_of({1, serial - 1}, 0), frame_of({1, serial - 100}, 0)};
+    store_pack(store, {1, serial}, {bases});
+    if (serial > 1000) upper.add({1, serial});
+  }
+  store.objects().erase(pack_key({1, 3000}));
+  Marks named(kMiB, 0);
+  named.add_whole(upper);
+  world.run([&]() -> Task<> {
+    const auto client = store.attach();
+    const Bucket bucket{*client, Key{1}};
+    const auto ask = [&](TraceRequest request, size_t) {
+      return answer_trace(bucket, 8 * kMiB, std::move(request));
+    };
+    std::vector<ObjectSet::Encoded> needed;
+    std::vector<Duration> took;
+    for (const auto& options :
+         {TraceOptions{}, TraceOptions{.ask = ask, .helpers = 12, .packs_in_share = 128}}) {
+      FrameSource frames(bucket, 8 * kMiB, Urgency::kData);
+      store.counters() = {};
+      const Instant began = now();
+      const Trace trace = co_await trace_bases(bucket, frames, named, options);
+      took.push_back(now() - began);
+      needed.push_back(trace.needed.packs().encode());
+      EXPECT_EQ(trace.needed.packs().size(), upper.size() + (100 * kMaxDepth));
+      EXPECT_EQ(trace.unreadable.size(), 1U);
+      EXPECT_LT(store.counters().gets, kPacks);
+    }
+    EXPECT_TRUE(needed[0] == needed[1]);
+    EXPECT_LT(3 * took[1], took[0]);
   });
 }
 

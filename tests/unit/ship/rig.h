@@ -70,6 +70,19 @@ class Site {
     machine.process.resume();
   }
 
+  Task<> restart_each() {
+    for (const auto& [name, machine] : machines) {
+      kill(name);
+      start(name);
+      co_await sleep_for(3s);
+    }
+  }
+  Task<> forget_released_records() { return restart_each(); }
+  Task<> collect_by_itself() {
+    collects_by_itself_ = true;
+    return restart_each();
+  }
+
   Task<> create(std::string group, GroupPolicy policy = {}) {
     co_await sleep_for(1s);
     co_await admin.call_any(CreateGroupRequest{{GroupId{runtime().random() | 1}, group, policy}}, kPatience);
@@ -132,7 +145,6 @@ class Site {
 
   Key key;
   Interceptor hook;
-  bool collects_by_itself = false;
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -158,11 +170,12 @@ class Site {
          .journal_size = 16 * kMiB,
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
-         .collect = {.automatic = collects_by_itself, .mark_memory = kMiB, .read_memory = 8 * kMiB}});
+         .collect = {.automatic = collects_by_itself_, .mark_memory = kMiB, .read_memory = 8 * kMiB}});
     co_await node->wait_until_removed();
   }
 
   sim::SimStore& store_;
+  bool collects_by_itself_ = false;
   std::vector<Address> addresses_ = {"n1:1", "n2:1", "n3:1"};
   std::unique_ptr<Network> admin_links_ = network.attach({Role::kAdmin, "admin"});
   std::unique_ptr<Network> host_links_ = network.attach({Role::kHost, "host"});

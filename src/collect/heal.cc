@@ -1,0 +1,92 @@
+#include "collect/heal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+#include "hosts/orders.h"
+#include "ship/messages.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kRangesInOrder = 50'000;
+constexpr Duration kPatience = 15s;
+constexpr Duration kMendPatience = 1h;
+
+// One volume whose host is down does not hold up the others.
+Task<uint64_t> copy_again(ClusterClient& cluster, SpoiledPoints& spoiled, RangesByVolume by_volume) {
+  uint64_t bytes = 0;
+  std::exception_ptr failure;
+  for (const auto& [volume, ranges] : by_volume) {
+    spoiled.volumes.push_back(volume);
+    try {
+      for (std::span rest(ranges); !rest.empty();) {
+        const auto some = rest.first(std::min(rest.size(), kRangesInOrder));
+        rest = rest.subspan(some.size());
+        Order order{.kind = OrderKind::kRecopy, .ranges = {some.begin(), some.end()}};
+        co_await give_order(cluster, spoiled.group, volume, std::move(order));
+        for (const Range& range : some) bytes += range.length;
+      }
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+  }
+  if (failure) std::rethrow_exception(failure);
+  co_return bytes;
+}
+
+Task<> ship(ClusterClient& cluster, std::string group, Duration patience) {
+  co_await cluster.call_leader(group, WaitShippedRequest{.patience = patience}, patience + kPatience);
+}
+
+// `healing` returns the bytes that were copied.
+Task<> describe(SpoiledPoints& spoiled, std::string if_none, Task<uint64_t> healing) {
+  try {
+    const uint64_t bytes = co_await healing;
+    spoiled.healing =
+        bytes == 0 ? if_none
+                   : fmt::format("{} were copied again from the primary, so points from now on are whole",
+                                 format_size(bytes));
+  } catch (const Error& error) {
+    spoiled.is_unhealed = true;
+    spoiled.healing =
+        fmt::format("new points are spoiled too, and each collection or check tries again to heal them: {}",
+                    error.what());
+  }
+}
+
+Task<uint64_t> mend(ClusterClient& cluster, SpoiledPoints& spoiled) {
+  co_await cluster.locate(spoiled.group, kPatience);
+  Mended mended = co_await cluster.call_leader(spoiled.group, MendRequest{}, kMendPatience);
+  const uint64_t bytes = co_await copy_again(cluster, spoiled, mended.unknown);
+  if (bytes > 0) {
+    co_await ship(cluster, spoiled.group, 8 * kPatience);
+    mended = co_await cluster.call_leader(spoiled.group, MendRequest{}, kMendPatience);
+  }
+  if (!mended.unknown.empty()) throw Error(ErrorCode::kFailed, "more was lost meanwhile");
+  spoiled.until = mended.shipped;
+  co_return bytes;
+}
+
+Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId pack, SpoiledPoints& spoiled) {
+  try {
+    // What is on its way to the store may lean on the pack too. That is now stored again instead.
+    co_await ship(cluster, spoiled.group, kPatience);
+  } catch (const Error& error) {
+    spdlog::info("healing {}: {}", spoiled.group, error.what());
+  }
+  co_return co_await copy_again(cluster, spoiled, co_await checker.spoiled_ranges(spoiled.group, pack));
+}
+
+}  // namespace
+
+Task<> heal_timeline(ClusterClient& cluster, SpoiledPoints& spoiled) {
+  return describe(spoiled, "the timeline was mended, so points from now on are whole",
+                  mend(cluster, spoiled));
+}
+
+Task<> heal_pack(ClusterClient& cluster, Checker& checker, PackId pack, SpoiledPoints& spoiled) {
+  return describe(spoiled, "the present does not need it", replace_ranges(cluster, checker, pack, spoiled));
+}
+
+}  // namespace varve

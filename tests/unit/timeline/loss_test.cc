@@ -1,0 +1,136 @@
+// A timeline that has lost any one of its objects, or a block of one.
+#include "timeline/mend.h"
+#include "timeline/objects.h"
+#include "unit/timeline/model.h"
+
+namespace varve {
+namespace {
+
+// Calls `test` with each object but the list of points lost in turn, and with the pieces that were needed.
+void with_each_loss(const std::function<Task<>(TimelineRig&, const std::set<Piece>&)>& test) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    TimelineRig rig(seed);
+    rig.world.run([&]() -> Task<> {
+      for (int i = 0; i < 36; ++i) {
+        rig.timeline = co_await rig.extended(rig.log.grow(8));
+        co_await sleep_for(1s);
+      }
+      const auto& records = rig.log.records();
+      Retention keep{records[records.size() - (seed % 2 == 0 ? 1 : 40)].time};
+      for (size_t i = 5; i < records.size(); i += 17) keep.points.push_back(records[i].time);
+      rig.timeline = co_await rig.writer->thin(rig.timeline, keep);
+      rig.replace_writer();
+      const std::set<Piece> needed = co_await rig.collect();
+      const Timeline timeline = rig.timeline;
+      const auto sound = rig.store.objects();
+      for (const auto& [key, content] : sound) {
+        if (key == timeline_key(timeline.points.value())) continue;
+        SCOPED_TRACE(fmt::format("seed {}, {}", seed, key));
+        if (rig.world.chance(0.3)) rig.store.objects().erase(key);
+        if (rig.store.objects().contains(key)) rig.store.damage(key);
+        co_await test(rig, needed);
+        rig.store.objects() = sound;
+        rig.timeline = timeline;
+      }
+    });
+  }
+}
+
+// What a reader can reach of a moment, a few bytes at a time.
+Task<std::set<Piece>> reachable(TimelineRig& rig, BlockCache& cache, Timestamp time) {
+  std::set<Piece> pieces;
+  View view;
+  try {
+    view = co_await (co_await open_view(cache, rig.timeline, {time})).finish();
+  } catch (const Error&) {
+    co_return pieces;
+  }
+  for (const auto& [volume, shape] : view.volumes) {
+    for (uint64_t at = 0; at < shape.size; at += 16) {
+      try {
+        for (const Extent& extent : (co_await view.scan(cache, range_of(volume, at, at + 16))).extents)
+          pieces.insert(extent.piece);
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): out of reach.
+      }
+    }
+  }
+  pieces.erase(Piece{});
+  co_return pieces;
+}
+
+Task<std::set<Piece>> walk_past(TimelineRig& rig, std::vector<Loss>& losses, bool reads_all) {
+  std::set<Piece> named;
+  const auto on_pieces = [&](std::vector<Piece> more, Timestamp) -> Task<> {
+    named.insert(more.begin(), more.end());
+    co_return;
+  };
+  co_await walk_timeline(rig.bucket, rig.timeline,
+                         {.pieces = on_pieces, .reads_all = reads_all, .lost = [&](Loss loss) {
+                            losses.push_back(std::move(loss));
+                          }});
+  co_return named;
+}
+
+TEST(LostTimelineObject, AWalkNamesAllThatCanBeReachedAndEveryMomentThatCannot) {
+  with_each_loss([](TimelineRig& rig, const std::set<Piece>& needed) -> Task<> {
+    std::vector<Loss> losses;
+    const std::set<Piece> named = co_await walk_past(rig, losses, false);
+    EXPECT_TRUE(std::ranges::includes(needed, named)) << "it names a piece that may have been collected";
+    co_await walk_past(rig, losses, true);
+    EXPECT_FALSE(losses.empty());
+    std::vector<Timestamp> moments = (co_await load_retention(rig.bucket, rig.timeline)).points;
+    for (const Record& record : rig.log.records()) {
+      if (record.time >= rig.timeline.all_since) moments.push_back(record.time);
+    }
+    BlockCache cache(rig.bucket);
+    for (const Timestamp time : moments) {
+      EXPECT_TRUE(std::ranges::includes(named, co_await reachable(rig, cache, time)));
+      const auto spoils = [&](const Loss& loss) {
+        return loss.from <= time && time <= loss.until.value_or(time);
+      };
+      if (std::ranges::none_of(losses, spoils))
+        EXPECT_TRUE(co_await rig.picture_at({time}) == rig.log.at(time));
+    }
+  });
+}
+
+TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
+  size_t mended = 0;
+  with_each_loss([&](TimelineRig& rig, const std::set<Piece>&) -> Task<> {
+    std::vector<Loss> losses;
+    std::set<Piece> named = co_await walk_past(rig, losses, false);
+    const TimelineChores impatient{.span_segments = 0, .block_entries = 2};
+    const GroupState& state = rig.log.state();
+    const Mending mending = co_await mend_timeline(
+        rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, impatient, rig.timeline, state);
+    mended += mending.timeline ? 1 : 0;
+    rig.timeline = mending.timeline.value_or(rig.timeline);
+    Picture expected = rig.log.at(state.time);
+    Picture found = co_await rig.picture_at({state.time});
+    for (const auto& [volume, ranges] : mending.unknown) {
+      for (const Range& range : ranges) {
+        for (uint64_t at = range.offset; at < range.end(); ++at) {
+          EXPECT_EQ(found.at(volume).at(at).first.pack, kLostPack);
+          found[volume][at] = expected.at(volume).at(at) = {};
+        }
+      }
+    }
+    EXPECT_TRUE(found == expected);
+    named.emplace();
+    for (const auto& [volume, cells] : found) {
+      for (const auto& [piece, skip] : cells)
+        EXPECT_TRUE(named.contains(piece)) << "it may have been collected";
+    }
+  });
+  EXPECT_GE(mended, 12U);
+}
+
+TEST(LostTimelineObject, ItExpiresLikeAnyOther) {
+  with_each_loss([](TimelineRig& rig, const std::set<Piece>&) -> Task<> {
+    rig.timeline = co_await rig.writer->thin(rig.timeline, {rig.timeline.end.time});
+    EXPECT_TRUE(rig.timeline.pages.empty());
+  });
+}
+
+}  // namespace
+}  // namespace varve
