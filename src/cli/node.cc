@@ -5,6 +5,7 @@
 #include "base/defer.h"
 #include "base/local_disk.h"
 #include "cli/command.h"
+#include "node/disk_room.h"
 #include "node/etcd_member.h"
 #include "web/site.h"
 
@@ -40,7 +41,7 @@ Task<> serve(Invocation& invocation) {
        .index_disk = index_disk,
        .journal_size = config.node.journal_size,
        .index_memory = config.node.index_memory,
-       .upload_cache = config.node.upload_cache.value_or(config.node.journal_size),
+       .upload_cache = upload_cache_size(config.node),
        .ship = {.cache_size = config.node.cache_size, .effort = config.node.effort},
        .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
                   std::bind_front(&S3Store::queued_bytes, &store)},

@@ -36,7 +36,7 @@ struct NodeConfig {
   uint64_t journal_size = 64 * kGiB;
   uint64_t cache_size = 768 * kMiB;  // Recent data that new writes are compared with.
   uint64_t index_memory = 4 * kGiB;
-  std::optional<uint64_t> upload_cache;  // Disk space for its last uploads. Without one, the journal's size.
+  std::optional<uint64_t> upload_cache;  // Disk space for its last uploads. See node/disk_room.h.
   Duration refresh_every = 1s;
   std::optional<int> effort;  // Of compression. Without one it follows the backlog.
 };

@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "catalogue/layout.h"
 #include "log/intake.h"
+#include "node/disk_room.h"
 #include "node/etcd_member.h"
 
 namespace varve {
@@ -40,15 +41,6 @@ Duration median_sync_time(const fs::path& folder) {
   }
   std::ranges::sort(times);
   return times[times.size() / 2];
-}
-
-uint64_t bytes_in(const fs::path& folder) {
-  uint64_t total = 0;
-  std::error_code gone;
-  for (const auto& entry : fs::directory_iterator(folder, gone)) {
-    if (const uint64_t size = entry.file_size(gone); !gone) total += size;
-  }
-  return total;
 }
 
 }  // namespace
@@ -97,15 +89,14 @@ void Doctor::check_clock() {
 }
 
 void Doctor::check_disk(const NodeConfig& node) {
-  fs::path folder = node.data_dir;
-  while (!exists(folder)) folder = folder.parent_path();
+  const fs::path folder = existing_data_folder(node);
   struct statfs disk{};
   if (statfs(folder.c_str(), &disk) != 0) throw_errno("cannot examine " + folder.string());
   if (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC) {
     note({kProblem, "disk", folder.string() + " is in memory, so a power cut empties it",
           "Put node.data_dir on a local SSD."});
   }
-  const uint64_t room = fs::space(folder).available + bytes_in(node.data_dir / "journal");
+  const uint64_t room = room_for_journal(node);
   const std::string fact = fmt::format("{} has {} for a journal of {}", folder.string(), format_size(room),
                                        format_size(node.journal_size));
   note(room < node.journal_size
