@@ -21,7 +21,7 @@ class MemoryStore : public ObjectStore {
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
     return get_tail(key, objects_.at(key).size(), urgency);
   }
-  Task<std::optional<Bytes>> get_range(std::string key, ByteRange range, Urgency /*urgency*/) override {
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency /*urgency*/) override {
     if (!objects_.contains(key)) co_return std::nullopt;
     downloaded += range.length;
     co_return objects_.at(key).slice(range.offset, range.length);

@@ -18,8 +18,6 @@ namespace varve {
 // Who goes first when the link is busy.
 enum class Urgency : uint8_t { kMetadata, kData, kBackground };
 
-using ByteRange = Range;
-
 struct ListedObject {
   std::string key;
   uint64_t size = 0;
