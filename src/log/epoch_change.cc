@@ -38,7 +38,7 @@ void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& pla
   }
 }
 
-Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<Loss>& loss,
+Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<LostTail>& loss,
                         Timestamp cluster_time) {
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
@@ -65,7 +65,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
 // The spans that hold the old records, once the tail is on `holders`.
 std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
                                  const std::vector<Holder>& holders, Position released,
-                                 const std::optional<Loss>& loss) {
+                                 const std::optional<LostTail>& loss) {
   std::vector<LogSpan> spans = old.closed;
   spans.push_back(old.open);
   spans.back().last = tail.committed.position;

@@ -11,7 +11,7 @@
 namespace varve {
 
 // Every copy of the record at `first` is gone. The record before it was made at `after`.
-struct Loss {
+struct LostTail {
   Position first;
   Timestamp after;
 };
@@ -21,7 +21,7 @@ struct EpochChange {
   std::vector<NodeName> copies;  // This node first. Chosen by load if empty.
   std::set<NodeName> avoid;
   bool optional = false;  // It is called off unless it finds other copies, and no fewer.
-  std::optional<Loss> loss;
+  std::optional<LostTail> loss;
   Testimonies testimonies;
 
   // Set by a node that leads `from`: it stops committing, which stands in for the seal.

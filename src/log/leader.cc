@@ -167,7 +167,7 @@ Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
 }
 
 Task<> Leader::note_loss(Position first) {
-  Loss loss{first, released_.time};
+  LostTail loss{first, released_.time};
   const std::vector<LogSpan> spans = committed_spans();
   Position before;
   for (const LogSpan& span : spans) {

@@ -49,7 +49,7 @@ class Leader : public GroupLog {
 
   // For the supervisor. Once stopped, it commits nothing until it resumes in a new epoch.
   std::optional<Replicator::Trouble> trouble() const;  // Not set while it is stopped.
-  const std::optional<Loss>& loss() const { return loss_; }
+  const std::optional<LostTail>& loss() const { return loss_; }
   LogTail stop();
   void resume(const NewEpoch& next);
   void depose();
@@ -75,7 +75,7 @@ class Leader : public GroupLog {
   Semaphore serving_turn_{1};
   bool deposed_ = false;
   bool missing_copies_ = false;
-  std::optional<Loss> loss_;
+  std::optional<LostTail> loss_;
   std::vector<Record> stopped_tail_;
   uint64_t since_snapshot_ = 0;
   Instant epoch_began_;
