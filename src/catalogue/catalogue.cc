@@ -52,7 +52,10 @@ Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {
                 group);
   }
   auto catalogue = decode<Catalogue>(newest->content);
-  catalogue.later_is_damaged = newest->later != Series::Later::kNone;
+  // A group's first is empty, so nothing is restored from it, and its copy may be on its way.
+  const bool is_first = !catalogue.deleted && catalogue.state.position == Position{};
+  catalogue.later_is_damaged =
+      newest->later == Series::Later::kDamaged || (newest->later == Series::Later::kPossible && !is_first);
   if (catalogue.deleted && catalogue.later_is_damaged)
     throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing", group);
   if (catalogue.deleted) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group);

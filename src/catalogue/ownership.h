@@ -11,8 +11,9 @@ namespace varve {
 struct Owner {
   uint64_t cluster = 0;
   uint32_t era = 0;
-  bool labelled = false;  // The bucket has been seen to say so too.
-  bool adopting = false;  // Until that is over, nothing is shipped or collected.
+  bool labelled = false;     // The bucket has been seen to say so too.
+  bool adopting = false;     // Until that is over, nothing is shipped or collected.
+  bool is_outdated = false;  // The bucket has shown something newer than etcd knows. That is final.
 };
 
 constexpr std::string_view kOwnerKey = "bucket/owner";
@@ -21,8 +22,9 @@ constexpr std::string_view kRosterKey = "bucket/roster";
 // Draws the cluster's number, the first time.
 Task<Versioned<Owner>> load_owner(Kv& kv);
 
-// Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's,
-// has been adopted by one, or has lost its label.
+// Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's, has
+// been adopted by one or emptied, or is ahead of etcd. A lost label is replaced if the roster is this
+// cluster's.
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
 
 // A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it

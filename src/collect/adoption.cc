@@ -18,9 +18,23 @@ struct LastOwner {
   Label label;
 };
 
+// The roster shows the last era that shipped, also if labels are lost.
 Task<LastOwner> find_last_owner(Bucket bucket) {
+  const Series series = roster_series(bucket);
+  const auto roster = (co_await series.survey()).readable;
   std::optional<LastOwner> last;
-  for (uint32_t era = 0; const auto label = co_await read_label(bucket, era); ++era) last = {era, *label};
+  if (roster) last = {static_cast<uint32_t>(decode<Roster>(roster->content).sequence / kEraLength)};
+  for (uint32_t era = last ? last->era : 0;; ++era) {
+    const bool is_known = last && last->era == era;
+    std::optional<Label> label;
+    try {
+      label = co_await read_label(bucket, era);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kFailed || !is_known) throw;
+    }
+    if (label) last = {era, *label};
+    if (!label && !is_known) break;
+  }
   if (!last)
     throw Error(ErrorCode::kFailed, "the bucket holds no Varve history, so there is nothing to adopt");
   co_return *last;

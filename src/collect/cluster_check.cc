@@ -42,7 +42,7 @@ class ClusterCheck {
     const auto known = co_await load_damage(parts_.kv);
     for (const auto& [object, damage] : known) suspects.insert(object);
     co_await checker_.run(catalogues_, read_data, std::move(suspects));
-    co_await act(known);
+    co_await act(known, only.empty());
     CheckReport report = checker_.report();
     report.damage.insert(report.damage.end(), damaged_catalogues_.begin(), damaged_catalogues_.end());
     co_return report;
@@ -86,13 +86,17 @@ class ClusterCheck {
     }
   }
 
-  Task<> act(const std::map<PackId, Damage>& known) {
+  Task<> act(const std::map<PackId, Damage>& known, bool covers_all) {
     doing_ = "healing";
     ObjectSet unusable;
     for (const PackId pack : checker_.unreadable_packs()) unusable.add(pack);
     for (const auto& [pack, damage] : checker_.damaged_packs()) unusable.add(pack);
     co_await Condemned(parts_.kv).add(std::move(unusable));
     const std::vector<std::string> checked = checker_.report().groups;
+    const auto save = [&](PackId object, Damage damage) {
+      damage.is_checked = covers_all;
+      return save_damage(parts_.kv, object, std::move(damage), checked);
+    };
     std::map<std::string, SpoiledPoints> mended;
     for (auto& [object, damage] : checker_.lost_timeline_objects()) {
       spdlog::error("{}", damage.what);
@@ -103,19 +107,21 @@ class ClusterCheck {
         outcome->second.from = spoiled.from;
         spoiled = outcome->second;
       }
-      co_await save_damage(parts_.kv, object, damage, checked);
+      co_await save(object, damage);
     }
     size_t rebuilds = 0;
     for (auto& [pack, damage] : checker_.damaged_packs()) {
       spdlog::error("{}", damage.what);
-      if (pack != kLostPack && !known.contains(pack) && ++rebuilds <= kMaxRebuilds &&
+      const bool is_new = !known.contains(pack) || !known.at(pack).is_checked;
+      if (pack != kLostPack && is_new && ++rebuilds <= kMaxRebuilds &&
           co_await rebuild_from_journals(parts_, pack)) {
         damage.cure = "It was stored again from the journals, so no point is spoiled.";
         damage.spoils.clear();
+        co_await clear_damage(parts_.kv, pack);
         continue;
       }
       for (SpoiledPoints& spoiled : damage.spoils) co_await heal_pack(cluster_, checker_, pack, spoiled);
-      co_await save_damage(parts_.kv, pack, damage, checked);
+      co_await save(pack, damage);
     }
     for (const auto& [object, damage] : known) {
       const bool is_sound = !checker_.damaged_packs().contains(object) &&
@@ -124,7 +130,7 @@ class ClusterCheck {
       if (is_sound && checker_.needed().contains(object)) {
         co_await clear_damage(parts_.kv, object);
       } else if (is_sound) {
-        co_await save_damage(parts_.kv, object, {damage.key, damage.what}, checked);
+        co_await save(object, {damage.key, damage.what});
       }
     }
   }

@@ -23,6 +23,8 @@ constexpr uint64_t kMarksForOneScrub = 24;
 constexpr std::string_view kUnlistedKey = "collection/unlisted";
 constexpr size_t kMaxUnlisted = 2000;
 
+constexpr size_t kMaxLosses = 1000;
+
 }  // namespace
 
 Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Settings settings,
@@ -218,6 +220,7 @@ Task<> Collection::mark(const Roots& roots) {
   for (const auto& [group, timeline] : roots.pinned) want(group, timeline, {});
 
   const auto damaged = co_await load_damage(parts_.kv);
+  std::map<PackId, Damage> lost;
   Marks named = needed_.fresh();
   Semaphore adding{1};
   co_await parallel_for(
@@ -226,10 +229,8 @@ Task<> Collection::mark(const Roots& roots) {
         try {
           marked = co_await ask_node<MarkRequest>(index, requests[index].second,
                                                   std::bind_front(answer_mark, parts_.bucket));
-          for (const auto& [object, what] : marked.lost) {
-            if (!damaged.contains(object)) throw Error(ErrorCode::kDamaged, "{}; run `varve check`", what);
-            lost_.add(object);
-          }
+          for (const auto& [object, what] : marked.lost)
+            lost.emplace(object, Damage{timeline_key(object), what});
         } catch (const Error& error) {
           throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
                       requests[index].first, error.what());
@@ -251,7 +252,8 @@ Task<> Collection::mark(const Roots& roots) {
                              std::max<size_t>(live_nodes_.size(), 1), parts_.options.packs_in_share};
   const Trace trace = co_await trace_bases(parts_.bucket, frames_,
                                            co_await offload(Pool::kCompute, [&] { return named; }), options);
-  co_await accept_unreadable(trace, named, damaged);
+  lost.merge(co_await find_lost_packs(trace, named, damaged));
+  co_await accept_losses(std::move(lost), damaged);
   report_.downloaded_bytes += trace.opened_bytes;
   co_await offload(Pool::kCompute, [&] { needed_.add(trace.needed); });
 }
@@ -267,32 +269,45 @@ Task<bool> Collection::is_sparse(PackId pack, const Marks& named) {
 }
 
 // The bases of a pack whose directory cannot be read are unknown. That is fine for one that an earlier
-// collection deleted. One that is known to be lost may yet be put back, so it calls for a hold.
-// Anything else may be a passing fault.
-Task<> Collection::accept_unreadable(const Trace& trace, const Marks& named,
-                                     const std::map<PackId, Damage>& damaged) {
-  if (trace.unreadable.empty()) co_return;
+// collection deleted.
+Task<std::map<PackId, Damage>> Collection::find_lost_packs(const Trace& trace, const Marks& named,
+                                                           const std::map<PackId, Damage>& known) {
+  std::map<PackId, Damage> lost;
+  if (trace.unreadable.empty()) co_return lost;
   co_await condemned_.refresh();
   ObjectSet unreadable;
   for (const auto& [pack, why] : trace.unreadable) unreadable.add(pack);
   unreadable -= unreadable_;
   co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
     if (pack == kLostPack) co_return;
-    if (damaged.contains(pack)) {
-      lost_.add(pack);
-      co_return;
-    }
-    const bool may_be_swept = condemned_.objects().contains(pack) && !named.packs().contains(pack);
+    const bool may_be_swept =
+        condemned_.objects().contains(pack) && !named.packs().contains(pack) && !known.contains(pack);
     if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) co_return;
     try {
       co_await fetch_tail(parts_.bucket, pack, Urgency::kBackground);
     } catch (const PackError& error) {
-      throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`", error.what());
+      lost.emplace(pack, Damage{pack_key(pack), error.what()});
+      co_return;
     }
     throw Error(ErrorCode::kUnavailable, "nothing was collected, as {} came and went: try again",
                 pack_key(pack));
   });
   unreadable_ += unreadable;
+  co_return lost;
+}
+
+// A new loss may be a passing fault, so it is recorded and ends this collection. One that was known calls for
+// a hold. After a disaster there are too many to record, and nothing is collected.
+Task<> Collection::accept_losses(std::map<PackId, Damage> lost, const std::map<PackId, Damage>& known) {
+  std::string news;
+  size_t recorded = known.size();
+  for (const auto& [object, damage] : lost) {
+    lost_.add(object);
+    if (known.contains(object)) continue;
+    news = damage.what;
+    if (!settings_.dry_run && ++recorded <= kMaxLosses) co_await save_damage(parts_.kv, object, damage, {});
+  }
+  if (!news.empty()) throw Error(ErrorCode::kDamaged, "nothing was collected: {}; run `varve check`", news);
 }
 
 }  // namespace varve

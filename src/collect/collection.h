@@ -37,7 +37,9 @@ class Collection {
   Task<Marked> ask_node(size_t turn, Request request, std::function<Task<Marked>(Request)> here);
   Task<ObjectSet> hold(const Stocktake& stock);
   Task<bool> is_sparse(PackId pack, const Marks& named);
-  Task<> accept_unreadable(const Trace& trace, const Marks& named, const std::map<PackId, Damage>& damaged);
+  Task<std::map<PackId, Damage>> find_lost_packs(const Trace& trace, const Marks& named,
+                                                 const std::map<PackId, Damage>& known);
+  Task<> accept_losses(std::map<PackId, Damage> lost, const std::map<PackId, Damage>& known);
 
   const Collector::Parts& parts_;
   ClusterClient& cluster_;

@@ -155,12 +155,8 @@ class NodeCollector : public Collector {
       met_damage = error.code() == ErrorCode::kDamaged;
     }
     co_await save(std::move(status));
-    std::set<std::string> groups;
-    if (met_damage || !suspects.empty()) {
-      groups.emplace();
-    } else {
-      groups = co_await load_unhealed_groups(parts_.kv);
-    }
+    std::set<std::string> groups = {""};
+    if (!met_damage && suspects.empty()) groups = co_await load_unhealed_groups(parts_.kv);
     for (const std::string& group : groups)
       co_await check_and_heal(parts_, cluster_, group, false, suspects, doing);
   }

@@ -21,6 +21,7 @@ Task<std::map<PackId, Damage>> load_damage(Kv& kv) {
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
   std::set<std::string> groups;
   for (const auto& [object, damage] : co_await load_damage(kv)) {
+    if (!damage.is_checked) co_return std::set<std::string>{""};
     for (const SpoiledPoints& spoiled : damage.spoils) {
       if (!spoiled.is_unhealed || groups.contains(spoiled.group)) continue;
       if (co_await kv.get(group_key(spoiled.group))) groups.insert(spoiled.group);
@@ -31,6 +32,7 @@ Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
 
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
   const auto before = co_await load<std::pair<PackId, Damage>>(kv, key_of(pack));
+  damage.is_checked = damage.is_checked || before.value.second.is_checked;
   std::ranges::copy_if(
       before.value.second.spoils, std::back_inserter(damage.spoils),
       [&](const SpoiledPoints& spoiled) { return std::ranges::count(checked, spoiled.group) == 0; });

@@ -9,7 +9,7 @@
 namespace varve {
 
 Task<std::map<PackId, Damage>> load_damage(Kv& kv);
-// Those that exist, and whose present is still spoiled.
+// Those that exist, and whose present is still spoiled. One empty name stands for all.
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv);
 
 // It keeps what is known of the groups that were not `checked`.

@@ -36,7 +36,8 @@ struct Damage {
   std::string key;  // In the bucket.
   std::string what;
   std::vector<SpoiledPoints> spoils;
-  std::string cure;  // Set if it has been stored again, and so spoils nothing.
+  std::string cure;         // Set if it has been stored again, and so spoils nothing.
+  bool is_checked = false;  // A check of every group has looked at it.
 };
 
 struct CheckReport {

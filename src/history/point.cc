@@ -99,9 +99,8 @@ Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
   if (const auto* ago = std::get_if<Duration>(&point)) time = runtime().wall_time() - *ago;
   time = fixed_time(point, *catalogue).value_or(time);
   if (catalogue->later_is_damaged && (std::holds_alternative<Latest>(point) || time > newest)) {
-    throw Error(ErrorCode::kDamaged,
-                "the newest catalogue of {0} is damaged or missing. The nearest point that works is {0}@{1}.",
-                source.group(), format_time(newest));
+    throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing. {}", source.group(),
+                nearest_points(newest, catalogue->state, {}));
   }
   co_await check_against(source, *catalogue, time, catalogue->state, true);
   co_return time;

@@ -53,7 +53,8 @@ Task<> NodeMachine::live() {
   parts.ship.effort = 1;
   parts.upload_cache = kMiB;
   if (world().chance(0.2)) parts.refresh = {.every = 2s, .least_fetch = 0};
-  parts.collect = {.mark_memory = kMiB, .read_memory = 8 * kMiB, .packs_in_share = 2};
+  parts.collect = {
+      .mark_memory = world().chance(0.3) ? kKiB : kMiB, .read_memory = 8 * kMiB, .packs_in_share = 2};
   parts.ship.span_segments = 2 + world().below(4);
   parts.ship.block_entries = 4 + world().below(30);
   const auto node = co_await Node::start(parts);

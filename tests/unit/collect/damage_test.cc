@@ -146,6 +146,26 @@ TEST(Damage, ALostSegmentIsHealedUnaskedAndSpoilsNothingOnceItIsBack) {
   }
 }
 
+TEST(Damage, ALossThatOnlyAPinNeedsDoesNotStopCollection) {
+  for (const std::string folder : {"packs/", "timelines/"}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("gone");
+      const auto lost = co_await added_by(site.fill("gone", 1), store, folder);
+      const Catalogue pinned = co_await site.admin.call_any(CatalogueRequest{"gone", PinId{1}}, kPatience);
+      co_await site.admin.call_any(DeleteGroupRequest{pinned.group}, kPatience);
+      co_await site.forget_released_records();
+      for (const auto& [key, content] : lost) store.objects().erase(key);
+      EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kDamaged);
+      EXPECT_TRUE((co_await site.check()).damage.empty());
+      co_await site.collect();
+      co_await site.create("g", kShort);
+      for (uint64_t seed = 2; seed <= 3; ++seed) co_await site.fill("g", seed);
+      co_await sleep_for(3s);
+      EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
+    });
+  }
+}
+
 TEST(Damage, ACheckOrACollectionStoresLostCataloguesAndRostersAgain) {
   for (const bool by_check : {true, false}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {

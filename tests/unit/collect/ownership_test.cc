@@ -55,6 +55,57 @@ TEST(Ownership, AClusterOnAnOldEtcdCollectsAndOverwritesNothing) {
   }
 }
 
+TEST(Ownership, AnOldEtcdThatOneGroupShowsUpStopsEveryGroup) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    for (const char* group : {"idle", "busy"}) {
+      co_await site.create(group);
+      co_await site.ship(group);
+    }
+    site.hook = [](Request request) -> Task<> {
+      if (request.what == "commit catalogues/idle" && !request.is_done) co_await sleep_for(1h);
+    };
+    co_await sleep_for(1s);
+    const auto backup = site.kv.snapshot();
+    co_await site.fill("busy", 1);
+    power_off(site);
+    site.hook = {};
+    site.kv.roll_back(backup);
+    for (const auto& [name, machine] : site.machines) site.start(name);
+    co_await sleep_for(40s);
+    const auto before = store.objects();
+    co_await sleep_for(1min);
+    EXPECT_TRUE(store.objects() == before);
+    EXPECT_NE((co_await site.status("idle")).trouble.find("old copy"), std::string::npos);
+  });
+}
+
+TEST(Ownership, ALostLabelStopsNeitherItsClusterNorAnAdoptionAndLetsNoStrangerIn) {
+  for (const bool is_missing : {true, false}) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      const auto lose_label = [&] {
+        if (is_missing) store.objects().erase("owners/0");
+        if (!is_missing) store.damage("owners/0");
+      };
+      co_await old.create("g");
+      co_await old.fill("g", 1);
+      lose_label();
+      co_await sleep_for(1min);
+      const KnownPoint point = co_await old.fill("g", 2);
+      co_await old.collect();
+      power_off(old);
+      co_await sleep_for(1s);
+      lose_label();
+      const auto before = store.objects();
+      Site site(world, store);
+      EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kFailed);
+      EXPECT_TRUE(store.objects() == before);
+      EXPECT_EQ((co_await adopt(site)).groups.size(), 1U);
+      co_await site.collect();
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
 TEST(Adoption, KeepsAllHistoryFencesTheOldClusterAndUploadsLittle) {
   simulate([](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await old.create("g");
