@@ -82,6 +82,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
     case OrderKind::kVerify:
     case OrderKind::kRepair:
       co_await verify(replica_, protection_, order.kind == OrderKind::kRepair, status);
+      if (order.kind == OrderKind::kRepair) replica_.ledger.note().recheck.reset();
       co_return;
     case OrderKind::kRecopy:
       co_return co_await protection_.resend(order.ranges);

@@ -303,3 +303,29 @@ def test_a_killed_splitter_notices_nodes_that_came_back_on_old_disks(lab):
     assert connect(host, "g/v").pread(3, 0) == b"new"
     assert_mirrored(lab, "g")
     lab.try_restore(lost, lab.fresh_path("lost"), expect=4)
+
+
+def test_a_write_that_only_the_primary_remembers_is_found_and_is_a_gap(lab):
+    host, nodes, etcd = protect(lab, "g"), lab.names("node"), lab.names("etcd")
+    write(host, "g/v", b"kept")
+    lab.bookmark("g", "before")
+    folders = [*map(lab.data_dir, nodes), host.log.with_suffix("")]
+    lab.kill(*etcd)
+    lab.pause(*nodes)
+    for folder in folders:
+        run("cp", "-a", "--sparse=always", folder, folder.with_suffix(".old"))
+    lab.resume(*nodes)
+    write(host, "g/v", b"forgotten", 3 * MiB)
+    lost = Point.at("g", time.time_ns())
+    host.kill()
+    lab.kill(*nodes)
+    for folder in folders:
+        shutil.rmtree(folder)
+        folder.with_suffix(".old").rename(folder)
+    lab.lab("up")
+    host.start()
+    wait_until(lambda: "has been compared" in host.log.read_text(), "the comparison to end", 60)
+    assert connect(host, "g/v").pread(9, 3 * MiB) == b"forgotten"
+    assert_mirrored(lab, "g")
+    lab.try_restore(lost, lab.fresh_path("lost"), expect=4)
+    assert (lab.restore("g@before") / "v.img").read_bytes()[:4] == b"kept"
