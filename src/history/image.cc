@@ -14,6 +14,10 @@ namespace {
 constexpr uint64_t kPage = 4096;
 constexpr uint64_t kShortestDirect = kMiB;
 
+// A run is copied into aligned memory, which should be small enough to be used again and stay in the CPU's
+// cache.
+constexpr uint64_t kLongestRun = 2 * kMiB;
+
 }  // namespace
 
 Image::Image(const std::filesystem::path& path, uint64_t size)
@@ -40,7 +44,8 @@ void Image::write(std::span<const Filled> parts, bool is_blank) const {
   uint64_t end = 0;
   const auto append = [&](uint64_t offset, Bytes content) {
     if (content.empty()) return;
-    if (offset != end && !run.empty()) write_run(start, std::exchange(run, {}));
+    if (!run.empty() && (offset != end || (end - start >= kLongestRun && end % kPage == 0)))
+      write_run(start, std::exchange(run, {}));
     if (run.empty()) start = offset;
     end = offset + content.size();
     run.push_back(std::move(content));
