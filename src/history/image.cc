@@ -38,14 +38,21 @@ Image::Image(const std::filesystem::path& path, uint64_t size)
   }
 }
 
+void Image::lay_out(Range range) const {
+  if (!is_device_)
+    std::ignore =
+        ::fallocate(file_.number(), 0, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+}
+
 void Image::write(std::span<const Filled> parts, bool is_blank) const {
+  std::unique_lock turn(cached_writes_, std::defer_lock);
   Chain run;
   uint64_t start = 0;
   uint64_t end = 0;
   const auto append = [&](uint64_t offset, Bytes content) {
     if (content.empty()) return;
     if (!run.empty() && (offset != end || (end - start >= kLongestRun && end % kPage == 0)))
-      write_run(start, std::exchange(run, {}));
+      write_run(start, std::exchange(run, {}), turn);
     if (run.empty()) start = offset;
     end = offset + content.size();
     run.push_back(std::move(content));
@@ -60,16 +67,19 @@ void Image::write(std::span<const Filled> parts, bool is_blank) const {
     }
     append(spot.offset + kept, content.slice(kept));
   }
-  if (!run.empty()) write_run(start, run);
+  if (!run.empty()) write_run(start, run, turn);
 }
 
-// Writes through the cache take turns on a file, and leave the disk idle until the sync.
-void Image::write_run(uint64_t offset, const Chain& run) const {
+// Writes through the cache leave the disk idle until the sync. They also take turns on a file, for which the
+// kernel would have each thread spin.
+void Image::write_run(uint64_t offset, const Chain& run, std::unique_lock<std::mutex>& turn) const {
   const size_t size = size_of(run);
   if (!direct_ || size < kShortestDirect) {
+    if (!turn.owns_lock() && !is_device_) turn.lock();
     file_.write(offset, run);
     return;
   }
+  if (turn.owns_lock()) turn.unlock();
   Buffer memory(size + kPage);
   const size_t start = (offset - reinterpret_cast<uintptr_t>(memory.data())) % kPage;
   uint8_t* out = memory.data() + start;

@@ -1,6 +1,7 @@
 // A file or a block device that receives a volume. Calls block, and may come from any thread.
 #pragma once
 
+#include <mutex>
 #include <span>
 
 #include "base/descriptor.h"
@@ -17,16 +18,20 @@ class Image {
   Descriptor& file() { return file_; }
   bool is_device() const { return is_device_; }
 
+  // Gives a range its place on the disk, if the file system can, so that small writes do not fragment it.
+  void lay_out(Range range) const;
+
   // In order of address. Into a file that `is_blank` there, pages of zeros are not written.
   void write(std::span<const Filled> parts, bool is_blank) const;
 
   void zero(uint64_t offset, uint64_t length) const { file_.zero({offset, length}, is_device_); }
 
  private:
-  void write_run(uint64_t offset, const Chain& run) const;
+  void write_run(uint64_t offset, const Chain& run, std::unique_lock<std::mutex>& turn) const;
 
   bool is_device_;
   Descriptor file_;
+  mutable std::mutex cached_writes_;
   std::optional<Descriptor> direct_;  // If the file system can go around its cache.
 };
 

@@ -36,6 +36,12 @@ void ImageTarget::expect(uint64_t bytes) {
   }
 }
 
+Task<> ImageTarget::expect_scattered(Extents runs) {
+  co_await offload(Pool::kBlocking, [&] {
+    for (const Extent& run : runs) images_.at(run.volume)->lay_out({run.offset, run.length});
+  });
+}
+
 Task<> ImageTarget::write(std::vector<Filled> parts) {
   co_await offload(Pool::kBlocking, [&] {
     std::ranges::sort(parts, {}, &Filled::spot);

@@ -14,6 +14,7 @@ class ImageTarget : public RestoreTarget {
 
   // Throws kNoSpace if the files' disk cannot take that much more.
   void expect(uint64_t bytes) override;
+  Task<> expect_scattered(Extents runs) override;
   Task<> write(std::vector<Filled> parts) override;
   Task<> zero(Extents holes) override;
   Task<> reached(Piece done) override;

@@ -1,6 +1,7 @@
 #include "history/restore.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "history/extent_sorter.h"
 #include "history/pack_order.h"
@@ -10,7 +11,25 @@ namespace varve {
 namespace {
 
 constexpr Duration kSaveEvery = 5s;
-constexpr size_t kVolumesInFlight = 4;
+constexpr uint64_t kPartsOfVolume = 16;
+constexpr size_t kPartsInFlight = 8;
+
+constexpr uint64_t kShortestScattered = kMiB;
+constexpr uint64_t kSmallExtent = 128 * kKiB;
+
+// The long runs of neighbours that are small on average.
+Extents scattered_runs(const Extents& sorted) {
+  Extents runs;
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    auto last = first;
+    while (last + 1 != sorted.end() && last[1].offset == last->end()) ++last;
+    const uint64_t length = last->end() - first->offset;
+    if (length >= kShortestScattered && length < kSmallExtent * (last + 1 - first))
+      runs.push_back({.volume = first->volume, .offset = first->offset, .length = length});
+    first = last + 1;
+  }
+  return runs;
+}
 
 class Restore {
  public:
@@ -21,9 +40,16 @@ class Restore {
         sorter_(scratch, options_.extents_in_memory) {}
 
   Task<uint64_t> run() {
-    const std::vector<VolumeId> volumes(options_.volumes.begin(), options_.volumes.end());
-    co_await parallel_for(volumes.size(), kVolumesInFlight, [&](size_t i) { return list(volumes[i]); });
+    std::vector<SpotRange> parts;
+    for (const VolumeId volume : options_.volumes) {
+      const uint64_t size = moment_.volumes().at(volume).size;
+      const uint64_t step = std::max(std::bit_ceil(size / kPartsOfVolume), 4 * options_.batch_bytes);
+      for (uint64_t at = 0; at < size; at += step)
+        parts.push_back(range_of(volume, at, std::min(size, at + step)));
+    }
+    co_await parallel_for(parts.size(), kPartsInFlight, [&](size_t i) { return list(parts[i]); });
     target_.expect(total_ - done_);
+    co_await target_.expect_scattered(std::move(scattered_));
     OrderedFetch how{.next = [this] { return sorter_.next(); },
                      .use = std::bind_front(&Restore::write, this),
                      .reached = std::bind_front(&Restore::save_progress, this),
@@ -34,10 +60,10 @@ class Restore {
   }
 
  private:
-  Task<> list(VolumeId volume) {
-    const uint64_t size = moment_.volumes().at(volume).size;
-    for (uint64_t at = 0; at < size;) {
-      Scan scan = co_await moment_.scan(range_of(volume, at, size));
+  Task<> list(SpotRange part) {
+    const VolumeId volume = part.from.volume;
+    for (uint64_t at = part.from.offset; at < part.to.offset;) {
+      Scan scan = co_await moment_.scan({{volume, at}, part.to});
       Extents holes;
       const auto skip_to = [&](uint64_t offset) {
         if (at < offset) holes.push_back({.volume = volume, .offset = at, .length = offset - at});
@@ -52,6 +78,7 @@ class Restore {
       skip_to(scan.end.offset);
       std::erase_if(scan.extents, [&](const Extent& extent) { return was_written(extent); });
       co_await target_.zero(std::move(holes));
+      std::ranges::copy(scattered_runs(scan.extents), std::back_inserter(scattered_));
       const auto turn = co_await sorting_.acquire();
       co_await sorter_.add(scan.extents);
     }
@@ -85,6 +112,7 @@ class Restore {
   RestoreOptions options_;
   ExtentSorter sorter_;
   Semaphore sorting_{1};
+  Extents scattered_;
   bool is_saving_ = false;
   Instant saved_at_ = now();
   uint64_t total_ = 0;

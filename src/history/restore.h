@@ -16,6 +16,9 @@ class RestoreTarget {
   // How many bytes are not zeros. It comes before any write, and may refuse them.
   virtual void expect(uint64_t bytes) = 0;
 
+  // Ranges that will be filled by small writes in no order. It comes next.
+  virtual Task<> expect_scattered(Extents /*runs*/) { co_return; }
+
   virtual Task<> write(std::vector<Filled> parts) = 0;
 
   // Ranges of one volume that no write will cover, in order.
