@@ -38,6 +38,12 @@ Image::Image(const std::filesystem::path& path, uint64_t size)
   }
 }
 
+uint64_t Image::allocated() const {
+  struct stat facts{};
+  if (::fstat(file_.number(), &facts) != 0) throw_errno("cannot look at " + file_.path().string());
+  return facts.st_blocks * 512;
+}
+
 void Image::lay_out(Range range) const {
   if (!is_device_)
     std::ignore =

@@ -29,7 +29,8 @@ void ImageTarget::add(VolumeId volume, const fs::path& path, uint64_t size) {
 void ImageTarget::expect(uint64_t bytes) {
   if (!is_blank_ || images_.empty()) return;
   const fs::path folder = images_.begin()->second->file().path().parent_path().parent_path();
-  const uint64_t available = fs::space(folder).available;
+  uint64_t available = fs::space(folder).available;
+  for (const auto& [volume, image] : images_) available += image->allocated();
   if (bytes > available) {
     throw Error(ErrorCode::kNoSpace, "no space in {}: the images need {}, and {} is free", folder.string(),
                 format_size(bytes), format_size(available));

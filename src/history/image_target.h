@@ -12,7 +12,7 @@ class ImageTarget : public RestoreTarget {
  public:
   void add(VolumeId volume, const std::filesystem::path& path, uint64_t size);
 
-  // Throws kNoSpace if the files' disk cannot take that much more.
+  // Throws kNoSpace if the files' disk cannot hold that much in them.
   void expect(uint64_t bytes) override;
   Task<> expect_scattered(Extents runs) override;
   Task<> write(std::vector<Filled> parts) override;

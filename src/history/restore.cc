@@ -48,7 +48,7 @@ class Restore {
         parts.push_back(range_of(volume, at, std::min(size, at + step)));
     }
     co_await parallel_for(parts.size(), kPartsInFlight, [&](size_t i) { return list(parts[i]); });
-    target_.expect(total_ - done_);
+    target_.expect(total_);
     co_await target_.expect_scattered(std::move(scattered_));
     OrderedFetch how{.next = [this] { return sorter_.next(); },
                      .use = std::bind_front(&Restore::write, this),

@@ -13,7 +13,8 @@ class RestoreTarget {
  public:
   virtual ~RestoreTarget() = default;
 
-  // How many bytes are not zeros. It comes before any write, and may refuse them.
+  // How many bytes are not zeros, those of an earlier run too. It comes before any write, and may refuse
+  // them.
   virtual void expect(uint64_t bytes) = 0;
 
   // Ranges that will be filled by small writes in no order. It comes next.
