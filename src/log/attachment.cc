@@ -92,7 +92,7 @@ Task<Location> Attachment::stream_to(Location at) {
   calls.spawn([&]() -> Task<> {
     while (true) {
       if (calls_ == 0 && unsaved_.empty()) calls.spawn(call({}));
-      co_await sleep_for(kHeartbeat);
+      co_await sleep_for(cluster_.beat().until_next(kHeartbeat));
     }
   });
   calls.spawn([&]() -> Task<> {
@@ -114,7 +114,7 @@ Task<Location> Attachment::stream_to(Location at) {
 Task<Location> Attachment::watch_for_successor(Location at) {
   const auto is_stalled = [&] { return calls_ > 0 && now() - quiet_since_ >= kSuspicious; };
   while (true) {
-    while (!is_stalled()) co_await sleep_for(kSuspicious / 2);
+    while (!is_stalled()) co_await sleep_for(cluster_.beat().until_next(kSuspicious / 2));
     const Promise<Location> successor;
     Scope search;
     search.spawn(deliver(cluster_.await_successor(at), successor));

@@ -1,6 +1,7 @@
 // Reaches a cluster through whichever of its nodes answer, and follows a group's leader as it moves.
 #pragma once
 
+#include "base/beat.h"
 #include "log/messages.h"
 
 namespace varve {
@@ -10,6 +11,7 @@ class ClusterClient {
   ClusterClient(RpcClient& rpc, std::vector<Address> seeds);
 
   RpcClient& rpc() { return rpc_; }
+  Beat& beat() { return beat_; }
 
   // The seeds, and those that it has heard of.
   const std::vector<Address>& nodes() const { return nodes_; }
@@ -59,6 +61,7 @@ class ClusterClient {
   class Search;
 
   RpcClient& rpc_;
+  Beat beat_;
   std::vector<Address> nodes_;
   Address last_live_;
   std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.

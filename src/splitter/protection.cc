@@ -39,10 +39,12 @@ Task<> Protection::start() {
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
 }
 
+Task<> Protection::glance() { return changed_.wait_for(replica_.host.cluster.beat().until_next(kGlance)); }
+
 Task<Error> Protection::wait_for_failure() {
   while (true) {
     if (const auto& failure = replica_.path.failure()) co_return *failure;
-    co_await changed_.wait_for(kGlance);
+    co_await glance();
   }
 }
 
@@ -131,7 +133,7 @@ void Protection::lapse() {
 // Returns once the volume has gone alone.
 Task<> Protection::stay() {
   Scope vouching;
-  for (Instant vouched = now(); replica_.path.spell_in_log(); co_await changed_.wait_for(kGlance)) {
+  for (Instant vouched = now(); replica_.path.spell_in_log(); co_await glance()) {
     if (const auto& failure = log_->failure()) throw Error(*failure);
     note_acknowledged();
     const WriteReply& progress = log_->progress();

@@ -43,6 +43,7 @@ class Protection {
   Session session() const { return claim_.session(); }
 
  private:
+  Task<> glance();
   Task<> live();
   Task<> join();
   bool admit_differences(VolumeView& view);

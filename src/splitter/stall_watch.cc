@@ -18,7 +18,8 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
   const Note& note = replica.ledger.note();
   Instant& group_alone = replica.host.last_alone[replica.name.group];
   Scope syncing;
-  for (std::optional<Instant> synced_for;; co_await sleep_for(kLookEvery)) {
+  for (std::optional<Instant> synced_for;;
+       co_await sleep_for(replica.host.cluster.beat().until_next(kLookEvery))) {
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();
     if (!since || !note.max_stall || replica.path.failure()) continue;
