@@ -159,10 +159,18 @@ def observe(cluster: Cluster, node_config: Path, args: argparse.Namespace) -> li
 
 def run_here(args: argparse.Namespace) -> Figures:
     with scratch_lab(args.scratch, nodes=args.nodes, journal_size=args.journal_size) as lab:
-        with ThreadPoolExecutor(1) as pool:
+
+        def kill_a_leader() -> None:
+            if args.kill_after:
+                time.sleep(args.start + args.kill_after - time.time())
+                lab.kill(lab.group(f"{args.name}-0")["leader"])
+
+        with ThreadPoolExecutor(2) as pool:
+            killed = pool.submit(kill_a_leader)
             seen = pool.submit(observe, lab, lab.root / "config/node1.toml", args)
             figures = run_hosts(lab, lab.host_config, args)
-        peak = max(peak_memory(process["pid"]) for process in lab.processes("node"))
+        killed.result()
+        peak = max(peak_memory(node["pid"]) for node in lab.processes("node") if node["pid"])
         return figures | {"cluster": seen.result(), "node_peak_MB": peak // MB}
 
 
@@ -176,6 +184,7 @@ def main() -> int:
     parser.add_argument("--volume-size", type=int, default=4, help="MiB (4)")
     parser.add_argument("--nodes", type=int, default=12, help="for `here` (12)")
     parser.add_argument("--journal-size", default="2GiB", help="for `here` (2GiB)")
+    parser.add_argument("--kill-after", type=float, help="for `here`: seconds of load, then a node dies")
     parser.add_argument("--admin-config", type=Path, help="for `hosts` and `observe`")
     parser.add_argument("--host-config", type=Path, help="for `hosts`")
     parser.add_argument("--node-config", type=Path, help="for `observe`, to reach etcd")
