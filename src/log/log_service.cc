@@ -108,15 +108,12 @@ class RunningLogService : public LogService {
   }
 
   void serve_clients(RpcServer& server) {
-    const Roles readers = {Role::kNode, Role::kAdmin, Role::kOperator};
-    const Roles viewers = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer};
-    const Roles everyone = {Role::kNode, Role::kAdmin, Role::kOperator, Role::kViewer, Role::kHost};
-    server.handle<HealthRequest>(everyone,
+    server.handle<HealthRequest>(kEveryone,
                                  [this](Identity, HealthRequest) -> Task<NodeHealth> { co_return health(); });
-    server.handle<LocateRequest>(everyone, std::bind_front(&RunningLogService::locate, this));
-    server.handle<LogStatusRequest>(viewers, std::bind_front(&RunningLogService::status, this));
-    server.handle<ReadLogRequest>(readers, std::bind_front(&RunningLogService::read, this));
-    serve_at_desk<DescribeVolumeRequest>(server, everyone);
+    server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
+    server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
+    server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
+    serve_at_desk<DescribeVolumeRequest>(server, kEveryone);
     serve_at_desk<AttachRequest>(server, {Role::kHost});
     serve_at_desk<WriteRequest>(server, {Role::kHost});
     serve_at_desk<ReassignVolumeRequest>(server, {Role::kAdmin, Role::kNode});
