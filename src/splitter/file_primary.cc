@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "base/offload.h"
+#include "splitter/write_back.h"
 
 namespace varve::splitter {
 namespace {
@@ -20,9 +21,6 @@ constexpr uint64_t kPage = 4 * kKiB;
 // the loop, and writes leave it for a while as soon as one is held up there.
 constexpr size_t kMaxReadOnLoop = kMiB;
 constexpr size_t kMaxWriteOnLoop = 64 * kKiB;
-constexpr uint64_t kLeastWriteBack = 256 * kKiB;
-constexpr uint64_t kMostWriteBack = 16 * kMiB;
-constexpr Duration kLongestWriteBack = 2s;
 constexpr Duration kHeldUp = 1ms;
 constexpr Duration kTimeOffLoop = 1s;
 
@@ -105,6 +103,7 @@ class FilePrimary : public Primary {
   }
 
   Task<> apply(std::vector<Edit> edits) override {
+    for (const Edit& edit : edits) write_back_.note_write(edit.record.payload.size());
     if (is_light(edits) && now() >= off_loop_until_) {
       const Instant began = now();
       for (const Edit& edit : edits) make(edit);
@@ -116,9 +115,11 @@ class FilePrimary : public Primary {
     });
   }
 
+  Task<> write_back() override { return write_back_.run(size_); }
+
   Task<> sync(bool with_stamp) override {
+    write_back_.note_sync();
     return offload(Pool::kBlocking, [this, with_stamp] {
-      if (with_stamp) write_back_gently();
       // The kernel reports lost pages only once, and that call may have been cancelled.
       if (sync_errno_ == 0 && (with_stamp ? ::fsync : ::fdatasync)(file_.number()) != 0) sync_errno_ = errno;
       errno = sync_errno_;
@@ -141,24 +142,6 @@ class FilePrimary : public Primary {
   }
 
  private:
-  // No host waits for a checkpoint. Sending all dirty pages at once would fill the disk's queue, ahead of the
-  // requests that hosts do wait for. So they go in steps of about a millisecond.
-  void write_back_gently() {
-    const Instant began = Instant::clock::now();
-    uint64_t step = kLeastWriteBack;
-    for (uint64_t at = 0; at < size_ && sync_errno_ == 0;) {
-      const Instant step_began = Instant::clock::now();
-      if (step_began - began > kLongestWriteBack) return;
-      if (::sync_file_range(file_.number(), static_cast<off_t>(at), static_cast<off_t>(step),
-                            SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
-        sync_errno_ = errno;
-      }
-      at += step;
-      step = std::clamp(Instant::clock::now() - step_began < 1ms ? step * 2 : step / 4, kLeastWriteBack,
-                        kMostWriteBack);
-    }
-  }
-
   // A write to part of a page may have to read it first.
   static bool is_light(const std::vector<Edit>& edits) {
     size_t bytes = 0;
@@ -231,6 +214,7 @@ class FilePrimary : public Primary {
 
   std::string path_;
   Descriptor file_;
+  WriteBack write_back_{path_};
   bool is_device_ = false;
   std::string identity_;
   std::string boot_;

@@ -46,6 +46,9 @@ class Primary {
   // In order, and one call at a time. If it throws, any part of them may have been made.
   virtual Task<> apply(std::vector<Edit> edits) = 0;
 
+  // Takes up to a few seconds to leave the next sync() little to do. It promises nothing.
+  virtual Task<> write_back() { co_return; }
+
   // Covers the edits that ended before it began.
   virtual Task<> sync(bool with_stamp) = 0;
 

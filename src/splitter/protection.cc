@@ -238,9 +238,12 @@ Task<> Protection::begin_serving() {
   serving_ = true;
   chores_.spawn(go_alone_on_stalls(replica_, changed_));
   chores_.spawn([this]() -> Task<> {
-    co_await sleep_for(kCheckpointEvery);
-    co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery,
-                    [this] { return replica_.checkpoint(); });
+    // At random, so that volumes that start together do not all load their disk together.
+    co_await sleep_for(Duration(runtime().random() % kCheckpointEvery.count()));
+    co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery, [this]() -> Task<> {
+      co_await replica_.primary.write_back();
+      co_await replica_.checkpoint();
+    });
   });
   changed_.notify();
 }

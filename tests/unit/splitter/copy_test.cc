@@ -58,14 +58,15 @@ TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate, 8 * kMiB);
     host.primary->tamper(make_write(0, estate.noise(8 * kMiB)));
-    host.options.copy_rate = 512 * kKiB;
+    host.options.copy_rate = 256 * kKiB;
     co_await host.start();
-    co_await sleep_for(11s);
+    co_await sleep_for(27s);  // The last checkpoint, at most 10 s old, has over half of the copy.
     co_await host.scribble(50);
     const Bytes before = host.primary->content();
     host.power_cut();
     host.primary->bytes_read = 0;
     co_await host.protect();
+    EXPECT_GT(host.primary->bytes_read, 0);
     EXPECT_LT(host.primary->bytes_read, 4 * kMiB);
     EXPECT_TRUE(host.primary->content() == before);
     co_await host.expect_mirrored();
