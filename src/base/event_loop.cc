@@ -12,6 +12,7 @@
 
 #include "base/defer.h"
 #include "base/scope.h"
+#include "base/spare_time.h"
 #include "base/thread_pool.h"
 
 namespace varve {
@@ -125,8 +126,11 @@ struct EventLoop::State {
   size_t stop_waiters = 0;
   Signal stop;
 
+  std::optional<SpareTime> spare_time;
   std::optional<ThreadPool> compute{std::in_place, "varve-compute",
                                     std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
+  std::optional<ThreadPool> brief{std::in_place, "varve-brief",
+                                  std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
   std::optional<ThreadPool> blocking{std::in_place, "varve-blocking", kBlockingThreads, 0};
 };
 
@@ -138,6 +142,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()), outer_(enter_runtime
 
 EventLoop::~EventLoop() {
   state_->compute.reset();
+  state_->brief.reset();
   state_->blocking.reset();
   this_threads_loop = nullptr;
   enter_runtime(outer_);
@@ -203,8 +208,15 @@ std::unique_ptr<Runtime::Timer> EventLoop::at(Instant when, Callback callback) {
   return state_->timers.add(when, std::move(callback));
 }
 
+void EventLoop::compute_in_spare_time() {
+  if (!state_->spare_time) state_->spare_time.emplace();
+}
+
 void EventLoop::submit(Pool pool, Callback job) {
-  (pool == Pool::kCompute ? state_->compute : state_->blocking)->submit(std::move(job));
+  if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
+  if (state_->spare_time)
+    job = [&spare_time = *state_->spare_time, work = std::move(job)] { spare_time.run(work); };
+  (pool == Pool::kCompute ? state_->compute : state_->brief)->submit(std::move(job));
 }
 
 }  // namespace varve

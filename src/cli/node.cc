@@ -15,6 +15,7 @@ namespace {
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
   require_node(config);
+  invocation.loop().compute_in_spare_time();
   TlsNetwork& network = invocation.network();
   const Identity self = network.identity();
   if (self.role != Role::kNode) {

@@ -78,7 +78,7 @@ class DiskJournal : public Journal {
       }
     }
     if (!holder) co_return std::vector<Record>{};
-    co_return co_await holder->read(best.stream, best.first, best.last, max_bytes);
+    co_return co_await holder->read(best.stream, best.first, best.last, max_bytes, read_pace_);
   }
 
   void trim(StreamId stream, Position through) override {
@@ -136,7 +136,7 @@ class DiskJournal : public Journal {
   Task<std::vector<Record>> read_run(StreamId stream, Position first, StreamMap::Run run, size_t max_bytes) {
     std::vector<Record> records;
     try {
-      records = co_await run.segment->read(stream, first, run.last, max_bytes);
+      records = co_await run.segment->read(stream, first, run.last, max_bytes, read_pace_);
     } catch (const Error& error) {
       spdlog::error("{}", error.what());
     }
@@ -258,6 +258,7 @@ class DiskJournal : public Journal {
 
   SegmentPool pool_;
   StreamMap map_;
+  ReadPace read_pace_{[this] { return writing_.empty() ? 0 : head_end_ - writing_.front().offset; }};
 
   std::vector<std::weak_ptr<Segment>> used_;  // Since the start, oldest first.
   Pin head_;

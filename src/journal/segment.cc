@@ -16,8 +16,8 @@ constexpr std::string_view kPrefix = "journal-";
 
 // Reading across other streams' records is cheaper than another request, up to this much.
 constexpr uint64_t kMaxSkip = 32 * kKiB;
-constexpr uint64_t kMaxReadSize = 1 * kMiB;
-constexpr size_t kReadsInFlight = 4;
+constexpr uint64_t kMaxReadSize = ReadPace::kUsualBytes;
+constexpr size_t kReadsInFlight = 16;
 
 struct TableHead {
   uint64_t length = 0;
@@ -152,15 +152,18 @@ Task<std::vector<Place>> Segment::locate(StreamId stream, Position first, Positi
   co_return places;
 }
 
-Task<std::vector<Record>> Segment::read(StreamId stream, Position first, Position last, size_t max_bytes) {
+Task<std::vector<Record>> Segment::read(StreamId stream, Position first, Position last, size_t max_bytes,
+                                        ReadPace& pace) {
   const std::vector<Place> places = co_await locate(stream, first, last);
   const auto reads = plan_reads(places, max_bytes);
   std::vector<Bytes> contents(reads.size());
   co_await parallel_for(reads.size(), kReadsInFlight, [&](size_t i) -> Task<> {
     const uint64_t offset = places[reads[i].first].offset;
-    contents[i] = co_await file().read(offset, end_of(places[reads[i].second - 1]) - offset);
+    const uint64_t size = end_of(places[reads[i].second - 1]) - offset;
+    const auto room = co_await pace.admit(size);
+    contents[i] = co_await file().read(offset, size);
   });
-  co_return co_await offload(Pool::kBlocking, [&] {
+  co_return co_await offload(Pool::kBrief, [&] {
     std::vector<Record> records;
     for (size_t i = 0; i < reads.size(); ++i) {
       for (size_t n = reads[i].first; n < reads[i].second; ++n) {

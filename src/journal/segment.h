@@ -9,6 +9,7 @@
 #include "base/disk.h"
 #include "journal/batch.h"
 #include "journal/manifest.h"
+#include "journal/read_pace.h"
 
 namespace varve::journal {
 
@@ -53,7 +54,8 @@ class Segment {
   Task<std::vector<FoundBatch>> scan() const;
 
   // Verified records from `first`, up to `last` or about `max_bytes`. None if the first is damaged.
-  Task<std::vector<Record>> read(StreamId stream, Position first, Position last, size_t max_bytes);
+  Task<std::vector<Record>> read(StreamId stream, Position first, Position last, size_t max_bytes,
+                                 ReadPace& pace);
 
  private:
   Task<std::vector<Place>> locate(StreamId stream, Position first, Position last);

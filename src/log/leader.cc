@@ -159,7 +159,7 @@ Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
   }
   if (std::ranges::any_of(records,
                           [](const Record& record) { return record.expanded_checksum.has_value(); })) {
-    co_await offload(Pool::kBlocking, [&] {
+    co_await offload(Pool::kBrief, [&] {
       records.erase(std::ranges::find_if_not(records, expand_payload), records.end());
     });
   }

@@ -61,8 +61,7 @@ Task<std::string> digest_of(const Chain& content, const EVP_MD* algorithm) {
     }
   };
   if (size_of(content) <= kMostHashedOnLoop) step();
-  // Not on the compute pool, where the uplink would idle behind compression.
-  while (piece < content.size()) co_await offload(Pool::kBlocking, step);
+  while (piece < content.size()) co_await offload(Pool::kBrief, step);
   co_return digest.finish();
 }
 
