@@ -6,7 +6,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -25,11 +25,23 @@ def parser_for(description: str | None) -> argparse.ArgumentParser:
 
 
 @contextmanager
-def scratch_lab(parent: Path | None, **options: object) -> Iterator[Lab]:
-    """A lab whose files are deleted, unless something fails."""
+def folder_in_memory(link: Path) -> Iterator[None]:
+    with tempfile.TemporaryDirectory(prefix="varve-bench-", dir="/dev/shm") as memory:
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.symlink_to(memory)
+        yield
+
+
+@contextmanager
+def scratch_lab(parent: Path | None, store_in_memory: bool = False, **options: object) -> Iterator[Lab]:
+    """A lab whose files are deleted, unless something fails.
+
+    A real store is remote. In memory, the lab's takes no time of the journals' disk either.
+    """
     folder = Path(tempfile.mkdtemp(prefix="varve-bench-", dir=parent))
     try:
-        with Lab(folder, None, **options) as lab:
+        store = folder_in_memory(folder / "lab/data/store") if store_in_memory else nullcontext()
+        with store, Lab(folder, None, **options) as lab:
             yield lab
     except BaseException as error:
         error.add_note(f"The lab's files and logs are in {folder}")
