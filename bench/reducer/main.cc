@@ -21,9 +21,11 @@ struct Options {
   std::vector<std::string> names{"pg", "pgtext", "pgcalm", "maria", "tree", "batch"};
   int effort = 4;
   size_t cache = ReducerOptions{}.cache_size / kMiB;
+  size_t disk_cache = 0;
   size_t batch = 64;
   size_t write_size = 32 * kMiB;
-  std::filesystem::path index;
+  std::filesystem::path scratch;
+  bool has_index = false;
   bool sampled_only = false;
   bool restart = false;
   double fill = 0;
@@ -33,13 +35,18 @@ double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC
 
 class Run {
  public:
-  Run(const Options& options, Index* index) : options_(options), index_(index) { restart(); }
+  Run(const Options& options, Index* index, Disk* local) : options_(options), index_(index) {
+    if (local != nullptr) disk.emplace(*local);
+    restart();
+  }
 
   void restart() {
     reducer_.emplace(store, key_, index_,
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
                                     .cache_size = options_.cache * kMiB,
-                                    .effort = options_.effort});
+                                    .effort = options_.effort,
+.disk = disk ? &*disk : nullptr,
+.disk_cache_size = options_.disk_cache * kMiB});
   }
 
   // Returns the pieces of all the writes, in order.
@@ -76,8 +83,8 @@ class Run {
   }
 
   MemoryStore store;
+  std::optional<CountingDisk> disk;
 
- private:
   const Options& options_;
   Index* index_;
   Key key_{};
@@ -87,16 +94,18 @@ class Run {
 };
 
 // Returns the ratio.
-Task<double> measure(const Options& options, const std::string& name, Index* index) {
+Task<double> measure(const Options& options, const std::string& name, Index* index, Disk* disk) {
   const Stream stream = load_stream(options.folder, name);
   const std::vector<HostWrite> writes = split(stream.writes, options.write_size);
   double megabytes = 0;
   for (const HostWrite& write : writes) megabytes += static_cast<double>(write.content.size()) / 1e6;
 
-  Run run(options, index);
+  Run run(options, index, disk);
   co_await run.ship(stream.base);
   if (options.restart) run.restart();
+ if (getenv("CLEAR")) { co_await sleep_for(1s); run.reducer_->forget({}); }
   run.store.uploaded = run.store.downloaded = 0;
+  if (run.disk) run.disk->counts = {};
   const double cpu_before = cpu_seconds();
   const Instant began = now();
   const std::vector<Piece> pieces = co_await run.ship(writes);
@@ -104,9 +113,10 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
   const Instant shipped = now();
   const double ratio = megabytes * 1e6 / static_cast<double>(run.store.uploaded);
   const double fetched = static_cast<double>(run.store.downloaded) / static_cast<double>(run.store.uploaded);
+  const CountingDisk::Counts counts = run.disk ? run.disk->counts : CountingDisk::Counts();
   co_await run.compare(writes, pieces);
-  fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f}\n", name, ratio, megabytes / cpu,
-             megabytes / to_seconds(shipped - began), fetched, megabytes / to_seconds(now() - shipped));
+  fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f} {:9.0f} {:8.2f} {:8.2f}\n", name, ratio, megabytes / cpu,
+             megabytes / to_seconds(shipped - began), fetched, megabytes / to_seconds(now() - shipped), counts.reads * 1000 / megabytes, counts.read / 1e6 / megabytes, counts.written / 1e6 / megabytes);
   co_return ratio;
 }
 
@@ -114,8 +124,9 @@ Task<> measure_all(const Options& options) {
   std::optional<LocalDisk> disk;
   std::optional<Shard> shard;
   std::optional<OneShard> index;
-  if (!options.index.empty()) {
-    index.emplace(shard.emplace(disk.emplace(options.index), options.sampled_only ? 0 : 32 * kMiB, 4 * kGiB));
+  if (!options.scratch.empty()) disk.emplace(options.scratch);
+  if (options.has_index) {
+    index.emplace(shard.emplace(disk.value(), options.sampled_only ? 0 : 32 * kMiB, 4 * kGiB));
     const Instant began = now();
     co_await shard->sampled().load();
     co_await fill(shard->sampled(), options.fill * 8000);
@@ -125,10 +136,10 @@ Task<> measure_all(const Options& options) {
                shard->sampled().memory() / 1'000'000, usage.ru_maxrss * 1024 / 1'000'000,
                to_seconds(now() - began));
   }
-  fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s\n");
+  fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s  reads/GB     read  written\n");
   double logs = 0;
   for (const std::string& name : options.names)
-    logs += std::log(co_await measure(options, name, index ? &*index : nullptr));
+    logs += std::log(co_await measure(options, name, index ? &*index : nullptr, disk ? &*disk : nullptr));
   fmt::print("geometric mean {:.2f}\n", std::exp(logs / static_cast<double>(options.names.size())));
 }
 
@@ -146,7 +157,9 @@ int main(int argc, char** argv) try {
   app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
-  auto* index = app.add_option("--index", options.index, "A folder for an index shard, which is kept");
+  auto* scratch = app.add_option("--scratch", options.scratch, "A folder for the node's files, which are kept");
+  app.add_option("--disk-cache", options.disk_cache, "MiB")->needs(scratch);
+  auto* index = app.add_flag("--index", options.has_index, "Runs an index shard")->needs(scratch);
   app.add_flag("--sampled-only", options.sampled_only, "Treats every pack as old")->needs(index);
   app.add_option("--fill", options.fill, "First adds a twelfth of so many 8 KB chunks to the index")
       ->needs(index);

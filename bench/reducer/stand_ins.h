@@ -46,6 +46,52 @@ class MemoryStore : public ObjectStore {
   std::map<std::string, Bytes> objects_;
 };
 
+// Counts the disk cache's traffic.
+class CountingDisk : public Disk {
+ public:
+  struct Counts {
+    double reads = 0;
+    double read = 0;  // Bytes, like the next.
+    double written = 0;
+  } counts;
+
+  explicit CountingDisk(Disk& disk) : disk_(disk) {}
+
+  Task<std::unique_ptr<File>> open(std::string name) override {
+    co_return std::make_unique<CountingFile>(co_await disk_.open(name), counts);
+  }
+  Task<std::vector<std::string>> list() override { return disk_.list(); }
+  Task<> remove(std::string name) override { return disk_.remove(name); }
+  Task<> save(std::string name, Bytes content) override { return disk_.save(name, content); }
+  Task<std::optional<Bytes>> load(std::string name) override { return disk_.load(name); }
+
+ private:
+  class CountingFile : public File {
+   public:
+    CountingFile(std::unique_ptr<File> file, Counts& counts) : file_(std::move(file)), counts_(counts) {}
+
+    uint64_t size() const override { return file_->size(); }
+    Task<Bytes> read(uint64_t offset, size_t length) override {
+      ++counts_.reads;
+      counts_.read += static_cast<double>(length);
+      return file_->read(offset, length);
+    }
+    Task<> write(uint64_t offset, Chain content) override { return write_synced(offset, std::move(content)); }
+    Task<> write_synced(uint64_t offset, Chain content) override {
+      counts_.written += static_cast<double>(size_of(content));
+      return file_->write_synced(offset, std::move(content));
+    }
+    Task<> sync() override { return file_->sync(); }
+    Task<> resize(uint64_t size) override { return file_->resize(size); }
+
+   private:
+    std::unique_ptr<File> file_;
+    Counts& counts_;
+  };
+
+  Disk& disk_;
+};
+
 // One shard that gets all of one node's hooks, which is as many as a shard gets from all the nodes.
 class OneShard : public Index {
  public:

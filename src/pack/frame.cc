@@ -129,8 +129,7 @@ Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32
       require(uint64_t{step.from} + step.length <= limit);
       recent.note(kind - kFirstResume, step);
     }
-    frame.steps.push_back(step);
-    frame.add_signposts();
+    frame.add(step);
   }
   require(frame.length() == length && literals_used == frame.literals.size());
   return frame;

@@ -47,6 +47,11 @@ struct Frame {
     return literals.size() + steps.capacity() * sizeof(Step) + signposts.capacity() * sizeof(uint32_t);
   }
 
+  void add(const Step& step) {
+    steps.push_back(step);
+    add_signposts();
+  }
+
   // Call it whenever the last step is new or has grown.
   void add_signposts() {
     while (signposts.size() * kSignpostGap < length()) signposts.push_back(steps.size() - 1);

@@ -16,6 +16,11 @@ class Batch {
   size_t shares() const { return share_starts_.size() - 1; }
   void scan(size_t share);
 
+  void for_each_block(size_t share, const auto& visit) const {
+    for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i)
+      std::ranges::for_each(parts_[i].blocks, visit);
+  }
+
   // Sorted, each once. Needs every share scanned.
   std::vector<Hook> hooks() const;
 

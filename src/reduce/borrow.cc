@@ -6,7 +6,6 @@
 #include "base/scope.h"
 #include "pack/pack_file.h"
 #include "pack/shared_cache.h"
-#include "reduce/anchors.h"
 
 namespace varve {
 namespace {
@@ -25,19 +24,9 @@ constexpr size_t kUsualFrame = 4 * kMiB;
 constexpr size_t kMaxFetchedPerShared = 8;
 constexpr size_t kMaxFetchedIntoRoom = 64;
 
-// Only the literals can be read without the bases, so every copy becomes one whose base is gone.
-Borrowed open_literals(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
-  Borrowed borrowed{
-      std::make_shared<CachedFrame>(CachedFrame{id, entry.content.offset, open_frame(key, entry, stored)})};
-  Frame& frame = borrowed.frame->frame;
-  for (Step& step : frame.steps) {
-    if (step.is_copy()) step.source = Step::kFirstBase;
-    if (step.source != Step::kLiteral) continue;
-    for (const Anchor& anchor : find_anchors(frame.literals.subspan(step.from, step.length))) {
-      borrowed.anchors.emplace_back(anchor.key, step.start + anchor.offset);
-    }
-  }
-  return borrowed;
+OldFrame open_old(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
+  return OldFrame(std::make_shared<CachedFrame>(
+      CachedFrame{.name = {id, entry.content}, .frame = open_frame(key, entry, stored)}));
 }
 
 class Borrower {
@@ -59,13 +48,13 @@ class Borrower {
     if (!stored) stored = co_await fetch_range(bucket_, id.pack, entry.stored, Urgency::kData);
     const auto turn = co_await opens_.acquire();
     if (held_ >= budget_) co_return;
-    Borrowed frame =
-        co_await offload(Pool::kCompute, [&] { return open_literals(bucket_.key, id, entry, *stored); });
+    OldFrame frame =
+        co_await offload(Pool::kCompute, [&] { return open_old(bucket_.key, id, entry, *stored); });
     held_ += frame.frame->frame.memory();
     frames_.push_back(std::move(frame));
   }
 
-  std::vector<Borrowed> take() { return std::move(frames_); }
+  std::vector<OldFrame> take() { return std::move(frames_); }
 
  private:
   Bucket bucket_;
@@ -75,7 +64,7 @@ class Borrower {
   size_t held_ = 0;
   SharedCache<PackId, PackTail> tails_{kTailMemory, [](const PackTail& tail) { return tail.bytes.size(); }};
   Semaphore opens_{kParallelOpens};
-  std::vector<Borrowed> frames_;
+  std::vector<OldFrame> frames_;
 };
 
 }  // namespace
@@ -97,7 +86,7 @@ Evidence weigh(std::span<const Hit> hits) {
   return evidence;
 }
 
-Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room) {
+Task<std::vector<OldFrame>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room) {
   std::vector<std::pair<FrameId, size_t>> ranked(evidence.begin(), evidence.end());
   std::ranges::stable_sort(ranked, std::greater{}, &std::pair<FrameId, size_t>::second);
   ranked.resize(std::min(ranked.size(), kMaxFrames));
@@ -111,13 +100,6 @@ Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size
   };
   co_await race(parallel_for(ranked.size(), kParallelFetches, borrow), sleep_for(kPatience));
   co_return borrower.take();
-}
-
-void adopt(FrameCache& cache, const Borrowed& borrowed) {
-  if (cache.holds(borrowed.frame->id)) return;
-  cache.add(borrowed.frame);
-  cache.charge(*borrowed.frame);
-  for (const auto& [key, offset] : borrowed.anchors) cache.anchors().put(key, {borrowed.frame.get(), offset});
 }
 
 }  // namespace varve

@@ -9,11 +9,6 @@
 
 namespace varve {
 
-struct Borrowed {
-  std::shared_ptr<CachedFrame> frame;
-  std::vector<std::pair<uint64_t, uint32_t>> anchors;  // Key and offset.
-};
-
 // For each frame, about how many bytes a batch shares with it.
 using Evidence = std::map<FrameId, size_t>;
 
@@ -22,8 +17,6 @@ Evidence weigh(std::span<const Hit> hits);
 
 // Fetches the frames that are worth it, best first, up to about `budget` bytes of memory. Leaves out those
 // that are slow, missing or damaged. Less will do for those that fit in `room`, which is free.
-Task<std::vector<Borrowed>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room);
-
-void adopt(FrameCache& cache, const Borrowed& borrowed);
+Task<std::vector<OldFrame>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room);
 
 }  // namespace varve

@@ -28,8 +28,7 @@ FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, size_
       matcher_(cache),
       literal_limit_(literal_limit),
       literals_(std::make_shared<HugeBuffer>(literal_limit + kMaxPiece)) {
-  built_->id = id;
-  built_->offset = offset;
+  built_->name = {id, {id.pack, offset}};
   built_->frame.literals_owner = literals_;
   cache_.add(built_);
   sources_[built_.get()] = Step::kSelf;
@@ -38,7 +37,7 @@ FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, size_
 bool FrameBuilder::has_room_for_piece() const {
   const Frame& frame = built_->frame;
   return frame.literals.size() < literal_limit_ && frame.length() + kMaxPiece <= kMaxFrameLength &&
-         frame.steps.size() < kMaxSteps && bases_.size() < kMaxBases;
+         frame.steps.size() < kMaxSteps && built_->bases.size() < kMaxBases;
 }
 
 void FrameBuilder::append(Step step) {
@@ -55,8 +54,7 @@ void FrameBuilder::append(Step step) {
       return built_->frame.add_signposts();
     }
   }
-  steps.push_back(step);
-  built_->frame.add_signposts();
+  built_->frame.add(step);
 }
 
 void FrameBuilder::add_literal(ByteView content) {
@@ -92,14 +90,16 @@ void FrameBuilder::add_step(CachedFrame& source, Step step, ByteView content) {
   if (content.size() >= kShortestZeros && is_all_zero(content)) {
     return append({.length = size32(content), .source = Step::kZeros});
   }
-  if (std::ranges::find(block_sources_, &source) == block_sources_.end()) {
+  if (std::ranges::find(block_sources_, source.name.id) == block_sources_.end()) {
     if (block_sources_.size() >= block_source_limit_) return add_new(content);
-    block_sources_.push_back(&source);
+    block_sources_.push_back(source.name.id);
   }
-  const auto [known, added] = sources_.try_emplace(&source, Step::kFirstBase + bases_.size());
+  const auto [known, added] = sources_.try_emplace(&source, Step::kFirstBase + built_->bases.size());
   if (added) {
     built_->bases.push_back(source.self);
-    bases_.push_back(source.content());
+    const auto [stored, is_new] = stored_sources_.try_emplace(source.name.id, Step::kFirstBase + bases_.size());
+    if (is_new) bases_.push_back(source.name.content);
+    stored_as_.push_back({stored->second, source.shift});
   }
   step.source = known->second;
   append(step);
@@ -108,7 +108,7 @@ void FrameBuilder::add_step(CachedFrame& source, Step step, ByteView content) {
 // Where a copy of a copy would lie too deep, or gains nothing, it takes that copy's own source instead.
 void FrameBuilder::add_copy(CachedFrame& source, uint32_t from, ByteView content) {
   const int trips =
-      static_cast<int>(&source != built_.get()) + static_cast<int>(source.id.pack != built_->id.pack);
+      static_cast<int>(&source != built_.get()) + static_cast<int>(source.name.id.pack != built_->name.id.pack);
   // The source may be the frame that grows, so nothing is added while its steps are walked.
   const size_t first = parts_.size();
   source.frame.for_each_step(from, size32(content), [&](const Step& step) {
@@ -177,10 +177,22 @@ BuiltFrame FrameBuilder::finish() {
     frame.literals_owner = tight;
   }
   frame.steps.shrink_to_fit();
+  built_->name.content.length = frame.length();
   cache_.charge(*built_);
   std::ranges::sort(hooks_);
   hooks_.erase(std::unique(hooks_.begin(), hooks_.end()), hooks_.end());
-  return {built_, std::move(bases_), std::move(hooks_)};
+  return {built_, std::move(bases_), std::move(hooks_), std::move(stored_as_)};
+}
+
+Frame BuiltFrame::to_store() const {
+  Frame stored = cached->frame;
+  for (Step& step : stored.steps) {
+    if (step.source < Step::kFirstBase) continue;
+    const auto [source, shift] = sources[step.source - Step::kFirstBase];
+    step.source = source;
+    step.from += shift;
+  }
+  return stored;
 }
 
 }  // namespace varve

@@ -2,12 +2,11 @@
 
 #include <cstring>
 #include <ranges>
-#include <unordered_set>
 
 namespace varve {
 namespace {
 
-constexpr size_t kMemoryPerSlot = 16 * kKiB;
+constexpr size_t kMemoryPerSlot = 4 * kKiB;
 constexpr size_t kAnchorShare = 12;
 constexpr size_t kAddressShare = 48;
 constexpr size_t kMaxSlots = 1 << 20;
@@ -17,6 +16,15 @@ const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
 }
 
 }  // namespace
+
+OldFrame::OldFrame(std::shared_ptr<CachedFrame> opened) : frame(std::move(opened)) {
+  for (Step& step : frame->frame.steps) {
+    if (step.is_copy()) step.source = kUnknownSource;
+    if (step.source != Step::kLiteral) continue;
+    for (const Anchor& anchor : find_anchors(frame->frame.literals.subspan(step.from, step.length)))
+      anchors.push_back({step.start + anchor.offset, anchor.key});
+  }
+}
 
 PlaceTable::PlaceTable(size_t memory)
     : memory_(memory + sizeof(Entry)),
@@ -46,7 +54,7 @@ void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
   frame->self = {serial_ % slots_.size(), serial_};
   frame->age = by_age_.insert(by_age_.end(), frame);
   slots_[frame->self.slot] = frame.get();
-  by_id_[frame->id] = frame.get();
+  by_id_[{frame->name.id, frame->slice}] = frame.get();
 }
 
 void FrameCache::charge(CachedFrame& frame) {
@@ -54,15 +62,30 @@ void FrameCache::charge(CachedFrame& frame) {
   used_ += frame.charged;
 }
 
+void FrameCache::adopt(const OldFrame& old) {
+  if (holds(old.frame->name.id) || holds(old.frame->name.id, old.frame->slice)) return;
+  add(old.frame);
+  charge(*old.frame);
+  static const int keep = getenv("KEEPNEW") ? 1 : 0;
+  for (const Anchor& anchor : old.anchors) anchors_.prefetch(anchor.key);
+  for (const Anchor& anchor : old.anchors) if (!keep || !has_anchor(anchor.key)) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
+}
+
+bool FrameCache::touch(FrameId id, uint64_t slice) {
+  const auto found = by_id_.find({id, slice});
+  if (found != by_id_.end()) by_age_.splice(by_age_.end(), by_age_, found->second->age);
+  return found != by_id_.end();
+}
+
 void FrameCache::remove(CachedFrame& frame) {
   used_ -= frame.charged;
   slots_[frame.self.slot] = nullptr;
-  by_id_.erase(frame.id);
+  by_id_.erase({frame.name.id, frame.slice});
   by_age_.erase(frame.age);
 }
 
 void FrameCache::forget(PackId pack) {
-  for (auto next = by_id_.lower_bound({pack, 0}); next != by_id_.end() && next->first.pack == pack;) {
+  for (auto next = by_id_.lower_bound({{pack, 0}, 0}); next != by_id_.end() && next->first.first.pack == pack;) {
     remove(*(next++)->second);
   }
 }
@@ -78,25 +101,29 @@ CachedFrame* FrameCache::source_of(CachedFrame& frame, const Step& copy) const {
   return index < frame.bases.size() ? find(frame.bases[index]) : nullptr;
 }
 
-bool FrameCache::copy_out(CachedFrame& frame, uint32_t offset, uint32_t length, uint8_t* out) const {
-  return frame.frame.for_each_step(offset, length, [&](const Step& step) {
+void FrameCache::copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const {
+  frame.frame.for_each_step(offset, unlike.size(), [&](const Step& step) {
     uint8_t* to = out + (step.start - offset);
-    if (step.is_copy()) {
-      CachedFrame* source = source_of(frame, step);
-      return source != nullptr && copy_out(*source, step.from, step.length, to);
-    }
-    if (step.source == Step::kZeros) {
-      std::memset(to, 0, step.length);
-    } else {
+    const ByteView part = unlike.subspan(step.start - offset, step.length);
+    if (step.source == Step::kLiteral) {
       std::memcpy(to, &frame.frame.literals[step.from], step.length);
+    } else if (step.source == Step::kZeros) {
+      std::memset(to, 0, step.length);
+    } else if (CachedFrame* source = source_of(frame, step)) {
+      copy_out(*source, step.from, part, to);
+    } else {
+      std::ranges::transform(part, to, std::bit_not<uint8_t>());
     }
     return true;
   });
 }
 
-const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, uint32_t length,
-                                uint8_t* scratch) const {
-  if (frame.inputs.empty()) return copy_out(frame, offset, length, scratch) ? scratch : nullptr;
+const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const {
+  if (frame.inputs.empty()) {
+    copy_out(frame, offset, unlike, scratch);
+    return scratch;
+  }
+  const size_t length = unlike.size();
   for (uint32_t done = 0; done < length;) {
     const CachedFrame::Input& input = input_at(frame, offset + done);
     const ByteView rest = input.content.subspan(offset + done - input.start);
@@ -109,19 +136,19 @@ const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, uint32_t le
 }
 
 void FrameCache::use(CachedFrame& frame, std::set<PackId>& packs) {
-  std::unordered_set<CachedFrame*> seen{&frame};
+  frame.last_walk = ++walks_;
   std::vector<CachedFrame*> reached{&frame};
   for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
     for (const size_t end = reached.size(); done < end; ++done) {
       for (const CachedFrame::Base base : reached[done]->bases) {
         CachedFrame* next = find(base);
-        if (next != nullptr && seen.insert(next).second) reached.push_back(next);
+        if (next != nullptr && std::exchange(next->last_walk, walks_) != walks_) reached.push_back(next);
       }
     }
   }
   for (CachedFrame* kept : reached | std::views::reverse) {
     by_age_.splice(by_age_.end(), by_age_, kept->age);
-    packs.insert(kept->id.pack);
+    packs.insert(kept->name.id.pack);
   }
 }
 

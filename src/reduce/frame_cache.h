@@ -13,10 +13,17 @@
 #include "index/index.h"
 #include "pack/frame.h"
 #include "pack/pack_range.h"
+#include "reduce/anchors.h"
 #include "reduce/huge_buffer.h"
 
 namespace varve {
 
+struct FrameName {
+  FrameId id;
+  PackRange content;
+};
+
+// A whole frame, or a slice of one from the disk cache.
 struct CachedFrame {
   struct Input {
     uint32_t start = 0;
@@ -26,19 +33,31 @@ struct CachedFrame {
     size_t slot = 0;
     uint64_t serial = 0;
   };
+  static constexpr uint64_t kWhole = UINT64_MAX;
 
-  FrameId id;
-  uint64_t offset = 0;  // In the pack's content.
+  FrameName name;
+  uint64_t slice = kWhole;
+  uint32_t shift = 0;  // Where a slice begins in its frame.
   Frame frame;
-  std::vector<Base> bases;    // A fetched frame has none: only its literals serve.
+  std::vector<Base> bases;    // One for each source of the steps. An old frame has none.
   std::vector<Input> inputs;  // The whole content, while its batch is being matched.
-
-  PackRange content() const { return {id.pack, offset, frame.length()}; }
 
   // The cache's own.
   Base self;
   size_t charged = 0;
+  uint64_t last_walk = 0;
   std::list<std::shared_ptr<CachedFrame>>::iterator age;
+};
+
+// The source of an old frame's steps that cannot be read without its bases.
+constexpr uint16_t kUnknownSource = Step::kFirstBase;
+
+// What comes back from the store or the disk cache. Only its literals and zeros serve.
+struct OldFrame {
+  explicit OldFrame(std::shared_ptr<CachedFrame> opened);
+
+  std::shared_ptr<CachedFrame> frame;
+  std::vector<Anchor> anchors;
 };
 
 // An offset in a cached frame. It may lie outside the frame.
@@ -76,15 +95,21 @@ class FrameCache {
   // Makes room, and adds a frame, which may still grow. Call charge() when it is whole.
   void add(const std::shared_ptr<CachedFrame>& frame);
   void charge(CachedFrame& frame);
-  bool holds(FrameId id) const { return by_id_.contains(id); }
+  void adopt(const OldFrame& old);
+  bool holds(FrameId id, uint64_t slice = CachedFrame::kWhole) const { return by_id_.contains({id, slice}); }
+  bool has_anchor(uint64_t key) const { return find(anchors_, key).frame != nullptr; }
+  void clear() { while (!by_age_.empty()) remove(*by_age_.front()); }
+  // True if it is here, and then it is the last to leave.
+  bool touch(FrameId id, uint64_t slice);
   void forget(PackId pack);
   size_t room() const { return capacity_ - std::min(used_, capacity_); }
 
   // Null if that frame has left the cache.
   CachedFrame* source_of(CachedFrame& frame, const Step& copy) const;
 
-  // A range inside the frame, in `scratch` unless it lies somewhere in one piece. Null if a base is gone.
-  const uint8_t* read(CachedFrame& frame, uint32_t offset, uint32_t length, uint8_t* scratch) const;
+  // A range inside the frame, in `scratch` unless it lies somewhere in one piece. Each byte whose base is
+  // gone differs from that of `unlike`, which is as long as the range.
+  const uint8_t* read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const;
 
   // Keeps the frame and all that it may lean on, and adds their packs to `packs`.
   void use(CachedFrame& frame, std::set<PackId>& packs);
@@ -95,7 +120,7 @@ class FrameCache {
 
  private:
   CachedFrame* find(CachedFrame::Base base) const;
-  bool copy_out(CachedFrame& frame, uint32_t offset, uint32_t length, uint8_t* out) const;
+  void copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const;
   void remove(CachedFrame& frame);
 
   PlaceTable anchors_;
@@ -103,9 +128,10 @@ class FrameCache {
   size_t capacity_;
   size_t used_ = 0;
   uint64_t serial_ = 0;
+  uint64_t walks_ = 0;
   std::vector<CachedFrame*> slots_;
   std::list<std::shared_ptr<CachedFrame>> by_age_;
-  std::map<FrameId, CachedFrame*> by_id_;
+  std::map<std::pair<FrameId, uint64_t>, CachedFrame*> by_id_;
 };
 
 }  // namespace varve

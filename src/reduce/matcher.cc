@@ -63,13 +63,12 @@ bool are_chance(std::span<const Match> runs, size_t block_size) {
 }  // namespace
 
 // Lists the window's runs of 15 bytes or more, and those at its edges, which may go on in the next window.
-// Widens `good` to those that are worth a step. False if the frame cannot be read there.
-bool Matcher::compare(ByteView content, Match window, Match& good) {
+// Widens `good` to those that are worth a step.
+void Matcher::compare(ByteView content, Match window, Match& good) {
   const uint32_t size = window.size();
   const uint8_t* ours = &content[window.begin];
   const uint8_t* theirs =
-      cache_.read(*window.origin.frame, window.origin.offset + window.begin, size, scratch_.data());
-  if (theirs == nullptr) return false;
+      cache_.read(*window.origin.frame, window.origin.offset + window.begin, {ours, size}, scratch_.data());
   for (uint32_t at = 0; at < size;) {
     const bool edge = at == 0 || at + 8 > size;
     if (edge ? ours[at] != theirs[at] : word_at(ours + at) != word_at(theirs + at)) {
@@ -87,7 +86,6 @@ bool Matcher::compare(ByteView content, Match window, Match& good) {
       good.end = std::max(good.end, run.end);
     }
   }
-  return true;
 }
 
 // Compares outwards from `at`, in growing windows, for as long as they hold good runs.
@@ -106,7 +104,7 @@ void Matcher::align(ByteView content, Place origin, uint32_t at, uint32_t hopefu
   for (int64_t size = kFirstWindow; done.end < std::min<int64_t>(high, good.end + kPatience); size *= 4) {
     size = std::min<int64_t>(size, scratch_.size());
     const auto end = static_cast<uint32_t>(std::min(high, done.end + size));
-    if (!compare(content, {done.end, end, origin}, good)) break;
+    compare(content, {done.end, end, origin}, good);
     done.end = end;
   }
   const bool equal_at_start = runs_.size() > alignment.first_run && runs_[alignment.first_run].begin == at;
@@ -115,7 +113,7 @@ void Matcher::align(ByteView content, Place origin, uint32_t at, uint32_t hopefu
     size = std::min<int64_t>(size, scratch_.size());
     const auto begin = static_cast<uint32_t>(std::max(low, done.begin - size));
     const auto later_runs = std::ssize(runs_);
-    if (!compare(content, {begin, done.begin, origin}, good)) break;
+    compare(content, {begin, done.begin, origin}, good);
     std::rotate(runs_.begin() + static_cast<ptrdiff_t>(alignment.first_run), runs_.begin() + later_runs,
                 runs_.end());
     done.begin = begin;

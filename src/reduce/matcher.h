@@ -40,7 +40,7 @@ class Matcher {
   void try_previous_versions(const Block& block);
   void try_anchors(const Block& block);
   void align(ByteView content, Place origin, uint32_t at, uint32_t hopeful_until);
-  bool compare(ByteView content, Match window, Match& good);
+  void compare(ByteView content, Match window, Match& good);
   void keep_runs(ByteView content, Alignment alignment);
   void take(ByteView content, const Alignment& alignment);
 

@@ -5,6 +5,7 @@
 #include "pack/pack_file.h"
 #include "reduce/batch.h"
 #include "reduce/borrow.h"
+#include "reduce/disk_cache.h"
 #include "reduce/effort.h"
 
 namespace varve {
@@ -27,7 +28,9 @@ class Reducer::Pipeline {
         index_(index),
         options_(std::move(options)),
         cache_(options_.cache_size),
-        dial_(options_.effort) {}
+        dial_(options_.effort) {
+    if (options_.disk != nullptr && options_.disk_cache_size > 0) disk_.emplace(*options_.disk, options_.disk_cache_size);
+  }
 
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
     Call call;
@@ -47,14 +50,14 @@ class Reducer::Pipeline {
       co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
         return offload(Pool::kCompute, [&, share] { batch->scan(share); });
       });
-      std::vector<Borrowed> borrowed = co_await borrow_for(*batch);
+      std::vector<OldFrame> borrowed = co_await borrow_for(*batch);
       while (calls_.front() != &call) co_await turn_changed_.wait();
       std::erase_if(borrowed,
-                    [&](const Borrowed& one) { return call.forgotten.contains(one.frame->id.pack); });
+                    [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
       packs = co_await match(*batch, std::move(borrowed), call, reduced);
     }
     for (const std::vector<BuiltFrame>& frames : packs)
-      reduced.packs.push_back({frames.front().cached->id.pack});
+      reduced.packs.push_back({frames.front().cached->name.id.pack});
     dial_.begin(now());
     const Defer end([&] { dial_.end(now(), lag); });
     co_await parallel_for(packs.size(), packs.size(),
@@ -71,7 +74,9 @@ class Reducer::Pipeline {
   }
 
   void forget(PackId pack) {
+    if (pack == PackId{}) return cache_.clear();
     unannounced_.erase(pack);
+    if (disk_) disk_->forget(pack);
     for (Call* call : calls_) call->forgotten.insert(pack);
     if (matching_) {
       to_forget_.push_back(pack);
@@ -86,28 +91,36 @@ class Reducer::Pipeline {
     std::vector<PackId> unreturned;
   };
 
-  Task<std::vector<Borrowed>> borrow_for(const Batch& batch) {
-    if (index_ == nullptr) co_return std::vector<Borrowed>();
+  bool uses_disk() const { return disk_ && dial_.effort() > kLowestEffort; }
+
+  Task<std::vector<OldFrame>> borrow_for(const Batch& batch) {
+    if (index_ == nullptr) co_return std::vector<OldFrame>();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
     Evidence evidence = weigh(co_await index_->find(std::move(hooks)));
-    if (evidence.empty()) co_return std::vector<Borrowed>();
+    if (evidence.empty()) co_return std::vector<OldFrame>();
     while (matching_) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
-      return cache_.holds(entry.first) || options_.is_condemned(entry.first.pack);
+      return cache_.holds(entry.first) || (disk_ && disk_->holds(entry.first)) || options_.is_condemned(entry.first.pack);
     });
     const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
-    co_return co_await borrow_frames(bucket_, std::move(evidence), budget, cache_.room());
+    co_return co_await borrow_frames(bucket_, std::move(evidence), budget, disk_ ? disk_->room() : cache_.room());
   }
 
-  Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<Borrowed> borrowed, Call& call,
+  Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<OldFrame> borrowed, Call& call,
                                                    Reduced& reduced) {
     matching_ = true;
     const Defer end([&] {
       matching_ = false;
       for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
     });
+    std::vector<OldFrame> recalled;
+    if (uses_disk()) {
+      for (const OldFrame& old : borrowed) disk_->keep(old.frame);
+      recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2, options_.is_condemned);
+    }
     co_await offload(Pool::kCompute, [&] {
-      for (const Borrowed& frame : std::exchange(borrowed, {})) adopt(cache_, frame);
+      for (const OldFrame& old : std::exchange(borrowed, {})) cache_.adopt(old);
+      for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
       batch.skip_zeros();
     });
     std::vector<std::vector<BuiltFrame>> packs;
@@ -116,6 +129,8 @@ class Reducer::Pipeline {
       const size_t frame_size = frame_size_;
       packs.push_back(co_await offload(
           Pool::kCompute, [&] { return batch.build_pack(cache_, pack, frame_size, reduced.leans_on); }));
+      if (!uses_disk() || call.forgotten.contains(pack)) continue;
+      for (const BuiltFrame& built : packs.back()) disk_->keep(built.cached);
     }
     reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
     co_return packs;
@@ -131,8 +146,8 @@ class Reducer::Pipeline {
       literals += frames[i].cached->frame.literals.size();
       co_await offload(Pool::kCompute, [&] {
         BuiltFrame built = std::move(frames[i]);
-        const PackRange content = built.cached->content();
-        const Frame& frame = built.cached->frame;
+        const PackRange content = built.cached->name.content;
+        const Frame frame = built.to_store();
         sealed[i] = {content, std::move(built.bases),
                      seal_frame(bucket_.key, content, frame, level_for(effort, frame.literals))};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
@@ -152,6 +167,7 @@ class Reducer::Pipeline {
   Index* index_;
   ReducerOptions options_;
   FrameCache cache_;  // The loop may touch it only while no batch is matching.
+  std::optional<DiskCache> disk_;
   EffortDial dial_;
   size_t frame_size_ = kLargestFrame;
   bool matching_ = false;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "base/disk.h"
 #include "base/time.h"
 #include "format/cipher.h"
 #include "format/recipe.h"
@@ -43,6 +44,10 @@ struct ReducerOptions {
 
   size_t cache_size = 768 * kMiB;  // Memory for what new data can be compared with.
   std::optional<int> effort;       // 1 to 5. Without one it follows the backlog.
+
+  // Where what has left that memory can still be found. Null for nowhere.
+  Disk* disk = nullptr;
+  uint64_t disk_cache_size = 0;
 };
 
 class Reducer {
