@@ -66,13 +66,13 @@ void Batch::skip_zeros() {
   while (!is_built() && parts_[built_].blocks.empty()) ++built_;
 }
 
-std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, size_t frame_size,
+std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const FramePlan& plan,
                                           std::set<PackId>& leans_on) {
   std::vector<BuiltFrame> frames;
   uint64_t offset = 0;
   size_t literals = 0;
   while (!is_built() && frames.size() < kMaxFramesInPack && literals < kPackLiterals) {
-    FrameBuilder builder(cache, {pack, static_cast<uint8_t>(frames.size())}, offset, frame_size);
+    FrameBuilder builder(cache, {pack, static_cast<uint8_t>(frames.size())}, offset, plan);
     for (; !is_built() && builder.has_room_for_piece(); ++built_, skip_zeros()) {
       Part& part = parts_[built_];
       part.piece.pack = pack;
@@ -80,7 +80,8 @@ std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, size_t
       for (const Block& block : part.blocks) builder.add(block);
     }
     offset = builder.end();
-    CachedFrame& frame = *frames_.emplace_back(frames.emplace_back(builder.finish()).cached);
+    CachedFrame& frame = *frames_.emplace_back(builder.cached());
+    frames.push_back(builder.finish());
     cache.use(frame, leans_on);
     literals += frame.frame.literals.size();
   }

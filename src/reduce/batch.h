@@ -26,7 +26,7 @@ class Batch {
 
   // Builds the frames of one pack, and drops the writes after the last.
   bool is_built() const { return built_ == parts_.size(); }
-  std::vector<BuiltFrame> build_pack(FrameCache& cache, PackId pack, size_t frame_size,
+  std::vector<BuiltFrame> build_pack(FrameCache& cache, PackId pack, const FramePlan& plan,
                                      std::set<PackId>& leans_on);
 
   // Moves on to the next part that needs a frame. Call it once before the first pack.

@@ -3,187 +3,215 @@
 #include <spdlog/spdlog.h>
 
 #include "base/offload.h"
-#include "reduce/slice.h"
 
 namespace varve {
 namespace {
 
 constexpr const char* kFileName = "cache";
-constexpr uint64_t kWaiting = UINT64_MAX;
-constexpr size_t kMaxWaitingBytes = 256 * kMiB;
 constexpr uint64_t kGrowth = 64 * kMiB;
+constexpr size_t kMaxWaitingParcels = 256;
+constexpr size_t kMaxForgotten = 4096;
+
+// Bounds the memory for a long row of small parcels.
+constexpr size_t kLeastMeanParcel = 128 * kKiB;
+constexpr size_t kFewParcels = 4096;
 
 // The journal shares the disk, and its syncs should not queue behind much.
-constexpr size_t kSlicesInWrite = 32;
-constexpr size_t kSlicesInRead = 16;
 constexpr size_t kParallelReads = 8;
-constexpr size_t kParallelLookups = 4;
+constexpr size_t kMaxRead = 256 * kKiB;
+const size_t kMaxSkipped = knob("SKIP", 16) * kKiB;
 
-// Bounds the memory for frames that fill only a few slices.
-constexpr uint64_t kSlicesPerExtent = 16;
-constexpr uint64_t kFewExtents = 4096;
+constexpr size_t kParallelJobs = 4;
+constexpr size_t kReadsInJob = 256;
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kRestAfterFailure = 10s;
 
 }  // namespace
 
-DiskCache::DiskCache(Disk& disk, uint64_t size)
-    : disk_(disk), capacity_(size / kSliceSize), marks_(size / kBytesPerMark) {
+DiskCache::DiskCache(Disk& disk, uint64_t size, std::function<bool(PackId)> is_condemned)
+    : disk_(disk),
+      capacity_(std::max(size / kMaxParcelSize, uint64_t{1}) * kMaxParcelSize),
+      is_condemned_(std::move(is_condemned)),
+      marks_(size / kBytesPerMark) {
   tasks_.spawn(write_waiting());
 }
 
-uint64_t DiskCache::room() const { return (capacity_ - std::min(next_, capacity_)) * kSliceSize; }
+std::optional<uint64_t> DiskCache::seed() const {
+  if (waiting_.size() >= kMaxWaitingParcels || now() < resting_until_) return std::nullopt;
+  return seed_;
+}
 
-void DiskCache::keep(std::shared_ptr<const CachedFrame> frame) {
-  if (waiting_bytes_ >= kMaxWaitingBytes || now() < resting_until_) return;
-  if (!held_.emplace(frame->name.id, kWaiting).second) return;
-  waiting_bytes_ += frame->frame.memory();
-  waiting_.push_back(std::move(frame));
+void DiskCache::keep(std::vector<Parcel> parcels) {
+  std::ranges::move(parcels, std::back_inserter(waiting_));
   has_work_.notify();
 }
 
 void DiskCache::forget(PackId pack) {
-  held_.erase(held_.lower_bound({pack, 0}), held_.upper_bound({pack, UINT8_MAX}));
+  if (!is_condemned_(pack)) forgotten_.insert(pack);
+  if (forgotten_.size() <= kMaxForgotten) return;
+  forgotten_.clear();
+  ++seed_;  // Now no slice passes its check.
 }
 
 Task<> DiskCache::write_waiting() {
-  while (true) {
+  for (;; waiting_.pop_front()) {
     while (waiting_.empty()) co_await has_work_.wait();
-    const CachedFrame& frame = *waiting_.front();
     try {
-      if (holds(frame.name.id) && now() >= resting_until_) co_await write(frame);
+      if (now() >= resting_until_) co_await write(waiting_.front());
     } catch (const Error& error) {
       spdlog::log(resting_until_ == Instant() ? spdlog::level::warn : spdlog::level::debug,
                   "writing the disk cache: {}", error.what());
       resting_until_ = now() + kRestAfterFailure;
     }
-    if (const auto held = held_.find(frame.name.id); held != held_.end() && held->second == kWaiting)
-      held_.erase(held);
-    waiting_bytes_ -= frame.frame.memory();
-    waiting_.pop_front();
   }
 }
 
-Task<> DiskCache::make_room(size_t slices) {
+Task<> DiskCache::grow_to(uint64_t size) {
   if (!file_) {
     co_await disk_.remove(kFileName);
     file_ = co_await disk_.open(kFileName);
   }
-  const uint64_t needed = std::min(next_ + slices, capacity_) * kSliceSize;
   try {
-    if (file_->size() < needed) co_await file_->resize(std::min(needed + kGrowth, capacity_ * kSliceSize));
+    if (file_->size() < size) co_await file_->resize(std::min(file_->size() + kGrowth, capacity_));
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNoSpace || next_ == 0) throw;
-    spdlog::warn("the disk cache stays at {} bytes: {}", file_->size(), error.what());
-    capacity_ = file_->size() / kSliceSize;
-  }
-  while (!extents_.empty() && (extents_.front().first + capacity_ < next_ + slices ||
-                               extents_.size() > kFewExtents + capacity_ / kSlicesPerExtent)) {
-    const auto held = held_.find(extents_.front().name.id);
-    if (held != held_.end() && held->second == extents_.front().first) held_.erase(held);
-    extents_.pop_front();
+    if (error.code() != ErrorCode::kNoSpace || file_->size() == 0) throw;
+    spdlog::warn("the disk cache stays at {} MiB: {}", file_->size() / kMiB, error.what());
+    capacity_ = file_->size();
   }
 }
 
-Task<> DiskCache::write(const CachedFrame& frame) {
-  const uint64_t first = next_;
-  const Slices slices =
-      co_await offload(Pool::kCompute, [&] { return cut_into_slices(frame.frame, seed_ + first); });
-  if (slices.marks.empty() || slices.count() > capacity_) co_return;
-  co_await make_room(slices.count());
-  const uint64_t end = next_ += slices.count();
-  for (uint64_t at = first, count = 0; at < end; at += count) {
-    count = std::min({end - at, kSlicesInWrite, capacity_ - at % capacity_});
-    co_await file_->write_synced(at % capacity_ * kSliceSize,
-                                 {slices.stored.slice((at - first) * kSliceSize, count * kSliceSize)});
+Task<> DiskCache::write(const Parcel& parcel) {
+  const size_t size = parcel.stored.size();
+  co_await grow_to(std::min(end_ + size, capacity_));
+  const uint64_t left = capacity_ - end_ % capacity_;
+  const uint64_t begin = size <= left ? end_ : end_ + left;
+  co_await file_->write_synced(begin % capacity_, {parcel.stored});
+
+  const auto turn = co_await using_tables_.acquire();
+  end_ = begin + size;
+  written_.push_back({{begin, end_}, parcel.frame});
+  ++parcels_of_[parcel.frame];
+  while (written_.front().span.begin + capacity_ < end_ || written_.size() > kFewParcels + capacity_ / kLeastMeanParcel) {
+    if (--parcels_of_[written_.front().frame] == 0) parcels_of_.erase(written_.front().frame);
+    written_.pop_front();
   }
-  const auto turn = co_await using_marks_.acquire();
   co_await offload(Pool::kCompute, [&] {
-    for (const Mark& mark : slices.marks) marks_.prefetch(mark.key);
-    for (const Mark& mark : slices.marks) marks_.put(mark.key, static_cast<uint32_t>(first + mark.slice));
+    for (const Mark& mark : parcel.marks) marks_.prefetch(mark.key);
+    for (const Mark& mark : parcel.marks)
+      marks_.put(mark.key, (begin + mark.offset) / kSliceAlignment, mark.size / kSliceAlignment);
   });
-  if (const auto held = held_.find(frame.name.id); held != held_.end()) {
-    held->second = first;
-    extents_.push_back({frame.name, first, end});
-  }
 }
 
-// The low 32 bits of each slice's number.
-std::vector<uint64_t> DiskCache::look_up(const Batch& batch, size_t share, const FrameCache& memory) const {
-  static const int filter = knob("FILTER", 0);
-  std::vector<uint64_t> slices;
+std::vector<DiskCache::Span> DiskCache::look_up(const Batch& batch, size_t share) const {
+  std::vector<Span> slices;
   batch.for_each_block(share, [&](const Block& block) {
     if (!block.may_copy) return;
     for (const Anchor& anchor : block.anchors) marks_.prefetch(anchor.key);
+    static const uint32_t win = knob("WIN", 1);
+    uint32_t window = UINT32_MAX;
     for (const Anchor& anchor : block.anchors) {
-      const std::optional<uint32_t> slice = marks_.find(anchor.key);
-      if (slice && (!filter || !memory.has_anchor(anchor.key))) slices.push_back(*slice);
+      const MarkTable::Entry* entry = marks_.find(anchor.key);
+      if (entry == nullptr) continue;
+      const uint64_t age = (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
+      if (age > end_ - written_.front().span.begin) continue;
+      const Span slice{end_ - age, end_ - age + entry->size * kSliceAlignment};
+      if (std::exchange(window, anchor.offset / win) != anchor.offset / win) slices.push_back(slice);
+      slices.back() = std::max(slices.back(), slice);
     }
   });
   return slices;
 }
 
-const DiskCache::Extent* DiskCache::extent_of(uint64_t slice) const {
-  const auto extent = std::ranges::upper_bound(extents_, slice, {}, &Extent::end);
-  return extent != extents_.end() && extent->first <= slice && holds(extent->name.id) ? &*extent : nullptr;
+std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameCache& memory, size_t budget) const {
+  std::ranges::sort(slices);
+  slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
+  std::map<FrameId, bool> in_memory;
+  size_t bytes = 0;
+  std::erase_if(slices, [&](const Span& slice) {
+    const auto parcel = std::ranges::upper_bound(written_, slice.begin, {}, [](const Written& one) { return one.span.end; });
+    if (parcel == written_.end()) return true;
+    const auto [frame, is_new] = in_memory.try_emplace(parcel->frame);
+    if (is_new) frame->second = memory.keep_if_intact(parcel->frame);
+    return frame->second || memory.keep_slice(slice.begin) || (bytes += slice.end - slice.begin) > budget;
+  });
+  return slices;
 }
 
-Task<> DiskCache::read(Extent run, std::vector<OldFrame>& found) {
-  try {
-    const Bytes stored =
-        co_await file_->read(run.first % capacity_ * kSliceSize, (run.end - run.first) * kSliceSize);
-    std::vector<OldFrame> opened;
-    co_await offload(Pool::kCompute, [&] {
-      for (size_t i = 0; i < stored.size() / kSliceSize; ++i) {
-        const ByteView slice = stored.view().subspan(i * kSliceSize, kSliceSize);
-        if (auto old = open_slice(run.name, slice, seed_ + run.first + i)) {
-          old->frame->slice = run.first + i;
-          opened.push_back(*std::move(old));
-        }
+// Gives what arrives in time. Slices that lie close together share a read.
+Task<std::vector<std::pair<DiskCache::Span, Bytes>>> DiskCache::read(const std::vector<Span>& slices) {
+  std::vector<std::span<const Span>> reads;
+  for (auto first = slices.begin(), last = first; first != slices.end(); first = last) {
+    for (++last; last != slices.end() && last->begin <= last[-1].end + kMaxSkipped && last->end <= first->begin + kMaxRead &&
+                 last->begin / capacity_ == first->begin / capacity_;) {
+      ++last;
+    }
+    reads.emplace_back(first, last);
+  }
+  std::vector<std::pair<Span, Bytes>> arrived;
+  const auto read_one = [&](size_t index) -> Task<> {
+    const uint64_t begin = reads[index].front().begin;
+    try {
+      const Bytes stored = co_await file_->read(begin % capacity_, reads[index].back().end - begin);
+      for (const Span& slice : reads[index]) {
+        if (slice.end - begin <= stored.size()) arrived.emplace_back(slice, stored.slice(slice.begin - begin, slice.end - slice.begin));
+      }
+    } catch (const Error& error) {
+      spdlog::debug("reading the disk cache: {}", error.what());
+    }
+  };
+  co_await race(parallel_for(reads.size(), kParallelReads, read_one), sleep_for(kPatience));
+  co_return arrived;
+}
+
+Task<> DiskCache::drop_unusable(std::vector<OldFrame>& slices) {
+  std::set<PackId> unusable;
+  co_await offload(Pool::kCompute, [&] {
+    for (const OldFrame& slice : slices) {
+      for (const FrameName& name : slice.frame->names) unusable.insert(name.id.pack);
+    }
+  });
+  std::erase_if(unusable, [&](PackId pack) { return !is_condemned_(pack) && !forgotten_.contains(pack); });
+  if (unusable.empty()) co_return;
+  co_await offload(Pool::kCompute, [&] {
+    std::erase_if(slices, [&](const OldFrame& slice) { return slice.frame->names_any(unusable); });
+  });
+}
+
+Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& memory, size_t budget) {
+  std::vector<OldFrame> found;
+  if (written_.empty() || now() < resting_until_) co_return found;
+  std::vector<Span> slices;
+  {
+    const auto turn = co_await using_tables_.acquire();
+    co_await parallel_for(batch.shares(), kParallelJobs, [&](size_t share) -> Task<> {
+      const auto some = co_await offload(Pool::kCompute, [&] { return look_up(batch, share); });
+      slices.insert(slices.end(), some.begin(), some.end());
+    });
+    slices = co_await offload(Pool::kCompute, [&] { return lacking(std::move(slices), memory, budget); });
+  }
+  if (slices.empty()) co_return found;
+
+  const uint64_t seed = seed_;
+  auto arrived = co_await read(slices);
+  std::vector<std::optional<OldFrame>> opened(arrived.size());
+  co_await parallel_for(arrived.size() / kReadsInJob + 1, kParallelJobs, [&](size_t job) {
+    return offload(Pool::kCompute, [&, job] {
+      for (size_t i = job * kReadsInJob; i < std::min((job + 1) * kReadsInJob, arrived.size()); ++i) {
+        opened[i] = open_slice(std::exchange(arrived[i].second, {}), seed);
+        if (opened[i]) opened[i]->frame->position = arrived[i].first.begin;
       }
     });
-    std::ranges::move(opened, std::back_inserter(found));
-  } catch (const Error& error) {
-    spdlog::debug("reading the disk cache: {}", error.what());
-  }
-}
-
-Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& memory, size_t budget,
-                                              std::function<bool(PackId)> is_condemned) {
-  std::vector<OldFrame> found;
-  if (extents_.empty() || now() < resting_until_) co_return found;
-  std::vector<uint64_t> slices;
-  {
-    const auto turn = co_await using_marks_.acquire();
-    co_await parallel_for(batch.shares(), kParallelLookups, [&](size_t share) -> Task<> {
-      const auto some = co_await offload(Pool::kCompute, [&] { return look_up(batch, share, memory); });
-      for (const uint64_t low : some) slices.push_back(next_ - static_cast<uint32_t>(next_ - low));
-    });
-  }
-  co_await offload(Pool::kCompute, [&] {
-    std::ranges::sort(slices);
-    slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
   });
-
-  std::vector<Extent> runs;
-  size_t bytes = 0;
-  for (const uint64_t slice : slices) {
-    const Extent* extent = extent_of(slice);
-    if (extent == nullptr || memory.touch(extent->name.id, CachedFrame::kWhole) || memory.touch(extent->name.id, slice) ||
-        is_condemned(extent->name.id.pack)) {
-      continue;
+  co_await offload(Pool::kCompute, [&] {
+    for (std::optional<OldFrame>& slice : opened) {
+      if (slice) found.push_back(*std::move(slice));
     }
-    if ((bytes += kSliceSize) > budget) break;
-    if (runs.empty() || runs.back().end != slice || slice == extent->first || slice % capacity_ == 0 ||
-        slice == runs.back().first + kSlicesInRead) {
-      runs.push_back({extent->name, slice});
-    }
-    runs.back().end = slice + 1;
-  }
-  co_await race(parallel_for(runs.size(), kParallelReads, [&](size_t i) { return read(runs[i], found); }),
-                sleep_for(kPatience));
-  std::ranges::sort(found, {}, [](const OldFrame& old) { return old.frame->slice; });
+    // The anchors of a newer version take the place of an older one's.
+    std::ranges::sort(found, {}, [](const OldFrame& old) { return old.frame->position; });
+  });
+  co_await drop_unusable(found);
+  if (seed != seed_) found.clear();
   co_return found;
 }
 

@@ -1,5 +1,5 @@
-// The literals of the frames that this node wrote or fetched last, in a ring of slices on its own disk. It
-// reaches much further back than memory, and gives back only the slices that a batch resembles.
+// What this node wrote or fetched last, in a ring of slices on its own disk. It reaches much further back than
+// memory, and gives back only the slices that a batch resembles.
 //
 // It starts empty, and every slice is checked when it is read. So a disk that is slow, full, old or damaged
 // costs bytes only.
@@ -17,52 +17,60 @@ namespace varve {
 class DiskCache {
  public:
   // Its one file grows to `size`. Its memory is 0.4% of that.
-  DiskCache(Disk& disk, uint64_t size);
+  DiskCache(Disk& disk, uint64_t size, std::function<bool(PackId)> is_condemned);
 
-  // Writes a finished frame in the background, unless too many wait already.
-  void keep(std::shared_ptr<const CachedFrame> frame);
+  // What to cut slices with. Nothing while the disk is behind or failing.
+  std::optional<uint64_t> seed() const;
 
-  bool holds(FrameId id) const { return held_.contains(id); }
+  // Writes in the background.
+  void keep(std::vector<Parcel> parcels);
+
+  bool holds(FrameId id) const { return parcels_of_.contains(id); }
   void forget(PackId pack);
 
   // What it can take before it drops anything.
-  uint64_t room() const;
+  uint64_t room() const { return capacity_ - std::min(end_, capacity_); }
 
-  // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
-  // Another thread reads `memory` meanwhile.
-  Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t budget,
-                                     std::function<bool(PackId)> is_condemned);
+  // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks. Those
+  // that it has are kept there. Nobody else may use `memory` meanwhile.
+  Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t budget);
 
  private:
-  // A frame's slices, which are numbered as they are written.
-  struct Extent {
-    FrameName name;
-    uint64_t first = 0;
+  // Positions count all the bytes that were ever written.
+  struct Span {
+    uint64_t begin = 0;
     uint64_t end = 0;
+    auto operator<=>(const Span&) const = default;
+  };
+  struct Written {
+    Span span;
+    FrameId frame;
   };
 
   Task<> write_waiting();
-  Task<> write(const CachedFrame& frame);
-  Task<> make_room(size_t slices);
-  std::vector<uint64_t> look_up(const Batch& batch, size_t share, const FrameCache& memory) const;
-  const Extent* extent_of(uint64_t slice) const;
-  Task<> read(Extent run, std::vector<OldFrame>& found);
+  Task<> write(const Parcel& parcel);
+  Task<> grow_to(uint64_t size);
+  std::vector<Span> look_up(const Batch& batch, size_t share) const;
+  std::vector<Span> lacking(std::vector<Span> slices, FrameCache& memory, size_t budget) const;
+  Task<std::vector<std::pair<Span, Bytes>>> read(const std::vector<Span>& slices);
+  Task<> drop_unusable(std::vector<OldFrame>& slices);
 
   Disk& disk_;
-  uint64_t capacity_;  // In slices.
+  uint64_t capacity_;
+  std::function<bool(PackId)> is_condemned_;
+  std::set<PackId> forgotten_;  // But not condemned.
   uint64_t seed_ = runtime().random();
   std::unique_ptr<File> file_;
-  uint64_t next_ = 0;  // The next slice's number.
+  Instant resting_until_;
 
-  std::deque<std::shared_ptr<const CachedFrame>> waiting_;
-  size_t waiting_bytes_ = 0;
+  std::deque<Parcel> waiting_;
   Signal has_work_;
 
-  std::deque<Extent> extents_;  // Oldest first.
-  std::map<FrameId, uint64_t> held_;  // Its first slice; kWaiting until it is written.
+  Semaphore using_tables_{1};  // For the next three, which other threads read.
+  uint64_t end_ = 0;
+  std::deque<Written> written_;  // Oldest first.
   MarkTable marks_;
-  Semaphore using_marks_{1};
-  Instant resting_until_;
+  std::map<FrameId, size_t> parcels_of_;
   Scope tasks_;
 };
 

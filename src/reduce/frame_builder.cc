@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/error.h"
+
 namespace varve {
 namespace {
 
@@ -21,40 +23,51 @@ constexpr int kMaxTrips = kMaxDepth;
 
 uint32_t size32(ByteView content) { return static_cast<uint32_t>(content.size()); }
 
-}  // namespace
+// A part of a block goes to the disk cache if it cost at least this share of its length. So a page goes when it
+// is new, and again once it has drifted so far from what the cache has.
+const uint32_t kWorthASlice = knob("WORTH", 32);
+const uint32_t kCostOfMatch = knob("COST", 8);
 
-FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, size_t literal_limit)
-    : cache_(cache),
-      matcher_(cache),
-      literal_limit_(literal_limit),
-      literals_(std::make_shared<HugeBuffer>(literal_limit + kMaxPiece)) {
-  built_->name = {id, {id.pack, offset}};
-  built_->frame.literals_owner = literals_;
-  cache_.add(built_);
-  sources_[built_.get()] = Step::kSelf;
-}
-
-bool FrameBuilder::has_room_for_piece() const {
-  const Frame& frame = built_->frame;
-  return frame.literals.size() < literal_limit_ && frame.length() + kMaxPiece <= kMaxFrameLength &&
-         frame.steps.size() < kMaxSteps && built_->bases.size() < kMaxBases;
-}
-
-void FrameBuilder::append(Step step) {
-  std::vector<Step>& steps = built_->frame.steps;
-  step.start = built_->frame.length();
+void extend(std::vector<Step>& steps, Step step) {
   if (!steps.empty()) {
     Step& last = steps.back();
+    step.start = last.end();
     const bool continues = step.source == Step::kZeros || last.from + last.length == step.from;
     const bool would_copy_itself = step.source == Step::kSelf && step.from + step.length > last.start;
     if (last.source == step.source && continues && !would_copy_itself) {
       last.length += step.length;
       last.trips = std::max(last.trips, step.trips);
       last.copies = std::max(last.copies, step.copies);
-      return built_->frame.add_signposts();
+      return;
     }
   }
-  built_->frame.add(step);
+  steps.push_back(step);
+}
+
+}  // namespace
+
+FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan)
+    : cache_(cache),
+      matcher_(cache),
+      literal_limit_(plan.literal_limit),
+      literals_(std::make_shared<HugeBuffer>(literal_limit_ + kMaxPiece)) {
+  built_->name = {id, {id.pack, offset}};
+  built_->frame.literals_owner = literals_;
+  cache_.add(built_);
+  cached_sources_[built_.get()] = stored_sources_[id] = Step::kSelf;
+  if (plan.slice_seed) cutter_.emplace(cache_, *built_, *plan.slice_seed);
+}
+
+bool FrameBuilder::has_room_for_piece() const {
+  const Frame& frame = built_->frame;
+  return frame.literals.size() < literal_limit_ && frame.length() + kMaxPiece <= kMaxFrameLength &&
+         stored_.frame.steps.size() < kMaxSteps && std::max(built_->bases.size(), stored_.bases.size()) < kMaxBases;
+}
+
+void FrameBuilder::append(const Step& cached, const Step& stored) {
+  extend(built_->frame.steps, cached);
+  built_->frame.add_signposts();
+  extend(stored_.frame.steps, stored);
 }
 
 void FrameBuilder::add_literal(ByteView content) {
@@ -62,7 +75,13 @@ void FrameBuilder::add_literal(ByteView content) {
   const uint32_t used = size32(built_->frame.literals);
   std::memcpy(literals_->data() + used, content.data(), content.size());
   built_->frame.literals = {literals_->data(), used + content.size()};
-  append({.length = size32(content), .from = used});
+  const Step step{.length = size32(content), .from = used};
+  append(step, step);
+}
+
+void FrameBuilder::add_zeros(uint32_t length) {
+  const Step step{.length = length, .source = Step::kZeros};
+  append(step, step);
 }
 
 // Long runs of zeros would compress as well, but take memory in the cache and time in zstd.
@@ -79,34 +98,53 @@ void FrameBuilder::add_new(ByteView content) {
     while (zeros_at(at)) at += kZeroProbe;
     while (at < content.size() && content[at] == 0) ++at;
     add_literal(content.subspan(done, begin - done));
-    append({.length = static_cast<uint32_t>(at - begin), .source = Step::kZeros});
+    add_zeros(at - begin);
     done = at;
   }
   add_literal(content.subspan(done));
 }
 
-void FrameBuilder::add_step(CachedFrame& source, Step step, ByteView content) {
+// In the store, the step's bytes lie in `home`, so much further on than in `source`.
+void FrameBuilder::add_step(CachedFrame& source, Step step, const FrameName& home, uint32_t shift, ByteView content) {
   if (content.size() < kShortestCopy) return add_literal(content);
-  if (content.size() >= kShortestZeros && is_all_zero(content)) {
-    return append({.length = size32(content), .source = Step::kZeros});
-  }
-  if (std::ranges::find(block_sources_, source.name.id) == block_sources_.end()) {
+  if (content.size() >= kShortestZeros && is_all_zero(content)) return add_zeros(size32(content));
+  auto known = std::ranges::find(block_sources_, home.id, &std::pair<FrameId, uint16_t>::first);
+  if (known == block_sources_.end()) {
     if (block_sources_.size() >= block_source_limit_) return add_new(content);
-    block_sources_.push_back(source.name.id);
+    const auto [stored, is_new] = stored_sources_.try_emplace(home.id, Step::kFirstBase + stored_.bases.size());
+    if (is_new) stored_.bases.push_back(home.content);
+    known = block_sources_.insert(known, *stored);
   }
-  const auto [known, added] = sources_.try_emplace(&source, Step::kFirstBase + built_->bases.size());
-  if (added) {
-    built_->bases.push_back(source.self);
-    const auto [stored, is_new] = stored_sources_.try_emplace(source.name.id, Step::kFirstBase + bases_.size());
-    if (is_new) bases_.push_back(source.name.content);
-    stored_as_.push_back({stored->second, source.shift});
-  }
-  step.source = known->second;
-  append(step);
+  const auto [cached, is_new] = cached_sources_.try_emplace(&source, Step::kFirstBase + built_->bases.size());
+  if (is_new) built_->bases.push_back(source.self);
+  step.source = cached->second;
+  invariant(&source == built_.get() || uint64_t{step.from + shift} + step.length <= home.content.length, "a copy lies inside its base");
+  append(step, {.length = step.length, .from = step.from + shift, .source = known->second});
+}
+
+void FrameBuilder::add_runs(CachedFrame& slice, uint32_t from, ByteView content) {
+  uint32_t start = from;
+  Run joined{.end = from};
+  const auto add_joined = [&] {
+    const ByteView part = content.subspan(start - from, joined.end - start);
+    if (!joined.is_known()) return add_new(part);
+    Step step{.length = size32(part), .from = start};
+    step.trips = joined.trips + kTripsToAnotherPack;
+    step.copies = joined.copies + 1;
+    add_step(slice, step, slice.names[joined.home], joined.shift, part);
+  };
+  slice.for_each_run(from, size32(content), [&](uint32_t begin, const Run& run) {
+    if (joined.continues_in(run)) return joined.absorb(run);
+    add_joined();
+    start = begin;
+    joined = run;
+  });
+  add_joined();
 }
 
 // Where a copy of a copy would lie too deep, or gains nothing, it takes that copy's own source instead.
 void FrameBuilder::add_copy(CachedFrame& source, uint32_t from, ByteView content) {
+  if (source.is_slice()) return add_runs(source, from, content);
   const int trips =
       static_cast<int>(&source != built_.get()) + static_cast<int>(source.name.id.pack != built_->name.id.pack);
   // The source may be the frame that grows, so nothing is added while its steps are walked.
@@ -136,7 +174,7 @@ void FrameBuilder::add_copy(CachedFrame& source, uint32_t from, ByteView content
       step.trips = std::max<int>(step.trips, parts_[i].trips + trips);
       step.copies = std::max<int>(step.copies, parts_[i].copies + 1);
     }
-    add_step(source, step, rest.first(step.length));
+    add_step(source, step, source.name, 0, rest.first(step.length));
   }
   parts_.resize(first);
 }
@@ -145,8 +183,22 @@ void FrameBuilder::note_hooks(const Block& block, uint32_t start) {
   const auto is_literal = [](const Step& step) { return step.source == Step::kLiteral; };
   for (const Anchor& anchor : block.anchors) {
     if (is_hook(anchor.key) && built_->frame.for_each_step(start + anchor.offset, kAnchorSpan, is_literal)) {
-      hooks_.push_back(anchor.key);
+      stored_.hooks.push_back(anchor.key);
     }
+  }
+}
+
+void FrameBuilder::cut_slices(const Block& block, uint32_t start, std::span<const Match> matches) {
+  static const uint32_t part = knob("PART", 16) * 1024;
+  for (uint32_t at = 0, size = 0; at < block.content.size(); at += size) {
+    size = std::min(size32(block.content) - at, part);
+    uint32_t cost = 0;
+    for (; !matches.empty() && matches.front().begin < at + size; matches = matches.subspan(1)) cost += kCostOfMatch;
+    built_->frame.for_each_step(start + at, size, [&](const Step& step) {
+      if (step.source == Step::kLiteral) cost += step.length;
+      return true;
+    });
+    if (cost >= size / kWorthASlice) cutter_->add(start + at, block.content.subspan(at, size), block.anchors, start);
   }
 }
 
@@ -155,7 +207,8 @@ void FrameBuilder::add(const Block& block) {
   block_sources_.clear();
   block_source_limit_ = kSourcesOfBlock + block.content.size() / (2 * kKiB);
   uint32_t done = 0;
-  for (const Match& match : matcher_.match(block)) {
+  const std::span<const Match> matches = matcher_.match(block);
+  for (const Match& match : matches) {
     add_new(block.content.subspan(done, match.begin - done));
     add_copy(*match.origin.frame, match.origin.offset + match.begin,
              block.content.subspan(match.begin, match.end - match.begin));
@@ -165,6 +218,7 @@ void FrameBuilder::add(const Block& block) {
   built_->inputs.push_back({start, block.content});
   matcher_.remember(block, {built_.get(), start});
   note_hooks(block, start);
+  if (cutter_) cut_slices(block, start, matches);
 }
 
 BuiltFrame FrameBuilder::finish() {
@@ -179,20 +233,14 @@ BuiltFrame FrameBuilder::finish() {
   frame.steps.shrink_to_fit();
   built_->name.content.length = frame.length();
   cache_.charge(*built_);
-  std::ranges::sort(hooks_);
-  hooks_.erase(std::unique(hooks_.begin(), hooks_.end()), hooks_.end());
-  return {built_, std::move(bases_), std::move(hooks_), std::move(stored_as_)};
-}
-
-Frame BuiltFrame::to_store() const {
-  Frame stored = cached->frame;
-  for (Step& step : stored.steps) {
-    if (step.source < Step::kFirstBase) continue;
-    const auto [source, shift] = sources[step.source - Step::kFirstBase];
-    step.source = source;
-    step.from += shift;
-  }
-  return stored;
+  std::vector<Hook>& hooks = stored_.hooks;
+  std::ranges::sort(hooks);
+  hooks.erase(std::unique(hooks.begin(), hooks.end()), hooks.end());
+  stored_.content = built_->name.content;
+  stored_.frame.literals = frame.literals;
+  stored_.frame.literals_owner = frame.literals_owner;
+  if (cutter_) stored_.parcels = cutter_->finish();
+  return std::move(stored_);
 }
 
 }  // namespace varve

@@ -4,30 +4,29 @@
 #include <unordered_map>
 
 #include "reduce/matcher.h"
+#include "reduce/slice.h"
 
 namespace varve {
 
 struct BuiltFrame {
-  // In the cache each slice is a source of its own. In the store only whole frames are.
-  struct StoredSource {
-    uint16_t source = 0;
-    uint32_t shift = 0;
-  };
-
-  std::shared_ptr<CachedFrame> cached;
+  PackRange content;
+  Frame frame;  // As it is stored.
   std::vector<PackRange> bases;
   std::vector<Hook> hooks;  // Of its literals: another node can use nothing else without fetching the bases.
-  std::vector<StoredSource> sources;  // For each of the cached frame's bases.
+  std::vector<Parcel> parcels;
+};
 
-  // The frame as it is stored, whose sources are `bases`.
-  Frame to_store() const;
+struct FramePlan {
+  size_t literal_limit = 0;
+  std::optional<uint64_t> slice_seed;  // Without one, nothing is cut for the disk cache.
 };
 
 class FrameBuilder {
  public:
   // The frame enters the cache at once, so that its blocks can match each other.
-  FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, size_t literal_limit);
+  FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan);
 
+  const std::shared_ptr<CachedFrame>& cached() const { return built_; }
   bool has_room_for_piece() const;
   uint64_t end() const { return built_->name.content.offset + built_->frame.length(); }
 
@@ -38,23 +37,28 @@ class FrameBuilder {
 
  private:
   void add_copy(CachedFrame& source, uint32_t from, ByteView content);
-  void add_step(CachedFrame& source, Step step, ByteView content);
+  void add_runs(CachedFrame& slice, uint32_t from, ByteView content);
+  void add_step(CachedFrame& source, Step step, const FrameName& home, uint32_t shift, ByteView content);
   void add_new(ByteView content);
   void add_literal(ByteView content);
-  void append(Step step);
+  void add_zeros(uint32_t length);
+  void append(const Step& cached, const Step& stored);
   void note_hooks(const Block& block, uint32_t start);
+  void cut_slices(const Block& block, uint32_t start, std::span<const Match> matches);
 
   FrameCache& cache_;
   Matcher matcher_;
   size_t literal_limit_;
   std::shared_ptr<HugeBuffer> literals_;
+
+  // The cached frame copies from a slice where the stored one copies from that slice's homes.
   std::shared_ptr<CachedFrame> built_ = std::make_shared<CachedFrame>();
-  std::vector<PackRange> bases_;
-  std::vector<Hook> hooks_;
-  std::unordered_map<const CachedFrame*, uint16_t> sources_;
+  std::unordered_map<const CachedFrame*, uint16_t> cached_sources_;
+  BuiltFrame stored_;
   std::map<FrameId, uint16_t> stored_sources_;
-  std::vector<BuiltFrame::StoredSource> stored_as_;
-  std::vector<FrameId> block_sources_;
+
+  std::optional<SliceCutter> cutter_;
+  std::vector<std::pair<FrameId, uint16_t>> block_sources_;
   size_t block_source_limit_ = 0;
   std::vector<Step> parts_;  // A stack, for add_copy().
 };

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMemoryPerSlot = 4 * kKiB;
 constexpr size_t kAnchorShare = 12;
 constexpr size_t kAddressShare = 48;
+constexpr size_t kEntryOverhead = 512;
+constexpr size_t kMaxForgotten = 4096;  // Past it every slice goes.
 constexpr size_t kMaxSlots = 1 << 20;
 
 const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
@@ -16,15 +18,6 @@ const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
 }
 
 }  // namespace
-
-OldFrame::OldFrame(std::shared_ptr<CachedFrame> opened) : frame(std::move(opened)) {
-  for (Step& step : frame->frame.steps) {
-    if (step.is_copy()) step.source = kUnknownSource;
-    if (step.source != Step::kLiteral) continue;
-    for (const Anchor& anchor : find_anchors(frame->frame.literals.subspan(step.from, step.length)))
-      anchors.push_back({step.start + anchor.offset, anchor.key});
-  }
-}
 
 PlaceTable::PlaceTable(size_t memory)
     : memory_(memory + sizeof(Entry)),
@@ -54,40 +47,62 @@ void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
   frame->self = {serial_ % slots_.size(), serial_};
   frame->age = by_age_.insert(by_age_.end(), frame);
   slots_[frame->self.slot] = frame.get();
-  by_id_[{frame->name.id, frame->slice}] = frame.get();
+  (frame->is_slice() ? by_position_[frame->position] : by_id_[frame->name.id]) = frame.get();
 }
 
 void FrameCache::charge(CachedFrame& frame) {
-  frame.charged = frame.frame.memory() + frame.bases.capacity() * sizeof(CachedFrame::Base);
+  frame.charged = kEntryOverhead + frame.frame.memory() + frame.bases.capacity() * sizeof(CachedFrame::Base) +
+                  std::span(frame.runs).size_bytes() + std::span(frame.names).size_bytes();
   used_ += frame.charged;
 }
 
 void FrameCache::adopt(const OldFrame& old) {
-  if (holds(old.frame->name.id) || holds(old.frame->name.id, old.frame->slice)) return;
+  if (old.frame->is_slice() ? by_position_.contains(old.frame->position) : holds(old.frame->name.id)) return;
   add(old.frame);
   charge(*old.frame);
-  static const int keep = getenv("KEEPNEW") ? 1 : 0;
   for (const Anchor& anchor : old.anchors) anchors_.prefetch(anchor.key);
-  for (const Anchor& anchor : old.anchors) if (!keep || !has_anchor(anchor.key)) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
+  for (const Anchor& anchor : old.anchors) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
 }
 
-bool FrameCache::touch(FrameId id, uint64_t slice) {
-  const auto found = by_id_.find({id, slice});
-  if (found != by_id_.end()) by_age_.splice(by_age_.end(), by_age_, found->second->age);
-  return found != by_id_.end();
+bool FrameCache::keep_if_intact(FrameId id) {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end()) return false;
+  static const int mode = getenv("INTACT") ? atoi(getenv("INTACT")) : 0;
+  if (mode != 1 && !std::ranges::all_of(found->second->bases, [&](CachedFrame::Base base) { return find(base) != nullptr; })) return false;
+  if (mode == 3) return false;
+  if (mode == 2) return true;
+  for (const CachedFrame::Base base : found->second->bases) if (find(base)) keep(*find(base));
+  keep(*found->second);
+  return true;
+}
+
+bool FrameCache::keep_slice(uint64_t position) {
+  const auto found = by_position_.find(position);
+  if (found != by_position_.end()) keep(*found->second);
+  return found != by_position_.end();
 }
 
 void FrameCache::remove(CachedFrame& frame) {
   used_ -= frame.charged;
   slots_[frame.self.slot] = nullptr;
-  by_id_.erase({frame.name.id, frame.slice});
+  frame.is_slice() ? by_position_.erase(frame.position) : by_id_.erase(frame.name.id);
   by_age_.erase(frame.age);
 }
 
 void FrameCache::forget(PackId pack) {
-  for (auto next = by_id_.lower_bound({{pack, 0}, 0}); next != by_id_.end() && next->first.first.pack == pack;) {
+  for (auto next = by_id_.lower_bound({pack, 0}); next != by_id_.end() && next->first.pack == pack;) {
     remove(*(next++)->second);
   }
+  if (forgotten_.size() < kMaxForgotten) forgotten_.insert(pack);
+}
+
+void FrameCache::begin_batch() {
+  ++batches_;
+  for (auto next = by_position_.begin(); next != by_position_.end() && !forgotten_.empty();) {
+    CachedFrame& slice = *(next++)->second;
+    if (forgotten_.size() == kMaxForgotten || slice.names_any(forgotten_)) remove(slice);
+  }
+  forgotten_.clear();
 }
 
 CachedFrame* FrameCache::find(CachedFrame::Base base) const {
@@ -147,8 +162,11 @@ void FrameCache::use(CachedFrame& frame, std::set<PackId>& packs) {
     }
   }
   for (CachedFrame* kept : reached | std::views::reverse) {
-    by_age_.splice(by_age_.end(), by_age_, kept->age);
-    packs.insert(kept->name.id.pack);
+    static const bool fifo = getenv("FIFO");
+    if (!fifo) keep(*kept);
+    if (std::exchange(kept->last_batch, batches_) == batches_) continue;
+    if (!kept->is_slice()) packs.insert(kept->name.id.pack);
+    for (const FrameName& name : kept->names) packs.insert(name.id.pack);
   }
 }
 

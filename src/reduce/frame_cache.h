@@ -4,61 +4,13 @@
 // Not thread-safe.
 #pragma once
 
-#include <list>
 #include <map>
-#include <memory>
-#include <set>
-#include <vector>
+#include <unordered_map>
 
-#include "index/index.h"
-#include "pack/frame.h"
-#include "pack/pack_range.h"
-#include "reduce/anchors.h"
+#include "reduce/cached_frame.h"
 #include "reduce/huge_buffer.h"
 
 namespace varve {
-
-struct FrameName {
-  FrameId id;
-  PackRange content;
-};
-
-// A whole frame, or a slice of one from the disk cache.
-struct CachedFrame {
-  struct Input {
-    uint32_t start = 0;
-    ByteView content;
-  };
-  struct Base {
-    size_t slot = 0;
-    uint64_t serial = 0;
-  };
-  static constexpr uint64_t kWhole = UINT64_MAX;
-
-  FrameName name;
-  uint64_t slice = kWhole;
-  uint32_t shift = 0;  // Where a slice begins in its frame.
-  Frame frame;
-  std::vector<Base> bases;    // One for each source of the steps. An old frame has none.
-  std::vector<Input> inputs;  // The whole content, while its batch is being matched.
-
-  // The cache's own.
-  Base self;
-  size_t charged = 0;
-  uint64_t last_walk = 0;
-  std::list<std::shared_ptr<CachedFrame>>::iterator age;
-};
-
-// The source of an old frame's steps that cannot be read without its bases.
-constexpr uint16_t kUnknownSource = Step::kFirstBase;
-
-// What comes back from the store or the disk cache. Only its literals and zeros serve.
-struct OldFrame {
-  explicit OldFrame(std::shared_ptr<CachedFrame> opened);
-
-  std::shared_ptr<CachedFrame> frame;
-  std::vector<Anchor> anchors;
-};
 
 // An offset in a cached frame. It may lie outside the frame.
 struct Place {
@@ -96,12 +48,16 @@ class FrameCache {
   void add(const std::shared_ptr<CachedFrame>& frame);
   void charge(CachedFrame& frame);
   void adopt(const OldFrame& old);
-  bool holds(FrameId id, uint64_t slice = CachedFrame::kWhole) const { return by_id_.contains({id, slice}); }
-  bool has_anchor(uint64_t key) const { return find(anchors_, key).frame != nullptr; }
-  void clear() { while (!by_age_.empty()) remove(*by_age_.front()); }
-  // True if it is here, and then it is the last to leave.
-  bool touch(FrameId id, uint64_t slice);
+  bool holds(FrameId id) const { return by_id_.contains(id); }
+
+  // Each is true if that is here, a frame with all its bases, and then keeps it for a while.
+  bool keep_if_intact(FrameId id);
+  bool keep_slice(uint64_t position);
+
+  // Slices that name the pack stay until begin_batch().
   void forget(PackId pack);
+  void begin_batch();
+  void clear() { while (!by_age_.empty()) remove(*by_age_.front()); }
   size_t room() const { return capacity_ - std::min(used_, capacity_); }
 
   // Null if that frame has left the cache.
@@ -111,7 +67,7 @@ class FrameCache {
   // gone differs from that of `unlike`, which is as long as the range.
   const uint8_t* read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const;
 
-  // Keeps the frame and all that it may lean on, and adds their packs to `packs`.
+  // Keeps the frame and all that it may lean on, and adds their packs to `packs`, which is the batch's.
   void use(CachedFrame& frame, std::set<PackId>& packs);
 
   PlaceTable& anchors() { return anchors_; }
@@ -121,6 +77,7 @@ class FrameCache {
  private:
   CachedFrame* find(CachedFrame::Base base) const;
   void copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const;
+  void keep(CachedFrame& frame) { by_age_.splice(by_age_.end(), by_age_, frame.age); }
   void remove(CachedFrame& frame);
 
   PlaceTable anchors_;
@@ -131,7 +88,10 @@ class FrameCache {
   uint64_t walks_ = 0;
   std::vector<CachedFrame*> slots_;
   std::list<std::shared_ptr<CachedFrame>> by_age_;
-  std::map<std::pair<FrameId, uint64_t>, CachedFrame*> by_id_;
+  std::map<FrameId, CachedFrame*> by_id_;
+  std::unordered_map<uint64_t, CachedFrame*> by_position_;
+  std::set<PackId> forgotten_;
+  uint64_t batches_ = 0;
 };
 
 }  // namespace varve

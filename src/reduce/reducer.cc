@@ -29,7 +29,7 @@ class Reducer::Pipeline {
         options_(std::move(options)),
         cache_(options_.cache_size),
         dial_(options_.effort) {
-    if (options_.disk != nullptr && options_.disk_cache_size > 0) disk_.emplace(*options_.disk, options_.disk_cache_size);
+    if (options_.disk != nullptr && options_.disk_cache_size > 0) disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
   }
 
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
@@ -57,7 +57,7 @@ class Reducer::Pipeline {
       packs = co_await match(*batch, std::move(borrowed), call, reduced);
     }
     for (const std::vector<BuiltFrame>& frames : packs)
-      reduced.packs.push_back({frames.front().cached->name.id.pack});
+      reduced.packs.push_back({frames.front().content.pack});
     dial_.begin(now());
     const Defer end([&] { dial_.end(now(), lag); });
     co_await parallel_for(packs.size(), packs.size(),
@@ -91,8 +91,6 @@ class Reducer::Pipeline {
     std::vector<PackId> unreturned;
   };
 
-  bool uses_disk() const { return disk_ && dial_.effort() > kLowestEffort; }
-
   Task<std::vector<OldFrame>> borrow_for(const Batch& batch) {
     if (index_ == nullptr) co_return std::vector<OldFrame>();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
@@ -113,24 +111,28 @@ class Reducer::Pipeline {
       matching_ = false;
       for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
     });
+    const bool uses_disk = disk_ && dial_.effort() > kLowestEffort;
+    const FramePlan plan{frame_size_, uses_disk ? disk_->seed() : std::nullopt};
+    co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
     std::vector<OldFrame> recalled;
-    if (uses_disk()) {
-      for (const OldFrame& old : borrowed) disk_->keep(old.frame);
-      recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2, options_.is_condemned);
-    }
+    if (uses_disk) recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2);
+    std::vector<Parcel> parcels;
     co_await offload(Pool::kCompute, [&] {
-      for (const OldFrame& old : std::exchange(borrowed, {})) cache_.adopt(old);
+      for (const OldFrame& old : std::exchange(borrowed, {})) {
+        cache_.adopt(old);
+        if (plan.slice_seed) std::ranges::move(cut_literals(cache_, old, *plan.slice_seed), std::back_inserter(parcels));
+      }
       for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
       batch.skip_zeros();
     });
+    if (disk_) disk_->keep(std::move(parcels));
     std::vector<std::vector<BuiltFrame>> packs;
     while (!batch.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
-      const size_t frame_size = frame_size_;
-      packs.push_back(co_await offload(
-          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, frame_size, reduced.leans_on); }));
-      if (!uses_disk() || call.forgotten.contains(pack)) continue;
-      for (const BuiltFrame& built : packs.back()) disk_->keep(built.cached);
+      packs.push_back(co_await offload(Pool::kCompute, [&] { return batch.build_pack(cache_, pack, plan, reduced.leans_on); }));
+      for (BuiltFrame& built : packs.back()) {
+        if (disk_) disk_->keep(std::move(built.parcels));
+      }
     }
     reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
     co_return packs;
@@ -143,11 +145,11 @@ class Reducer::Pipeline {
     co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) -> Task<> {
       const auto turn = co_await sealing_.acquire();
       const int effort = dial_.effort();
-      literals += frames[i].cached->frame.literals.size();
+      literals += frames[i].frame.literals.size();
       co_await offload(Pool::kCompute, [&] {
         BuiltFrame built = std::move(frames[i]);
-        const PackRange content = built.cached->name.content;
-        const Frame frame = built.to_store();
+        const PackRange content = built.content;
+        const Frame& frame = built.frame;
         sealed[i] = {content, std::move(built.bases),
                      seal_frame(bucket_.key, content, frame, level_for(effort, frame.literals))};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
