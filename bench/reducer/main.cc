@@ -31,7 +31,11 @@ struct Options {
   double fill = 0;
 };
 
-double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+double cpu_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
 class Run {
  public:
@@ -59,7 +63,9 @@ class Run {
       }
       const Reduced reduced = co_await reducer_.value().reduce(std::move(batch));
       for (const NewPack& pack : reduced.packs) {
+        const double before = cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
         co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
+        store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
         reducer_.value().committed(pack.id);
       }
       for (const Recipe& recipe : reduced.recipes) pieces.insert(pieces.end(), recipe.begin(), recipe.end());
@@ -82,6 +88,9 @@ class Run {
     });
   }
 
+  // Of the whole process but the store.
+  double cpu() const { return cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - store_cpu_; }
+
   MemoryStore store;
   std::optional<CountingDisk> disk;
 
@@ -90,6 +99,7 @@ class Run {
   Key key_{};
   uint64_t writer_ = runtime().random();
   uint32_t serial_ = 0;
+  double store_cpu_ = 0;
   std::optional<Reducer> reducer_;
 };
 
@@ -106,15 +116,15 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
  if (getenv("CLEAR")) { co_await sleep_for(1s); run.reducer_->forget({}); }
   run.store.uploaded = run.store.downloaded = 0;
   if (run.disk) run.disk->counts = {};
-  const double cpu_before = cpu_seconds();
+  const double cpu_before = run.cpu();
   const Instant began = now();
   const std::vector<Piece> pieces = co_await run.ship(writes);
-  const double cpu = cpu_seconds() - cpu_before;
+  const double cpu = run.cpu() - cpu_before;
   const Instant shipped = now();
   const double ratio = megabytes * 1e6 / static_cast<double>(run.store.uploaded);
   const double fetched = static_cast<double>(run.store.downloaded) / static_cast<double>(run.store.uploaded);
   const CountingDisk::Counts counts = run.disk ? run.disk->counts : CountingDisk::Counts();
-  co_await run.compare(writes, pieces);
+  if (!getenv("NOCMP")) co_await run.compare(writes, pieces);
   fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f} {:9.0f} {:8.2f} {:8.2f}\n", name, ratio, megabytes / cpu,
              megabytes / to_seconds(shipped - began), fetched, megabytes / to_seconds(now() - shipped), counts.reads * 1000 / megabytes, counts.read / 1e6 / megabytes, counts.written / 1e6 / megabytes);
   co_return ratio;

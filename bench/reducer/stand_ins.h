@@ -5,6 +5,7 @@
 #include <random>
 
 #include "index/shard.h"
+#include "reduce/huge_buffer.h"
 #include "store/object_store.h"
 
 namespace varve::bench {
@@ -15,7 +16,12 @@ class MemoryStore : public ObjectStore {
   uint64_t downloaded = 0;
 
   Task<> put(std::string key, Chain content, Urgency /*urgency*/) override {
-    uploaded += (objects_[key] = flatten(content)).size();
+    uploaded += size_of(content);
+    // Outside the allocator, which would otherwise never see a page again, as it does in a node.
+    const auto memory = std::make_shared<HugeBuffer>(size_of(content));
+    uint8_t* end = memory->data();
+    for (const Bytes& part : content) end = std::copy_n(part.data(), part.size(), end);
+    objects_[key] = {memory, {memory->data(), end}};
     co_return;
   }
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {

@@ -22,17 +22,18 @@ using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
 void require(int result) { invariant(result == 1, "OpenSSL can run AES-GCM"); }
 
 // Transforms `in` into `out`, and leaves the tag to the caller.
-Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, ByteView in,
-            uint8_t* out) {
-  invariant(in.size() <= std::numeric_limits<int>::max(), "an encrypted part is under 2 GiB");
+Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, const Chain& in, uint8_t* out) {
   Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   const Key derived = derive_key(key, place);
   int size = 0;
   require(EVP_CipherInit_ex(context.get(), EVP_aes_256_gcm(), nullptr, derived.data(), head + 1,
                             encrypting ? 1 : 0));
   require(EVP_CipherUpdate(context.get(), nullptr, &size, head, 1));
-  if (!in.empty())
-    require(EVP_CipherUpdate(context.get(), out, &size, in.data(), static_cast<int>(in.size())));
+  for (const Bytes& part : in) {
+    invariant(part.size() <= std::numeric_limits<int>::max(), "an encrypted part is under 2 GiB");
+    if (!part.empty()) require(EVP_CipherUpdate(context.get(), out, &size, part.data(), static_cast<int>(part.size())));
+    out += part.size();
+  }
   return context;
 }
 
@@ -47,11 +48,15 @@ Key derive_key(const Key& key, std::string_view purpose) {
 }
 
 Bytes encrypt(const Key& key, std::string_view place, ByteView plain) {
-  Buffer out(plain.size() + kCipherOverhead);
+  return encrypt(key, place, Chain{{nullptr, plain}});
+}
+
+Bytes encrypt(const Key& key, std::string_view place, const Chain& plain) {
+  Buffer out(size_of(plain) + kCipherOverhead);
   out.data()[0] = kVersion;
   require(RAND_bytes(out.data() + 1, kNonceSize));
   const Context context = run(key, place, out.data(), true, plain, out.data() + kHeadSize);
-  uint8_t* tag = out.data() + kHeadSize + plain.size();
+  uint8_t* tag = out.data() + out.size() - kTagSize;
   int size = 0;
   require(EVP_CipherFinal_ex(context.get(), tag, &size));
   require(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, kTagSize, tag));
@@ -65,7 +70,7 @@ Bytes decrypt(const Key& key, std::string_view place, ByteView encrypted) {
   }
   Buffer out(encrypted.size() - kCipherOverhead);
   const Context context =
-      run(key, place, encrypted.data(), false, encrypted.subspan(kHeadSize, out.size()), out.data());
+      run(key, place, encrypted.data(), false, {{nullptr, encrypted.subspan(kHeadSize, out.size())}}, out.data());
   std::array<uint8_t, kTagSize> tag{};
   std::ranges::copy(encrypted.last(kTagSize), tag.begin());
   require(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_SET_TAG, kTagSize, tag.data()));

@@ -19,6 +19,7 @@ Key derive_key(const Key& key, std::string_view purpose);
 // AES-256-GCM under a key derived from `place`, which names where the result is stored, so that bytes
 // read from any other place fail to open. Any thread may call these.
 Bytes encrypt(const Key& key, std::string_view place, ByteView plain);
+Bytes encrypt(const Key& key, std::string_view place, const Chain& plain);
 
 // Throws kDamaged.
 Bytes decrypt(const Key& key, std::string_view place, ByteView encrypted);

@@ -64,7 +64,7 @@ void require(bool holds) {
 
 }  // namespace
 
-Bytes encode_frame(const Frame& frame, std::optional<int> level) {
+Chain encode_frame(const Frame& frame, std::optional<int> level) {
   VarintWriter kinds, literal_lengths, lengths, sources, distances;
   RecentCopies recent(size_t{std::ranges::max(frame.steps, {}, &Step::source).source} + 1);
   for (const Step& step : frame.steps) {
@@ -82,9 +82,9 @@ Bytes encode_frame(const Frame& frame, std::optional<int> level) {
     recent.note(index, step);
   }
   const auto column = [&](const VarintWriter& numbers) {
-    return compress_column({nullptr, numbers.view()}, std::max(level.value_or(1), 1));
+    return compress_column(Bytes::copy_of(numbers.view()), std::max(level.value_or(1), 1));
   };
-  return encode(StoredFrame{compress_column({nullptr, frame.literals}, level), column(kinds),
+  return encode_chain(StoredFrame{compress_column({nullptr, frame.literals}, level), column(kinds),
                             column(literal_lengths), column(lengths), column(sources), column(distances)});
 }
 

@@ -76,8 +76,8 @@ struct Frame {
   }
 };
 
-// `level` is zstd's. Without one, the literals are stored as they are.
-Bytes encode_frame(const Frame& frame, std::optional<int> level);
+// `level` is zstd's. Without one, the literals are stored as they are. The result may point into them.
+Chain encode_frame(const Frame& frame, std::optional<int> level);
 
 // Throws kDamaged unless the steps add up to `length`, and each stays inside its source.
 Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths);

@@ -85,7 +85,7 @@ const Registration kFrame(
        const Frame frame{
            {{0, 40, 0}, {40, 8, 0, Step::kZeros}, {48, 8, 3, Step::kSelf}, {56, 8, 90, Step::kFirstBase}},
            as_view(literals)};
-       return std::vector{encode_frame(frame, std::nullopt), encode_frame(frame, 1)};
+       return std::vector{flatten(encode_frame(frame, std::nullopt)), flatten(encode_frame(frame, 1))};
      }});
 
 const Registration kDirectory(

@@ -17,8 +17,8 @@ TEST(Frame, DecodesOnlyStepsThatStayInsideTheirSources) {
                      {480, 120, 3, Step::kSelf}},
                     literals};
   const std::array<uint32_t, 1> bases{200};
-  const Bytes encoded = encode_frame(frame, 3);
-  EXPECT_TRUE(encode_frame(decode_frame(encoded, 600, bases), 3) == encoded);
+  const Bytes encoded = flatten(encode_frame(frame, 3));
+  EXPECT_TRUE(flatten(encode_frame(decode_frame(encoded, 600, bases), 3)) == encoded);
   for (size_t at = 0; at < encoded.size(); ++at) {
     for (int value = 0; value < 256; ++value) {
       Content changed(encoded.view().begin(), encoded.view().end());
