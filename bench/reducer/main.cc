@@ -49,8 +49,8 @@ class Run {
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
                                     .cache_size = options_.cache * kMiB,
                                     .effort = options_.effort,
-.disk = disk ? &*disk : nullptr,
-.disk_cache_size = options_.disk_cache * kMiB});
+                                    .disk = disk ? &*disk : nullptr,
+                                    .disk_cache_size = options_.disk_cache * kMiB});
   }
 
   // Returns the pieces of all the writes, in order.
@@ -94,6 +94,7 @@ class Run {
   MemoryStore store;
   std::optional<CountingDisk> disk;
 
+ private:
   const Options& options_;
   Index* index_;
   Key key_{};
@@ -113,7 +114,6 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
   Run run(options, index, disk);
   co_await run.ship(stream.base);
   if (options.restart) run.restart();
- if (getenv("CLEAR")) { co_await sleep_for(1s); run.reducer_->forget({}); }
   run.store.uploaded = run.store.downloaded = 0;
   if (run.disk) run.disk->counts = {};
   const double cpu_before = run.cpu();
@@ -124,9 +124,11 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
   const double ratio = megabytes * 1e6 / static_cast<double>(run.store.uploaded);
   const double fetched = static_cast<double>(run.store.downloaded) / static_cast<double>(run.store.uploaded);
   const CountingDisk::Counts counts = run.disk ? run.disk->counts : CountingDisk::Counts();
-  if (!getenv("NOCMP")) co_await run.compare(writes, pieces);
-  fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f} {:9.0f} {:8.2f} {:8.2f}\n", name, ratio, megabytes / cpu,
-             megabytes / to_seconds(shipped - began), fetched, megabytes / to_seconds(now() - shipped), counts.reads * 1000 / megabytes, counts.read / 1e6 / megabytes, counts.written / 1e6 / megabytes);
+  co_await run.compare(writes, pieces);
+  fmt::print("{:8} {:6.2f} {:10.0f} {:6.0f} {:8.2f} {:10.0f} {:9.0f} {:8.2f} {:8.2f}\n", name, ratio,
+             megabytes / cpu, megabytes / to_seconds(shipped - began), fetched,
+             megabytes / to_seconds(now() - shipped), counts.reads * 1000 / megabytes,
+             counts.read / 1e6 / megabytes, counts.written / 1e6 / megabytes);
   co_return ratio;
 }
 
@@ -167,7 +169,8 @@ int main(int argc, char** argv) try {
   app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
-  auto* scratch = app.add_option("--scratch", options.scratch, "A folder for the node's files, which are kept");
+  auto* scratch =
+      app.add_option("--scratch", options.scratch, "A folder for the node's files, which are kept");
   app.add_option("--disk-cache", options.disk_cache, "MiB")->needs(scratch);
   auto* index = app.add_flag("--index", options.has_index, "Runs an index shard")->needs(scratch);
   app.add_flag("--sampled-only", options.sampled_only, "Treats every pack as old")->needs(index);

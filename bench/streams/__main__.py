@@ -93,7 +93,7 @@ def compare(lab: Lab, stream: Stream, bookmark: str, writes: list[VolumeWrite]) 
 
 
 def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
-    settings = {"set": f"node.effort={args.effort}"} if args.effort else {}
+    settings = {"set": ["node.disk_cache=32GiB", *args.set]}  # what the default journal would give
     with scratch_lab(args.scratch, journal_size="2GiB", **settings) as lab:
         nodes = [process["pid"] for process in lab.processes("node")]
         confine(nodes)
@@ -138,7 +138,7 @@ def main() -> int:
     parser.add_argument("streams", nargs="*", default=STREAMS)
     parser.add_argument("--rate", type=int, default=150, help="the most MB/s to send (150)")
     parser.add_argument("--groups", type=int, default=1, help="spreads each stream over so many (1)")
-    parser.add_argument("--effort", type=int, help="1 to 5 (the product's default)")
+    parser.add_argument("--set", action="append", default=[], help="a node's setting, such as node.effort=1")
     args = parser.parse_intermixed_args()
 
     score = Scorecard()

@@ -20,8 +20,9 @@ Result = subprocess.CompletedProcess[str]
 
 
 def flags(options: Mapping[str, object]) -> list[str]:
-    """{"max_stall": "5s"} gives ["--max-stall=5s"]."""
-    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    """{"max_stall": "5s"} gives ["--max-stall=5s"]. A list repeats its flag."""
+    lists = {name: value if isinstance(value, list) else [value] for name, value in options.items()}
+    return [f"--{name.replace('_', '-')}={value}" for name, values in lists.items() for value in values]
 
 
 def run(*command: object, expect: int | None = 0, timeout: float = 300, **options: Any) -> Result:

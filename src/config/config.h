@@ -34,7 +34,8 @@ struct NodeConfig {
   std::filesystem::path data_dir = "/var/lib/varve/node";
   std::string zone;
   uint64_t journal_size = 64 * kGiB;
-  uint64_t cache_size = 768 * kMiB;  // Recent data that new writes are compared with.
+  uint64_t cache_size = 768 * kMiB;    // Recent data that new writes are compared with.
+  std::optional<uint64_t> disk_cache;  // Disk space for older such data. Without one, half the journal's.
   uint64_t index_memory = 4 * kGiB;
   std::optional<uint64_t> upload_cache;  // Disk space for its last uploads. See node/disk_room.h.
   Duration refresh_every = 1s;

@@ -156,6 +156,8 @@ const std::vector<Setting>& all_settings() {
       setting<Text, kNode, &NodeConfig::zone>("node.zone", "Its failure domain, such as a rack"),
       setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
       setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
+      setting<SizeOrAuto, kNode, &NodeConfig::disk_cache>("node.disk_cache",
+                                                          "Disk space for less recent data"),
       setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),
       setting<SizeOrAuto, kNode, &NodeConfig::upload_cache>("node.upload_cache",
                                                             "Disk space for its last uploads"),

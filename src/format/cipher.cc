@@ -22,7 +22,8 @@ using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
 void require(int result) { invariant(result == 1, "OpenSSL can run AES-GCM"); }
 
 // Transforms `in` into `out`, and leaves the tag to the caller.
-Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, const Chain& in, uint8_t* out) {
+Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, const Chain& in,
+            uint8_t* out) {
   Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   const Key derived = derive_key(key, place);
   int size = 0;
@@ -31,7 +32,8 @@ Context run(const Key& key, std::string_view place, const uint8_t* head, bool en
   require(EVP_CipherUpdate(context.get(), nullptr, &size, head, 1));
   for (const Bytes& part : in) {
     invariant(part.size() <= std::numeric_limits<int>::max(), "an encrypted part is under 2 GiB");
-    if (!part.empty()) require(EVP_CipherUpdate(context.get(), out, &size, part.data(), static_cast<int>(part.size())));
+    if (!part.empty())
+      require(EVP_CipherUpdate(context.get(), out, &size, part.data(), static_cast<int>(part.size())));
     out += part.size();
   }
   return context;
@@ -69,8 +71,8 @@ Bytes decrypt(const Key& key, std::string_view place, ByteView encrypted) {
     throw Error(ErrorCode::kDamaged, "{} is damaged, or was written by a later release of Varve", place);
   }
   Buffer out(encrypted.size() - kCipherOverhead);
-  const Context context =
-      run(key, place, encrypted.data(), false, {{nullptr, encrypted.subspan(kHeadSize, out.size())}}, out.data());
+  const Context context = run(key, place, encrypted.data(), false,
+                              {{nullptr, encrypted.subspan(kHeadSize, out.size())}}, out.data());
   std::array<uint8_t, kTagSize> tag{};
   std::ranges::copy(encrypted.last(kTagSize), tag.begin());
   require(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_SET_TAG, kTagSize, tag.data()));

@@ -16,6 +16,12 @@ uint64_t bytes_in(const fs::path& folder) {
   return total;
 }
 
+// The last run's caches lie beside the index, and are replaced.
+uint64_t room_for_a_cache(const NodeConfig& node) {
+  const uint64_t room = room_for_journal(node) + bytes_in(node.data_dir / "index");
+  return (room - std::min(room, node.journal_size)) / 3;
+}
+
 }  // namespace
 
 fs::path existing_data_folder(const NodeConfig& node) {
@@ -29,10 +35,11 @@ uint64_t room_for_journal(const NodeConfig& node) {
 }
 
 uint64_t upload_cache_size(const NodeConfig& node) {
-  if (node.upload_cache) return *node.upload_cache;
-  // The last run's cache lies beside the index, and is replaced.
-  const uint64_t room = room_for_journal(node) + bytes_in(node.data_dir / "index");
-  return std::min(node.journal_size, (room - std::min(room, node.journal_size)) / 3);
+  return node.upload_cache.value_or(std::min(node.journal_size, room_for_a_cache(node)));
+}
+
+uint64_t disk_cache_size(const NodeConfig& node) {
+  return node.disk_cache.value_or(std::min(node.journal_size / 2, room_for_a_cache(node)));
 }
 
 }  // namespace varve

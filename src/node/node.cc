@@ -42,6 +42,7 @@ class WiredNode : public Node {
                                  *logs_,
                                  {uploads_, parts.bucket.key},
                                  &index_,
+                                 parts.index_disk,
                                  rpc_,
                                  server_,
                                  parts.ship})),

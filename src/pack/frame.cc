@@ -85,7 +85,8 @@ Chain encode_frame(const Frame& frame, std::optional<int> level) {
     return compress_column(Bytes::copy_of(numbers.view()), std::max(level.value_or(1), 1));
   };
   return encode_chain(StoredFrame{compress_column({nullptr, frame.literals}, level), column(kinds),
-                            column(literal_lengths), column(lengths), column(sources), column(distances)});
+                                  column(literal_lengths), column(lengths), column(sources),
+                                  column(distances)});
 }
 
 Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths) {

@@ -33,7 +33,7 @@ Batch::Batch(std::vector<HostWrite> writes) : writes_(std::move(writes)) {
   if (share_starts_.back() < parts_.size()) share_starts_.push_back(parts_.size());
 }
 
-void Batch::scan(size_t share) {
+void Batch::scan(size_t share, uint64_t thinning) {
   for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i) {
     Part& part = parts_[i];
     const HostWrite& write = writes_[part.write];
@@ -44,6 +44,9 @@ void Batch::scan(size_t share) {
       const ByteView block = content.subspan(at, std::min<size_t>(kMaxBlock, content.size() - at));
       part.blocks.push_back({volume_key(write), write.offset + part.offset + at, block, find_anchors(block),
                              !write.is_refresh});
+      if (thinning > 1)
+        std::erase_if(part.blocks.back().anchors,
+                      [&](const Anchor& anchor) { return (anchor.key & (thinning - 1)) != 0; });
     }
   }
 }
@@ -82,7 +85,7 @@ std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const 
     offset = builder.end();
     CachedFrame& frame = *frames_.emplace_back(builder.cached());
     frames.push_back(builder.finish());
-    cache.use(frame, leans_on);
+    cache.list_packs(frame, leans_on);
     literals += frame.frame.literals.size();
   }
   return frames;

@@ -12,9 +12,10 @@ class Batch {
 
   size_t size() const { return size_; }
 
-  // Finds the anchors and checksums of one share. The shares may run side by side.
+  // Finds the anchors and checksums of one share. The shares may run side by side. One anchor in
+  // `thinning`, a power of two, is kept.
   size_t shares() const { return share_starts_.size() - 1; }
-  void scan(size_t share);
+  void scan(size_t share, uint64_t thinning);
 
   void for_each_block(size_t share, const auto& visit) const {
     for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i)

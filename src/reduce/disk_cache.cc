@@ -19,7 +19,7 @@ constexpr size_t kFewParcels = 4096;
 // The journal shares the disk, and its syncs should not queue behind much.
 constexpr size_t kParallelReads = 8;
 constexpr size_t kMaxRead = 256 * kKiB;
-const size_t kMaxSkipped = knob("SKIP", 16) * kKiB;
+constexpr size_t kMaxSkipped = 16 * kKiB;
 
 constexpr size_t kParallelJobs = 4;
 constexpr size_t kReadsInJob = 256;
@@ -92,7 +92,8 @@ Task<> DiskCache::write(const Parcel& parcel) {
   end_ = begin + size;
   written_.push_back({{begin, end_}, parcel.frame});
   ++parcels_of_[parcel.frame];
-  while (written_.front().span.begin + capacity_ < end_ || written_.size() > kFewParcels + capacity_ / kLeastMeanParcel) {
+  while (written_.front().span.begin + capacity_ < end_ ||
+         written_.size() > kFewParcels + capacity_ / kLeastMeanParcel) {
     if (--parcels_of_[written_.front().frame] == 0) parcels_of_.erase(written_.front().frame);
     written_.pop_front();
   }
@@ -108,31 +109,31 @@ std::vector<DiskCache::Span> DiskCache::look_up(const Batch& batch, size_t share
   batch.for_each_block(share, [&](const Block& block) {
     if (!block.may_copy) return;
     for (const Anchor& anchor : block.anchors) marks_.prefetch(anchor.key);
-    static const uint32_t win = knob("WIN", 1);
-    uint32_t window = UINT32_MAX;
     for (const Anchor& anchor : block.anchors) {
       const MarkTable::Entry* entry = marks_.find(anchor.key);
       if (entry == nullptr) continue;
-      const uint64_t age = (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
+      const uint64_t age =
+          (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
       if (age > end_ - written_.front().span.begin) continue;
       const Span slice{end_ - age, end_ - age + entry->size * kSliceAlignment};
-      if (std::exchange(window, anchor.offset / win) != anchor.offset / win) slices.push_back(slice);
-      slices.back() = std::max(slices.back(), slice);
+      if (slices.empty() || slices.back() != slice) slices.push_back(slice);
     }
   });
   return slices;
 }
 
-std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameCache& memory, size_t budget) const {
+std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameCache& memory,
+                                                size_t budget) const {
   std::ranges::sort(slices);
   slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
   std::map<FrameId, bool> in_memory;
   size_t bytes = 0;
   std::erase_if(slices, [&](const Span& slice) {
-    const auto parcel = std::ranges::upper_bound(written_, slice.begin, {}, [](const Written& one) { return one.span.end; });
+    const auto parcel =
+        std::ranges::upper_bound(written_, slice.begin, {}, [](const Written& one) { return one.span.end; });
     if (parcel == written_.end()) return true;
     const auto [frame, is_new] = in_memory.try_emplace(parcel->frame);
-    if (is_new) frame->second = memory.keep_if_intact(parcel->frame);
+    if (is_new) frame->second = memory.is_intact(parcel->frame);
     return frame->second || memory.keep_slice(slice.begin) || (bytes += slice.end - slice.begin) > budget;
   });
   return slices;
@@ -142,7 +143,8 @@ std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameC
 Task<std::vector<std::pair<DiskCache::Span, Bytes>>> DiskCache::read(const std::vector<Span>& slices) {
   std::vector<std::span<const Span>> reads;
   for (auto first = slices.begin(), last = first; first != slices.end(); first = last) {
-    for (++last; last != slices.end() && last->begin <= last[-1].end + kMaxSkipped && last->end <= first->begin + kMaxRead &&
+    for (++last; last != slices.end() && last->begin <= last[-1].end + kMaxSkipped &&
+                 last->end <= first->begin + kMaxRead &&
                  last->begin / capacity_ == first->begin / capacity_;) {
       ++last;
     }
@@ -154,7 +156,8 @@ Task<std::vector<std::pair<DiskCache::Span, Bytes>>> DiskCache::read(const std::
     try {
       const Bytes stored = co_await file_->read(begin % capacity_, reads[index].back().end - begin);
       for (const Span& slice : reads[index]) {
-        if (slice.end - begin <= stored.size()) arrived.emplace_back(slice, stored.slice(slice.begin - begin, slice.end - slice.begin));
+        if (slice.end - begin <= stored.size())
+          arrived.emplace_back(slice, stored.slice(slice.begin - begin, slice.end - slice.begin));
       }
     } catch (const Error& error) {
       spdlog::debug("reading the disk cache: {}", error.what());

@@ -1,5 +1,5 @@
-// What this node wrote or fetched last, in a ring of slices on its own disk. It reaches much further back than
-// memory, and gives back only the slices that a batch resembles.
+// What this node wrote or fetched last, in a ring of slices on its own disk. It reaches much further back
+// than memory, and gives back only the slices that a batch resembles.
 //
 // It starts empty, and every slice is checked when it is read. So a disk that is slow, full, old or damaged
 // costs bytes only.
@@ -31,8 +31,8 @@ class DiskCache {
   // What it can take before it drops anything.
   uint64_t room() const { return capacity_ - std::min(end_, capacity_); }
 
-  // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks. Those
-  // that it has are kept there. Nobody else may use `memory` meanwhile.
+  // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
+  // Those that it has are kept there. Nobody else may use `memory` meanwhile.
   Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t budget);
 
  private:

@@ -29,6 +29,17 @@ constexpr double kComfortable = 0.6;
 constexpr int kFastLevel = 1;
 constexpr size_t kSamples = 4;
 constexpr size_t kSampleSize = 32 * kKiB;
+constexpr int kSure = 30;
+
+bool repays_work(ByteView literals) {
+  Buffer sample(kSamples * kSampleSize);
+  for (size_t i = 0; i < kSamples; ++i) {
+    std::ranges::copy(literals.subspan(literals.size() / kSamples * i, kSampleSize),
+                      &sample.span()[i * kSampleSize]);
+  }
+  const auto size_at = [&](int level) { return compress_column(sample.share(), level).stored.size(); };
+  return size_at(setting(kUsualEffort).level) < size_at(kFastLevel) * 98 / 100;
+}
 
 }  // namespace
 
@@ -66,16 +77,21 @@ void EffortDial::end(Instant moment, Duration lag) {
   }
 }
 
-int level_for(int effort, ByteView literals) {
+uint64_t anchor_thinning(int effort) { return effort == kLowestEffort ? 4 : 1; }
+
+int LevelChooser::level_for(int effort, ByteView literals) {
   const int level = setting(effort).level;
   if (level <= kFastLevel || literals.size() < 4 * kSamples * kSampleSize) return level;
-  Buffer sample(kSamples * kSampleSize);
-  for (size_t i = 0; i < kSamples; ++i) {
-    std::ranges::copy(literals.subspan(literals.size() / kSamples * i, kSampleSize),
-                      &sample.span()[i * kSampleSize]);
+  std::unique_lock lock(mutex_);
+  if (to_skip_ > 0) {
+    --to_skip_;
+    return pays_ ? level : kFastLevel;
   }
-  const auto size_at = [&](int tried) { return compress_column(sample.share(), tried).stored.size(); };
-  const bool pays = size_at(setting(kUsualEffort).level) < size_at(kFastLevel) * 98 / 100;
+  lock.unlock();
+  const bool pays = repays_work(literals);
+  lock.lock();
+  agreeing_ = std::exchange(pays_, pays) == pays ? std::min(agreeing_ + 1, kSure) : 0;
+  to_skip_ = agreeing_ / 2;
   return pays ? level : kFastLevel;
 }
 

@@ -1,6 +1,7 @@
 // How hard to compress. Spare CPU goes into smaller packs, and is given back when batches queue for it.
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include "base/time.h"
@@ -32,7 +33,20 @@ class EffortDial {
   Duration busy_{};
 };
 
-// The zstd level for these literals. It is a fast one unless a sample of them repays more work.
-int level_for(int effort, ByteView literals);
+// One anchor in so many is looked up and remembered.
+uint64_t anchor_thinning(int effort);
+
+// Chooses the zstd level of each frame: a fast one unless a sample of its literals repays more work. While
+// the samples agree, few frames are sampled. Any thread may use it.
+class LevelChooser {
+ public:
+  int level_for(int effort, ByteView literals);
+
+ private:
+  std::mutex mutex_;
+  bool pays_ = true;
+  int agreeing_ = 0;
+  int to_skip_ = 0;
+};
 
 }  // namespace varve

@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxSteps = 256 * 1024;
 constexpr size_t kMaxBases = 16 * 1024;
-constexpr size_t kWorthAMapping = kMiB;
 constexpr size_t kShortestCopy = 12;
 constexpr size_t kShortestZeros = 64;
 constexpr size_t kZeroProbe = 256;
@@ -23,10 +22,10 @@ constexpr int kMaxTrips = kMaxDepth;
 
 uint32_t size32(ByteView content) { return static_cast<uint32_t>(content.size()); }
 
-// A part of a block goes to the disk cache if it cost at least this share of its length. So a page goes when it
-// is new, and again once it has drifted so far from what the cache has.
-const uint32_t kWorthASlice = knob("WORTH", 32);
-const uint32_t kCostOfMatch = knob("COST", 8);
+// A part of a block goes to the disk cache if it cost at least this share of its length. So a page goes when
+// it is new, and again once it has drifted so far from what the cache has.
+constexpr uint32_t kWorthASlice = 16;
+constexpr uint32_t kCostOfMatch = 8;
 
 void extend(std::vector<Step>& steps, Step step) {
   if (!steps.empty()) {
@@ -49,8 +48,8 @@ void extend(std::vector<Step>& steps, Step step) {
 FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan)
     : cache_(cache),
       matcher_(cache),
-      literal_limit_(plan.literal_limit),
-      literals_(std::make_shared<HugeBuffer>(literal_limit_ + kMaxPiece)) {
+      plan_(plan),
+      literals_(cache.slabs().reserve(plan.literal_limit + kMaxPiece)) {
   built_->name = {id, {id.pack, offset}};
   built_->frame.literals_owner = literals_;
   cache_.add(built_);
@@ -60,8 +59,9 @@ FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const
 
 bool FrameBuilder::has_room_for_piece() const {
   const Frame& frame = built_->frame;
-  return frame.literals.size() < literal_limit_ && frame.length() + kMaxPiece <= kMaxFrameLength &&
-         stored_.frame.steps.size() < kMaxSteps && std::max(built_->bases.size(), stored_.bases.size()) < kMaxBases;
+  return frame.literals.size() < plan_.literal_limit && frame.length() + kMaxPiece <= kMaxFrameLength &&
+         stored_.frame.steps.size() < kMaxSteps &&
+         std::max(built_->bases.size(), stored_.bases.size()) < kMaxBases;
 }
 
 void FrameBuilder::append(const Step& cached, const Step& stored) {
@@ -73,8 +73,8 @@ void FrameBuilder::append(const Step& cached, const Step& stored) {
 void FrameBuilder::add_literal(ByteView content) {
   if (content.empty()) return;
   const uint32_t used = size32(built_->frame.literals);
-  std::memcpy(literals_->data() + used, content.data(), content.size());
-  built_->frame.literals = {literals_->data(), used + content.size()};
+  std::memcpy(literals_.get() + used, content.data(), content.size());
+  built_->frame.literals = {literals_.get(), used + content.size()};
   const Step step{.length = size32(content), .from = used};
   append(step, step);
 }
@@ -105,20 +105,23 @@ void FrameBuilder::add_new(ByteView content) {
 }
 
 // In the store, the step's bytes lie in `home`, so much further on than in `source`.
-void FrameBuilder::add_step(CachedFrame& source, Step step, const FrameName& home, uint32_t shift, ByteView content) {
+void FrameBuilder::add_step(CachedFrame& source, Step step, const FrameName& home, uint32_t shift,
+                            ByteView content) {
   if (content.size() < kShortestCopy) return add_literal(content);
   if (content.size() >= kShortestZeros && is_all_zero(content)) return add_zeros(size32(content));
   auto known = std::ranges::find(block_sources_, home.id, &std::pair<FrameId, uint16_t>::first);
   if (known == block_sources_.end()) {
     if (block_sources_.size() >= block_source_limit_) return add_new(content);
-    const auto [stored, is_new] = stored_sources_.try_emplace(home.id, Step::kFirstBase + stored_.bases.size());
+    const auto [stored, is_new] =
+        stored_sources_.try_emplace(home.id, Step::kFirstBase + stored_.bases.size());
     if (is_new) stored_.bases.push_back(home.content);
     known = block_sources_.insert(known, *stored);
   }
   const auto [cached, is_new] = cached_sources_.try_emplace(&source, Step::kFirstBase + built_->bases.size());
   if (is_new) built_->bases.push_back(source.self);
   step.source = cached->second;
-  invariant(&source == built_.get() || uint64_t{step.from + shift} + step.length <= home.content.length, "a copy lies inside its base");
+  invariant(&source == built_.get() || uint64_t{step.from + shift} + step.length <= home.content.length,
+            "a copy lies inside its base");
   append(step, {.length = step.length, .from = step.from + shift, .source = known->second});
 }
 
@@ -145,8 +148,8 @@ void FrameBuilder::add_runs(CachedFrame& slice, uint32_t from, ByteView content)
 // Where a copy of a copy would lie too deep, or gains nothing, it takes that copy's own source instead.
 void FrameBuilder::add_copy(CachedFrame& source, uint32_t from, ByteView content) {
   if (source.is_slice()) return add_runs(source, from, content);
-  const int trips =
-      static_cast<int>(&source != built_.get()) + static_cast<int>(source.name.id.pack != built_->name.id.pack);
+  const int trips = static_cast<int>(&source != built_.get()) +
+                    static_cast<int>(source.name.id.pack != built_->name.id.pack);
   // The source may be the frame that grows, so nothing is added while its steps are walked.
   const size_t first = parts_.size();
   source.frame.for_each_step(from, size32(content), [&](const Step& step) {
@@ -189,16 +192,22 @@ void FrameBuilder::note_hooks(const Block& block, uint32_t start) {
 }
 
 void FrameBuilder::cut_slices(const Block& block, uint32_t start, std::span<const Match> matches) {
-  static const uint32_t part = knob("PART", 16) * 1024;
+  size_t matched = 0;
+  for (const Match& match : matches) matched += match.size();
+  plan_.admission.earn(block.volume, block.content.size(), matched);
+  if (!plan_.admission.has_credit(block.volume)) return;
   for (uint32_t at = 0, size = 0; at < block.content.size(); at += size) {
-    size = std::min(size32(block.content) - at, part);
+    size = std::min(size32(block.content) - at, SliceCutter::kMaxPart);
     uint32_t cost = 0;
-    for (; !matches.empty() && matches.front().begin < at + size; matches = matches.subspan(1)) cost += kCostOfMatch;
+    for (; !matches.empty() && matches.front().begin < at + size; matches = matches.subspan(1))
+      cost += kCostOfMatch;
     built_->frame.for_each_step(start + at, size, [&](const Step& step) {
       if (step.source == Step::kLiteral) cost += step.length;
       return true;
     });
-    if (cost >= size / kWorthASlice) cutter_->add(start + at, block.content.subspan(at, size), block.anchors, start);
+    if (cost < size / kWorthASlice) continue;
+    plan_.admission.spend(block.volume, size);
+    cutter_->add(start + at, block.content.subspan(at, size), block.anchors, start);
   }
 }
 
@@ -223,13 +232,7 @@ void FrameBuilder::add(const Block& block) {
 
 BuiltFrame FrameBuilder::finish() {
   Frame& frame = built_->frame;
-  if (frame.literals.size() >= kWorthAMapping) {
-    literals_->shrink(frame.literals.size());
-  } else {
-    const auto tight = std::make_shared<Bytes>(Bytes::copy_of(frame.literals));
-    frame.literals = *tight;
-    frame.literals_owner = tight;
-  }
+  cache_.slabs().use(frame.literals.size());
   frame.steps.shrink_to_fit();
   built_->name.content.length = frame.length();
   cache_.charge(*built_);

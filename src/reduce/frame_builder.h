@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "reduce/admission.h"
 #include "reduce/matcher.h"
 #include "reduce/slice.h"
 
@@ -18,6 +19,7 @@ struct BuiltFrame {
 
 struct FramePlan {
   size_t literal_limit = 0;
+  Admission& admission;
   std::optional<uint64_t> slice_seed;  // Without one, nothing is cut for the disk cache.
 };
 
@@ -48,8 +50,8 @@ class FrameBuilder {
 
   FrameCache& cache_;
   Matcher matcher_;
-  size_t literal_limit_;
-  std::shared_ptr<HugeBuffer> literals_;
+  FramePlan plan_;
+  std::shared_ptr<uint8_t> literals_;
 
   // The cached frame copies from a slice where the stored one copies from that slice's homes.
   std::shared_ptr<CachedFrame> built_ = std::make_shared<CachedFrame>();

@@ -1,7 +1,6 @@
 #include "reduce/frame_cache.h"
 
 #include <cstring>
-#include <ranges>
 
 namespace varve {
 namespace {
@@ -64,21 +63,16 @@ void FrameCache::adopt(const OldFrame& old) {
   for (const Anchor& anchor : old.anchors) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
 }
 
-bool FrameCache::keep_if_intact(FrameId id) {
+bool FrameCache::is_intact(FrameId id) const {
   const auto found = by_id_.find(id);
-  if (found == by_id_.end()) return false;
-  static const int mode = getenv("INTACT") ? atoi(getenv("INTACT")) : 0;
-  if (mode != 1 && !std::ranges::all_of(found->second->bases, [&](CachedFrame::Base base) { return find(base) != nullptr; })) return false;
-  if (mode == 3) return false;
-  if (mode == 2) return true;
-  for (const CachedFrame::Base base : found->second->bases) if (find(base)) keep(*find(base));
-  keep(*found->second);
-  return true;
+  return found != by_id_.end() && std::ranges::all_of(found->second->bases, [&](CachedFrame::Base base) {
+           return find(base) != nullptr;
+         });
 }
 
 bool FrameCache::keep_slice(uint64_t position) {
   const auto found = by_position_.find(position);
-  if (found != by_position_.end()) keep(*found->second);
+  if (found != by_position_.end()) by_age_.splice(by_age_.end(), by_age_, found->second->age);
   return found != by_position_.end();
 }
 
@@ -133,7 +127,8 @@ void FrameCache::copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, 
   });
 }
 
-const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const {
+const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, ByteView unlike,
+                                uint8_t* scratch) const {
   if (frame.inputs.empty()) {
     copy_out(frame, offset, unlike, scratch);
     return scratch;
@@ -150,7 +145,7 @@ const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, ByteView un
   return scratch;
 }
 
-void FrameCache::use(CachedFrame& frame, std::set<PackId>& packs) {
+void FrameCache::list_packs(CachedFrame& frame, std::set<PackId>& packs) {
   frame.last_walk = ++walks_;
   std::vector<CachedFrame*> reached{&frame};
   for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
@@ -161,12 +156,10 @@ void FrameCache::use(CachedFrame& frame, std::set<PackId>& packs) {
       }
     }
   }
-  for (CachedFrame* kept : reached | std::views::reverse) {
-    static const bool fifo = getenv("FIFO");
-    if (!fifo) keep(*kept);
-    if (std::exchange(kept->last_batch, batches_) == batches_) continue;
-    if (!kept->is_slice()) packs.insert(kept->name.id.pack);
-    for (const FrameName& name : kept->names) packs.insert(name.id.pack);
+  for (CachedFrame* one : reached) {
+    if (std::exchange(one->last_batch, batches_) == batches_) continue;
+    if (!one->is_slice()) packs.insert(one->name.id.pack);
+    for (const FrameName& name : one->names) packs.insert(name.id.pack);
   }
 }
 

@@ -1,4 +1,4 @@
-// The frames that new data may copy from: those that this node wrote, fetched or used last.
+// The frames that new data may copy from: those that this node wrote, fetched or read from its disk last.
 //
 // They are kept as steps and literals, so a thousand versions of a page cost little more than one.
 // Not thread-safe.
@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "reduce/cached_frame.h"
-#include "reduce/huge_buffer.h"
+#include "reduce/slabs.h"
 
 namespace varve {
 
@@ -50,14 +50,15 @@ class FrameCache {
   void adopt(const OldFrame& old);
   bool holds(FrameId id) const { return by_id_.contains(id); }
 
-  // Each is true if that is here, a frame with all its bases, and then keeps it for a while.
-  bool keep_if_intact(FrameId id);
+  // It is here with all its bases.
+  bool is_intact(FrameId id) const;
+
+  // True if the slice is here, and then it counts as new.
   bool keep_slice(uint64_t position);
 
   // Slices that name the pack stay until begin_batch().
   void forget(PackId pack);
   void begin_batch();
-  void clear() { while (!by_age_.empty()) remove(*by_age_.front()); }
   size_t room() const { return capacity_ - std::min(used_, capacity_); }
 
   // Null if that frame has left the cache.
@@ -67,9 +68,10 @@ class FrameCache {
   // gone differs from that of `unlike`, which is as long as the range.
   const uint8_t* read(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* scratch) const;
 
-  // Keeps the frame and all that it may lean on, and adds their packs to `packs`, which is the batch's.
-  void use(CachedFrame& frame, std::set<PackId>& packs);
+  // Adds the packs of the frame, and of all that it may lean on, to `packs`, which is the batch's.
+  void list_packs(CachedFrame& frame, std::set<PackId>& packs);
 
+  Slabs& slabs() { return slabs_; }
   PlaceTable& anchors() { return anchors_; }
   PlaceTable& addresses() { return addresses_; }
   Place find(const PlaceTable& table, uint64_t key) const { return table.get(key, slots_); }
@@ -77,11 +79,11 @@ class FrameCache {
  private:
   CachedFrame* find(CachedFrame::Base base) const;
   void copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const;
-  void keep(CachedFrame& frame) { by_age_.splice(by_age_.end(), by_age_, frame.age); }
   void remove(CachedFrame& frame);
 
   PlaceTable anchors_;
   PlaceTable addresses_;
+  Slabs slabs_;
   size_t capacity_;
   size_t used_ = 0;
   uint64_t serial_ = 0;

@@ -1,7 +1,6 @@
 #include "reduce/huge_buffer.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <new>
 
@@ -28,10 +27,5 @@ HugeBuffer::HugeBuffer(size_t size)
 }
 
 HugeBuffer::~HugeBuffer() { munmap(mapping_, mapped_); }
-
-void HugeBuffer::shrink(size_t size) {
-  uint8_t* end = round_up(data_ + size, getpagesize());
-  if (munmap(end, mapping_ + mapped_ - end) == 0) mapped_ = end - mapping_;
-}
 
 }  // namespace varve

@@ -16,9 +16,6 @@ class HugeBuffer {
 
   uint8_t* data() const { return data_; }
 
-  // Gives back all that lies past `size`.
-  void shrink(size_t size);
-
  private:
   size_t mapped_;
   uint8_t* mapping_;

@@ -16,6 +16,7 @@ constexpr double kStoredFrameSize = 1.25 * kMiB;
 constexpr size_t kSmallestFrame = kMiB;
 constexpr size_t kLargestFrame = 4 * kMiB;
 constexpr size_t kParallelJobs = 8;
+constexpr size_t kMaxUnannounced = 256;
 constexpr size_t kMaxAnnouncements = 64;
 
 }  // namespace
@@ -29,7 +30,8 @@ class Reducer::Pipeline {
         options_(std::move(options)),
         cache_(options_.cache_size),
         dial_(options_.effort) {
-    if (options_.disk != nullptr && options_.disk_cache_size > 0) disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
+    if (options_.disk != nullptr && options_.disk_cache_size > 0)
+      disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
   }
 
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
@@ -47,8 +49,9 @@ class Reducer::Pipeline {
       });
       const auto batch =
           co_await offload(Pool::kCompute, [&] { return std::make_unique<Batch>(std::move(writes)); });
+      const uint64_t thinning = anchor_thinning(dial_.effort());
       co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
-        return offload(Pool::kCompute, [&, share] { batch->scan(share); });
+        return offload(Pool::kCompute, [&, share] { batch->scan(share, thinning); });
       });
       std::vector<OldFrame> borrowed = co_await borrow_for(*batch);
       while (calls_.front() != &call) co_await turn_changed_.wait();
@@ -67,15 +70,15 @@ class Reducer::Pipeline {
   }
 
   void committed(PackId pack) {
-    auto hooks = unannounced_.extract(pack);
-    if (!hooks.empty() && announcements_.size() < kMaxAnnouncements) {
-      announcements_.spawn(index_->add(pack, std::move(hooks.mapped())));
-    }
+    const auto hooks = std::ranges::find(unannounced_, pack, &std::pair<PackId, PackHooks>::first);
+    if (hooks == unannounced_.end()) return;
+    if (announcements_.size() < kMaxAnnouncements)
+      announcements_.spawn(index_->add(pack, std::move(hooks->second)));
+    unannounced_.erase(hooks);
   }
 
   void forget(PackId pack) {
-    if (pack == PackId{}) return cache_.clear();
-    unannounced_.erase(pack);
+    std::erase_if(unannounced_, [&](const auto& entry) { return entry.first == pack; });
     if (disk_) disk_->forget(pack);
     for (Call* call : calls_) call->forgotten.insert(pack);
     if (matching_) {
@@ -91,6 +94,8 @@ class Reducer::Pipeline {
     std::vector<PackId> unreturned;
   };
 
+  bool uses_disk() const { return disk_ && dial_.effort() > kLowestEffort; }
+
   Task<std::vector<OldFrame>> borrow_for(const Batch& batch) {
     if (index_ == nullptr) co_return std::vector<OldFrame>();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
@@ -98,10 +103,12 @@ class Reducer::Pipeline {
     if (evidence.empty()) co_return std::vector<OldFrame>();
     while (matching_) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
-      return cache_.holds(entry.first) || (disk_ && disk_->holds(entry.first)) || options_.is_condemned(entry.first.pack);
+      return cache_.holds(entry.first) || (uses_disk() && disk_->holds(entry.first)) ||
+             options_.is_condemned(entry.first.pack);
     });
     const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
-    co_return co_await borrow_frames(bucket_, std::move(evidence), budget, disk_ ? disk_->room() : cache_.room());
+    co_return co_await borrow_frames(bucket_, std::move(evidence), budget,
+                                     uses_disk() ? disk_->room() : cache_.room());
   }
 
   Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<OldFrame> borrowed, Call& call,
@@ -111,16 +118,16 @@ class Reducer::Pipeline {
       matching_ = false;
       for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
     });
-    const bool uses_disk = disk_ && dial_.effort() > kLowestEffort;
-    const FramePlan plan{frame_size_, uses_disk ? disk_->seed() : std::nullopt};
+    const FramePlan plan{frame_size_, admission_, uses_disk() ? disk_->seed() : std::nullopt};
     co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
     std::vector<OldFrame> recalled;
-    if (uses_disk) recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2);
+    if (uses_disk()) recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2);
     std::vector<Parcel> parcels;
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
         cache_.adopt(old);
-        if (plan.slice_seed) std::ranges::move(cut_literals(cache_, old, *plan.slice_seed), std::back_inserter(parcels));
+        if (plan.slice_seed)
+          std::ranges::move(cut_literals(cache_, old, *plan.slice_seed), std::back_inserter(parcels));
       }
       for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
       batch.skip_zeros();
@@ -129,7 +136,8 @@ class Reducer::Pipeline {
     std::vector<std::vector<BuiltFrame>> packs;
     while (!batch.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
-      packs.push_back(co_await offload(Pool::kCompute, [&] { return batch.build_pack(cache_, pack, plan, reduced.leans_on); }));
+      packs.push_back(co_await offload(
+          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, plan, reduced.leans_on); }));
       for (BuiltFrame& built : packs.back()) {
         if (disk_) disk_->keep(std::move(built.parcels));
       }
@@ -151,7 +159,7 @@ class Reducer::Pipeline {
         const PackRange content = built.content;
         const Frame& frame = built.frame;
         sealed[i] = {content, std::move(built.bases),
-                     seal_frame(bucket_.key, content, frame, level_for(effort, frame.literals))};
+                     seal_frame(bucket_.key, content, frame, levels_.level_for(effort, frame.literals))};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
         hooks[i] = std::move(built.hooks);
       });
@@ -162,7 +170,8 @@ class Reducer::Pipeline {
       frame_size_ =
           std::min(std::max(static_cast<size_t>(ratio * kStoredFrameSize), kSmallestFrame), kLargestFrame);
     }
-    if (index_ != nullptr) unannounced_[pack.id] = std::move(hooks);
+    if (index_ != nullptr) unannounced_.emplace_back(pack.id, std::move(hooks));
+    if (unannounced_.size() > kMaxUnannounced) unannounced_.pop_front();
   }
 
   Bucket bucket_;
@@ -170,14 +179,16 @@ class Reducer::Pipeline {
   ReducerOptions options_;
   FrameCache cache_;  // The loop may touch it only while no batch is matching.
   std::optional<DiskCache> disk_;
+  Admission admission_;
   EffortDial dial_;
+  LevelChooser levels_;
   size_t frame_size_ = kLargestFrame;
   bool matching_ = false;
   std::vector<PackId> to_forget_;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
   Signal turn_changed_;
   Semaphore sealing_{kParallelJobs};
-  std::map<PackId, PackHooks> unannounced_;
+  std::deque<std::pair<PackId, PackHooks>> unannounced_;  // Some are never committed.
   Scope announcements_;
 };
 

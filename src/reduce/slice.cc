@@ -5,11 +5,10 @@
 #include "base/aligned.h"
 
 namespace varve {
-int knob(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
-size_t kBytesPerMark = knob("MARK", 2048);
 namespace {
 
-const uint32_t kUsualSlice = knob("SLICE", 8) * kKiB;
+// Short writes share a slice.
+constexpr uint32_t kUsualSlice = 8 * kKiB;
 
 constexpr int kMaxTripsOfRun = kMaxDepth - kTripsToAnotherPack;
 
@@ -23,7 +22,9 @@ struct Head {
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
 
-uint64_t checksum_of(ByteView slice, uint64_t seed) { return checksum(slice.subspan(sizeof(uint64_t)), seed); }
+uint64_t checksum_of(ByteView slice, uint64_t seed) {
+  return checksum(slice.subspan(sizeof(uint64_t)), seed);
+}
 
 template <class Item>
 uint8_t* put(uint8_t* out, std::span<Item> items) {
@@ -40,12 +41,16 @@ std::vector<Item> take(ByteView& rest, size_t count) {
 }
 
 size_t stored_size(const SliceDraft& draft) {
-  return round_up(sizeof(Head) + std::span(draft.names).size_bytes() + std::span(draft.runs).size_bytes() + draft.length, kSliceAlignment);
+  return round_up(
+      sizeof(Head) + std::span(draft.names).size_bytes() + std::span(draft.runs).size_bytes() + draft.length,
+      kSliceAlignment);
 }
 
 void store(const SliceDraft& draft, uint64_t seed, std::span<uint8_t> slice) {
-  Head head{0, static_cast<uint32_t>(draft.names.size()), static_cast<uint32_t>(draft.runs.size()), draft.length};
-  uint8_t* out = put(put(put(slice.data(), std::span(&head, 1)), std::span(draft.names)), std::span(draft.runs));
+  Head head{0, static_cast<uint32_t>(draft.names.size()), static_cast<uint32_t>(draft.runs.size()),
+            draft.length};
+  uint8_t* out =
+      put(put(put(slice.data(), std::span(&head, 1)), std::span(draft.names)), std::span(draft.runs));
   for (const ByteView part : draft.content) out = put(out, part);
   std::fill(out, slice.data() + slice.size(), 0);
   head.checksum = checksum_of(slice, seed);
@@ -80,9 +85,11 @@ void SliceCutter::add_run(uint32_t length, const Home& home, const FrameName* ro
   std::vector<Run>& runs = drafts_.back().runs;
   const uint32_t start = runs.empty() ? 0 : runs.back().end;
   Run run{.end = start + length};
-  if (root != nullptr) run = {run.end, home.offset - start, index_of(*home.frame), index_of(*root), home.trips, home.copies};
+  if (root != nullptr)
+    run = {run.end, home.offset - start, index_of(*home.frame), index_of(*root), home.trips, home.copies};
   const auto root_pack = [&](const Run& known) { return drafts_.back().names[known.root].id.pack; };
-  if (!runs.empty() && runs.back().continues_in(run) && (!run.is_known() || root_pack(runs.back()) == root_pack(run))) {
+  if (!runs.empty() && runs.back().continues_in(run) &&
+      (!run.is_known() || root_pack(runs.back()) == root_pack(run))) {
     runs.back().absorb(run);
   } else {
     runs.push_back(run);
@@ -92,18 +99,21 @@ void SliceCutter::add_run(uint32_t length, const Home& home, const FrameName* ro
 // Follows a range down to its literals. Its home is the first frame on the way that is near enough to them.
 void SliceCutter::trace(CachedFrame& frame, uint32_t offset, uint32_t length, Home home) {
   const auto home_at = [&](uint32_t start, const Home& own) {
-    return home.frame == nullptr ? own : Home{home.frame, home.offset + (start - offset), home.trips, home.copies};
+    return home.frame == nullptr ? own
+                                 : Home{home.frame, home.offset + (start - offset), home.trips, home.copies};
   };
   if (frame.is_slice()) {
     return frame.for_each_run(offset, length, [&](uint32_t start, const Run& run) {
       if (!run.is_known()) return add_run(run.end - start, {}, nullptr);
-      add_run(run.end - start, home_at(start, {&frame.names[run.home], start + run.shift, run.trips, run.copies}),
+      add_run(run.end - start,
+              home_at(start, {&frame.names[run.home], start + run.shift, run.trips, run.copies}),
               &frame.names[run.root]);
     });
   }
   frame.frame.for_each_step(offset, length, [&](const Step& step) {
     const bool is_near = step.trips <= kMaxTripsOfRun && step.copies < kMaxCopies;
-    const Home next = home_at(step.start, is_near ? Home{&frame.name, step.start, step.trips, step.copies} : Home{});
+    const Home next =
+        home_at(step.start, is_near ? Home{&frame.name, step.start, step.trips, step.copies} : Home{});
     if (step.trips == 0 && step.source != kUnknownSource && next.frame != nullptr) {
       add_run(step.length, next, &frame.name);
     } else if (CachedFrame* source = cache_.source_of(frame, step)) {
@@ -134,10 +144,13 @@ void SliceCutter::add(uint32_t start, ByteView content, std::span<const Anchor> 
 }
 
 std::vector<Parcel> SliceCutter::finish() {
-  std::erase_if(drafts_, [](const SliceDraft& draft) { return draft.keys.empty() || stored_size(draft) > kMaxSliceSize; });
+  std::erase_if(drafts_, [](const SliceDraft& draft) {
+    return draft.keys.empty() || stored_size(draft) > kMaxSliceSize;
+  });
   for (SliceDraft& draft : drafts_) {
     // The frame's own length was not known until now.
-    std::ranges::replace_if(draft.names, [&](FrameId id) { return id == frame_.name.id; }, frame_.name, &FrameName::id);
+    std::ranges::replace_if(
+        draft.names, [&](FrameId id) { return id == frame_.name.id; }, frame_.name, &FrameName::id);
   }
   std::vector<Parcel> parcels;
   for (auto first = drafts_.begin(), last = first; first != drafts_.end(); first = last) {

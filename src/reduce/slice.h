@@ -1,5 +1,6 @@
 // A slice: a page or two of host data as the disk cache keeps it, with the places in the store where its runs
-// lie. It needs nothing else to serve as a base. Slices never outlive their process, so their layout may change.
+// lie. It needs nothing else to serve as a base. Slices never outlive their process, so their layout may
+// change.
 #pragma once
 
 #include <optional>
@@ -8,15 +9,13 @@
 
 namespace varve {
 
-int knob(const char* name, int usual);
-
 // One for its directory, and one for the frame.
 constexpr int kTripsToAnotherPack = 2;
 
 constexpr size_t kSliceAlignment = 64;
 constexpr size_t kMaxSliceSize = 1023 * kSliceAlignment;
 constexpr size_t kMaxParcelSize = 512 * kKiB;
-extern size_t kBytesPerMark;
+constexpr size_t kBytesPerMark = 2 * kKiB;
 
 // An anchor by which a slice is found.
 struct Mark {
@@ -45,7 +44,8 @@ class SliceCutter {
   static constexpr uint32_t kMaxPart = 16 * kKiB;
 
   // `seed` goes into the checksums.
-  SliceCutter(const FrameCache& cache, CachedFrame& frame, uint64_t seed) : cache_(cache), frame_(frame), seed_(seed) {}
+  SliceCutter(const FrameCache& cache, CachedFrame& frame, uint64_t seed)
+      : cache_(cache), frame_(frame), seed_(seed) {}
 
   // `content` is what the frame holds at `start`, at most kMaxPart of it. The anchors' offsets count from
   // `origin` in the frame. All must stay until finish().

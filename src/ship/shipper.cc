@@ -22,7 +22,9 @@ class NodeShipper : public Shipper {
                  {.next_pack = [this] { return uploader_.next_pack(); },
                   .is_condemned = [this](PackId pack) { return condemned_.objects().contains(pack); },
                   .cache_size = parts_.options.cache_size,
-                  .effort = parts_.options.effort}),
+                  .effort = parts_.options.effort,
+                  .disk = &parts_.disk,
+                  .disk_cache_size = parts_.options.disk_cache_size}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
             {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs, witness_},

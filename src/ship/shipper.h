@@ -2,6 +2,7 @@
 // frees the journal. It also keeps the groups' bookmarks. One for each node.
 #pragma once
 
+#include "base/disk.h"
 #include "control/directory.h"
 #include "format/bucket.h"
 #include "index/index.h"
@@ -15,6 +16,7 @@ struct ShipOptions {
   Duration batch_age = 15s;            // The longest that a write waits for its batch to fill.
   uint64_t upload_bytes = 256 * kMiB;  // Of packs on their way to the store.
   size_t cache_size = 768 * kMiB;      // The reducer's.
+  uint64_t disk_cache_size = 0;        // The reducer's.
   std::optional<int> effort;           // The reducer's.
   uint64_t journal_size = UINT64_MAX;  // A batch is at most a small share of it.
   size_t span_segments = 48;           // These two are TimelineChores'.
@@ -30,6 +32,7 @@ class Shipper {
     LedLogs& logs;
     Bucket bucket;
     Index* index;  // May be null.
+    Disk& disk;    // For the reducer's cache.
     RpcClient& rpc;
     RpcServer& server;  // Gets the handlers of ship/messages.h. Stop it before destroying the shipper.
     ShipOptions options;

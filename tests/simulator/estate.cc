@@ -49,8 +49,9 @@ Task<> NodeMachine::live() {
                     .index_memory = kMiB};
   parts.ship.batch_bytes = estate_.plan.batch_bytes;
   parts.ship.batch_age = estate_.plan.batch_age;
-  parts.ship.cache_size = 4 * kMiB;
-  parts.ship.effort = 1;
+  parts.ship.cache_size = world().chance(0.5) ? 4 * kMiB : 256 * kKiB;
+  parts.ship.disk_cache_size = 2 * kMiB;
+  parts.ship.effort = world().chance(0.5) ? 1 : 2;
   parts.upload_cache = kMiB;
   if (world().chance(0.2)) parts.refresh = {.every = 2s, .least_fetch = 0};
   parts.collect = {

@@ -113,14 +113,14 @@ TEST(EffortDial, KeepsAFixedEffortAndRefusesAWrongOne) {
 }
 
 TEST(EffortDial, WorksHardOnlyWhereThatPays) {
-  EXPECT_EQ(level_for(kHighestEffort, noise(kMiB, 1)), 1);
+  EXPECT_EQ(LevelChooser().level_for(kHighestEffort, noise(kMiB, 1)), 1);
   Content letters = noise(kMiB, 1);
   for (uint8_t& letter : letters) letter = 'a' + letter % 26;
-  EXPECT_EQ(level_for(kHighestEffort, letters), 1);
+  EXPECT_EQ(LevelChooser().level_for(kHighestEffort, letters), 1);
   Content words;
   for (const size_t word : noise(kMiB / 4, 2))
     words.insert(words.end(), &letters[word * 16], &letters[word * 16 + 2 + word % 5]);
-  EXPECT_GT(level_for(kHighestEffort, words), 9);
+  EXPECT_GT(LevelChooser().level_for(kHighestEffort, words), 9);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "pack/pack_reader.h"
 #include "reduce/reducer.h"
+#include "world/sim_disk.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -50,13 +51,16 @@ class Estate : public testing::Test {
     size_t uploaded = 0;
   };
 
-  std::unique_ptr<Reducer> start_node(Index* index, size_t cache_size = 64 * kMiB) {
+  std::unique_ptr<Reducer> start_node(Index* index, size_t cache_size = 64 * kMiB, Disk* disk = nullptr,
+                                      uint64_t disk_cache_size = 0) {
     return std::make_unique<Reducer>(
         *store_, key_, index,
         ReducerOptions{
             .next_pack = [pack = PackId{++writers_}]() mutable { return PackId{pack.writer, ++pack.serial}; },
             .is_condemned = [this](PackId pack) { return condemned_.contains(pack); },
-            .cache_size = cache_size});
+            .cache_size = cache_size,
+            .disk = disk,
+            .disk_cache_size = disk_cache_size});
   }
 
   Task<Shipped> ship(Reducer& node, std::vector<HostWrite> writes) {
@@ -81,6 +85,15 @@ class Estate : public testing::Test {
     }
     PackReader reader(*store_, key_, memory);
     EXPECT_TRUE(flatten(co_await reader.read(pieces)) == flatten(written));
+  }
+
+  Task<> expect_exact_from_what_it_names(const Shipped& shipped, size_t memory = 64 * kMiB) {
+    auto all = std::exchange(bucket_.objects(), {});
+    for (const NewPack& pack : shipped.packs) bucket_.objects().insert(*all.find(pack_key(pack.id)));
+    for (const PackId pack : shipped.leans_on)
+      bucket_.objects().emplace(pack_key(pack), all.at(pack_key(pack)));
+    co_await expect_exact(shipped, memory);
+    bucket_.objects() = std::move(all);
   }
 
   sim::World world_;

@@ -135,9 +135,14 @@ TEST_F(ReducerTest, NothingLeansOnACancelledCall) {
   });
 }
 
-// Pages are edited, moved and spliced, in overlapping calls, with a cache that holds only some of them.
+// Pages are edited, moved and spliced, in overlapping calls, with caches that hold only some of them.
 TEST_F(ReducerTest, AnyHistoryReadsBackFromThePacksThatItNames) {
-  for (const size_t cache_size : {64 * kKiB, kMiB, 16 * kMiB}) {
+  const std::vector<std::pair<size_t, uint64_t>> sizes{{64 * kKiB, 0},    {kMiB, 0},
+                                                       {16 * kMiB, 0},    {256 * kKiB, 64 * kMiB},
+                                                       {kMiB, 64 * kMiB}, {kMiB, 2 * kMiB}};
+  for (const auto& size : sizes) {
+    const size_t cache_size = size.first;
+    std::array disks{sim::SimDisk(world_), sim::SimDisk(world_)};
     world_.run([&]() -> Task<> {
       constexpr size_t kPages = 96;
       constexpr size_t kPage = 8192;
@@ -153,7 +158,8 @@ TEST_F(ReducerTest, AnyHistoryReadsBackFromThePacksThatItNames) {
         const size_t begin = page * kPage + (world_.chance(0.2) ? world_.below(kPage) : 0);
         return write_at(begin, Content(&volume[begin], &volume[begin] + kPage));
       };
-      const std::array nodes{start_node(&index_, cache_size), start_node(&index_, cache_size)};
+      const std::array nodes{start_node(&index_, cache_size, &disks.front(), size.second),
+                             start_node(&index_, cache_size, &disks.back(), size.second)};
       std::vector<Shipped> history;
       co_await parallel_for(60, 3, [&](size_t round) -> Task<> {
         std::vector<HostWrite> writes(1 + world_.below(150));
@@ -161,13 +167,7 @@ TEST_F(ReducerTest, AnyHistoryReadsBackFromThePacksThatItNames) {
         Shipped shipped = co_await ship(*nodes.at(round / 20 % 2), writes);
         history.push_back(std::move(shipped));
       });
-      const auto all = std::exchange(bucket_.objects(), {});
-      for (const Shipped& shipped : history) {
-        bucket_.objects().clear();
-        for (const NewPack& pack : shipped.packs) bucket_.objects().insert(*all.find(pack_key(pack.id)));
-        for (const PackId pack : shipped.leans_on) bucket_.objects().insert(*all.find(pack_key(pack)));
-        co_await expect_exact(shipped, cache_size);
-      }
+      for (const Shipped& shipped : history) co_await expect_exact_from_what_it_names(shipped, cache_size);
     });
   }
 }

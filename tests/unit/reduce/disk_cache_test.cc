@@ -1,0 +1,143 @@
+#include "base/defer.h"
+#include "estate.h"
+#include "reduce/admission.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kPage = 8192;
+constexpr size_t kPages = 128;
+
+// A table of 1 MiB on a node whose memory forgets it between visits. No index helps.
+class DiskCacheTest : public Estate {
+ protected:
+  void start(uint64_t disk_cache_size = 256 * kMiB) {
+    node_ = start_node(nullptr, 4 * kMiB, &disk_, disk_cache_size);
+  }
+
+  // Changes `edit` bytes of each page, and writes them all, `shift` bytes from their place.
+  Task<Shipped> visit(size_t edit, size_t shift = 0) {
+    std::vector<HostWrite> writes;
+    for (size_t at = 0; at < table_.size(); at += kPage) {
+      std::ranges::copy(noise(edit, world_.random()), &table_[at + world_.below(kPage - edit)]);
+      writes.push_back(write_at(at + shift, Content(&table_[at], &table_[at] + kPage)));
+    }
+    Shipped shipped = co_await ship(*node_, writes);
+    co_await expect_exact_from_what_it_names(shipped);
+    co_return shipped;
+  }
+
+  Task<> flush_memory() {
+    for (int i = 0; i < 5; ++i) co_await ship(*node_, {write_at(0, noise(kMiB, world_.random()), 2)});
+    co_await sleep_for(1s);
+  }
+
+  void run(std::function<Task<>()> test) {
+    world_.run([&]() -> Task<> {
+      const Defer stop([&] { node_.reset(); });
+      co_await test();
+    });
+  }
+
+  sim::SimDisk disk_{world_};
+  Content table_ = noise(kPages * kPage, 1);
+  std::unique_ptr<Reducer> node_;
+};
+
+TEST_F(DiskCacheTest, APageThatLeftMemoryIsFoundAtAnotherAddress) {
+  run([&]() -> Task<> {
+    start();
+    co_await visit(0);
+    co_await flush_memory();
+    EXPECT_LT((co_await visit(20, kGiB + 100)).uploaded, table_.size() / 50);
+  });
+}
+
+TEST_F(DiskCacheTest, EarlierChangesAreNotStoredAgainAndAgain) {
+  run([&]() -> Task<> {
+    start();
+    co_await visit(0);
+    for (int round = 0; round < 12; ++round) {
+      co_await flush_memory();
+      EXPECT_LT((co_await visit(300)).uploaded, kPages * 900) << round;
+    }
+  });
+}
+
+TEST_F(DiskCacheTest, NothingLeansOnAPackThatIsGone) {
+  for (const int how : {0, 1, 2}) {
+    run([&]() -> Task<> {
+      start();
+      const PackId first = (co_await visit(0)).packs[0].id;
+      co_await visit(600);  // Its slices name both packs.
+      co_await flush_memory();
+      if (how == 2) co_await visit(600);  // They are in memory too.
+      if (how != 1) condemned_.insert(first);
+      if (how != 0) node_->forget(first);
+      bucket_.objects().erase(pack_key(first));
+      EXPECT_FALSE((co_await visit(20)).leans_on.contains(first)) << how;
+    });
+  }
+}
+
+TEST_F(DiskCacheTest, ADamagedOldOrFailingDiskCostsBytesOnly) {
+  run([&]() -> Task<> {
+    start();
+    co_await visit(0);
+    const sim::SimDisk::Image old = disk_.take_copy();
+    co_await flush_memory();
+    for (uint64_t at = 100; at < table_.size(); at += 4 * kPage) disk_.flip_bit("cache", at);
+    const size_t uploaded = (co_await visit(20)).uploaded;
+    EXPECT_GT(uploaded, table_.size() / 8);
+    EXPECT_LT(uploaded, table_.size() / 2);
+
+    co_await flush_memory();
+    disk_.fail_reads(true);
+    co_await visit(20);
+    disk_.fail_reads(false);
+    disk_.fail_syncs(true);
+    co_await flush_memory();
+    co_await visit(20);
+    disk_.fail_syncs(false);
+
+    node_.reset();
+    disk_.put_back(old);
+    start();
+    EXPECT_TRUE((co_await visit(20)).leans_on.empty());
+  });
+}
+
+TEST_F(DiskCacheTest, ItKeepsToItsSizeAndToTheDisks) {
+  for (const uint64_t space : {kGiB, 70 * kMiB, uint64_t{0}}) {
+    run([&]() -> Task<> {
+      disk_.wipe();
+      disk_.set_space(space);
+      start(space == kGiB ? 8 * kMiB : kGiB);
+      for (int i = 0; i < (space == 70 * kMiB ? 14 : 3); ++i) co_await flush_memory();
+      co_await visit(0);
+      co_await flush_memory();
+      EXPECT_EQ((co_await visit(20)).uploaded < table_.size() / 50, space > 0) << space;
+      EXPECT_LE(disk_.bytes_used(), space == kGiB ? 8 * kMiB : space);
+    });
+  }
+}
+
+TEST(Admission, AVolumeThatNeverMatchesKeepsOnlyATrickle) {
+  Admission admission;
+  const auto kept_of = [&](uint64_t volume, size_t matched) {
+    size_t kept = 0;
+    for (int i = 0; i < 64 * 1024; ++i) {
+      admission.earn(volume, kMiB, matched);
+      if (!admission.has_credit(volume)) continue;
+      admission.spend(volume, kMiB);
+      ++kept;
+    }
+    return static_cast<double>(kept) / (64 * 1024);
+  };
+  EXPECT_NEAR(kept_of(1, 0), 0.08, 0.02);
+  EXPECT_EQ(kept_of(2, kMiB / 8), 1);
+  EXPECT_EQ(kept_of(1, kMiB / 8), 1);
+}
+
+}  // namespace
+}  // namespace varve
