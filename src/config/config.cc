@@ -53,17 +53,28 @@ void set_hook(Hooks& hooks, std::string_view key, const std::string& text) {
   }
 }
 
+bool is_ascii_line(const std::string& text, size_t number) {
+  std::istringstream lines(text);
+  std::string line;
+  while (number-- > 0) std::getline(lines, line);
+  return std::ranges::all_of(line, [](unsigned char letter) { return letter < 0x80; });
+}
+
 class FileReader {
  public:
   FileReader(Path file, Config& config, const Overrides& overridden)
       : file_(std::move(file)), config_(config), overridden_(overridden) {}
 
   void read() {
+    const std::string text = read_text_file(file_);
     try {
-      read_table(toml::parse(read_text_file(file_), file_.string()), "");
+      read_table(toml::parse(text, file_.string()), "");
     } catch (const toml::parse_error& error) {
-      throw Error(ErrorCode::kUsage, "{}:{}: this is not valid TOML: {}", file_.string(),
-                  error.source().begin.line, error.description());
+      const size_t line = error.source().begin.line;
+      throw Error(
+          ErrorCode::kUsage, "{}:{}: this is not valid TOML: {}{}", file_.string(), line, error.description(),
+          is_ascii_line(text, line) ? ""
+                                    : ". Look for a curly quote or a no-break space, and save it as UTF-8");
     }
   }
 
@@ -163,7 +174,14 @@ void apply_overrides(Config& config, const Overrides& overrides) {
 
 StoreConfig load_recovery_kit(const Path& file, const Overrides& flags) {
   StoreConfig store = load_config(file, flags).store;
-  at(file.string() + " is not a whole recovery kit", [&] { require_store(store); });
+  try {
+    require_store(store);
+  } catch (const Error&) {
+    throw Error(ErrorCode::kUsage,
+                "{} is not a whole recovery kit: it needs store.url, store.access_key, store.secret_key and "
+                "store.encryption_key",
+                file.string());
+  }
   return store;
 }
 

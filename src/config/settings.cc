@@ -14,8 +14,14 @@ using Path = std::filesystem::path;
 
 // Each kind of value says how it is parsed and written.
 
+// Pasting adds spaces at the ends, and one in a store's URL would be taken for a prefix.
 struct Text {
-  static std::string parse(const std::string& text, const Path& /*base*/) { return text; }
+  static std::string parse(std::string text, const Path& /*base*/) {
+    boost::trim(text);
+    if (std::ranges::any_of(text, boost::is_cntrl()))
+      throw Error(ErrorCode::kUsage, "it must be one line of plain text");
+    return text;
+  }
   static std::string format(const std::string& value) { return value; }
 };
 
@@ -77,9 +83,10 @@ struct Effort {
 };
 
 struct OneAddress : Text {
-  static Address parse(const std::string& text, const Path& /*base*/) {
-    host_of(text);
-    return text;
+  static Address parse(const std::string& text, const Path& base) {
+    Address address = Text::parse(text, base);
+    host_of(address);
+    return address;
   }
 };
 

@@ -56,6 +56,14 @@ TEST_F(ConfigTest, MistakesNameTheLineAndTheFix) {
   EXPECT_THAT(complaint("[cluster]\nnodes = ['a:1', 'b']"), HasSubstr("\"b\" is not an address"));
   EXPECT_THAT(complaint("[hooks.db]\nfreese = 'x'"), HasSubstr("did you mean freeze?"));
   EXPECT_THAT(complaint("[tls]\nca = 'missing.pem'"), HasSubstr("No such file"));
+  EXPECT_THAT(complaint("[store]\nregion = “eu-west-1”"), HasSubstr("curly quote"));
+  EXPECT_THAT(complaint("[store]\naccess_key = \"a\\nb\""), HasSubstr("one line"));
+}
+
+TEST_F(ConfigTest, SpacesAroundAPastedValueDoNotCount) {
+  const Config config = load("[store]\nurl = 'http://host/bucket/ '\n", {{"store.secret_key", " key\r\n"}});
+  EXPECT_EQ(config.store.s3.url, "http://host/bucket/");
+  EXPECT_EQ(config.store.s3.secret_key, "key");
 }
 
 TEST_F(ConfigTest, TakesAFileSavedOnWindows) {
