@@ -1,7 +1,7 @@
 // Login, routing and refreshing. A page is {element, refresh()}.
 import { groupPage } from "./group.js";
 import { overviewPage } from "./overview.js";
-import { call, card, html, moment, table } from "./ui.js";
+import { call, card, html, listCard, moment } from "./ui.js";
 
 const REFRESH_MS = 3000;
 const [main, nav, problem] = ["page", "nav", "problem"].map((id) => document.getElementById(id));
@@ -9,13 +9,10 @@ let session = null;
 let page = null;
 
 function auditPage() {
-  const element = html("div", {});
-  async function refresh() {
-    const entries = (await call(["audit"])).reverse();
-    const rows = entries.map((entry) => [moment(entry.time), `${entry.name} (${entry.role})`, entry.action, entry.detail]);
-    element.replaceChildren(card("Audit log", table(["Time", "Who", "Action", "Detail"], rows)));
-  }
-  return { element, refresh };
+  const cells = (entry) => [moment(entry.time), `${entry.name} (${entry.role})`, entry.action, entry.detail];
+  const { element, show } = listCard("Audit log", ["Time", "Who", "Action", "Detail"], cells, (entry) => cells(entry).join(" "));
+  element.classList.add("tall");
+  return { element, refresh: async () => show((await call(["audit"])).reverse()) };
 }
 
 function complain(text) {

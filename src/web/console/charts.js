@@ -28,7 +28,7 @@ export function lineChart(points, field, format) {
 }
 
 // Writes as bars, a band of what can be restored, and marks above them. `from` and `to` are in milliseconds.
-export function timeline({ from, to, group, bookmarks, activity, picked, onPick }) {
+export function timeline({ from, to, group, bookmarks, activity, picked, onPick, onHover }) {
   const [width, top, floor, band] = [1160, 40, 150, 14];
   const x = (time) => Math.min(width, Math.max(0, (width * (time - from)) / (to - from)));
   const shown = (time) => Date.parse(time) >= from && Date.parse(time) <= to;
@@ -60,21 +60,33 @@ export function timeline({ from, to, group, bookmarks, activity, picked, onPick 
     return shown(time) && svg("path", { class: kind, d: `M${at - 7},4h14l-6.5,12V${floor}h-1V16z`, onclick }, tip(text));
   };
 
-  const onclick = (event) => {
+  // Of bookmarks that would cover each other, a pinned one is drawn, or else the latest.
+  const byPlace = new Map();
+  for (const bookmark of bookmarks.filter((each) => shown(each.time))) {
+    const place = Math.round(x(Date.parse(bookmark.time)) / 16);
+    if (bookmark.pinned || !byPlace.get(place)?.pinned) byPlace.set(place, bookmark);
+  }
+
+  function timeUnder(event) {
     const box = event.currentTarget.getBoundingClientRect();
-    onPick(new Date(from + ((to - from) * (event.clientX - box.left)) / box.width).toISOString());
+    return new Date(from + ((to - from) * (event.clientX - box.left)) / box.width).toISOString();
+  }
+  const pointing = {
+    onclick: (event) => onPick(timeUnder(event)),
+    onmousemove: (event) => onHover(timeUnder(event)),
+    onmouseleave: () => onHover(null),
   };
   const ticks = [0, 1, 2, 3, 4, 5, 6].map((i) =>
     label((width * i) / 6, floor + band + 20, clockLabel(from + ((to - from) * i) / 6, to - from) + (i === 6 ? " UTC" : ""),
       { 0: "start", 6: "end" }[i] ?? "middle"));
-  return svg("svg", { class: "timeline", viewBox: `0 0 ${width} ${floor + band + 26}`, role: "img", "aria-label": "Timeline", onclick },
+  return svg("svg", { class: "timeline", viewBox: `0 0 ${width} ${floor + band + 26}`, role: "img", "aria-label": "Timeline", ...pointing },
     [top, floor].map((y) => svg("line", { class: "grid", x1: 0, x2: width, y1: y, y2: y })),
     highest > 0 && label(0, top - 5, rate(highest / activity.step_seconds)),
     bars("writes", "bytes"),
     bars("random", "incompressible_bytes"),
     group.restorable.map(stretch("restorable", "Restorable")),
     group.gaps.map(stretch("gap", "A gap")),
-    bookmarks.map((bookmark) => mark("bookmark", bookmark.time, bookmark.name, `${bookmark.name}: ${bookmark.time}`)),
+    [...byPlace.values()].map((bookmark) => mark("bookmark", bookmark.time, bookmark.name, `${bookmark.name}: ${bookmark.time}`)),
     activity.volumes.map((volume) => volume.suspicious.map(({ last_before: time }) =>
       mark("suspicion", time, time, `${volume.name} began to fill with what looks encrypted, after ${time}`))),
     picked && shown(picked) && svg("line", { class: "picked", x1: x(Date.parse(picked)), x2: x(Date.parse(picked)), y1: 0, y2: floor + band + 8 }),

@@ -1,8 +1,9 @@
 import { timeline } from "./charts.js";
-import { apiUrl, badge, call, card, html, moment, outlook, rate, size, span, table, tile, toneOf } from "./ui.js";
+import { apiUrl, badge, call, card, html, listCard, moment, outlook, rate, size, span, table, tile, toneOf } from "./ui.js";
 
 const ACTIVITY_MS = 15000;
 const WINDOWS = { "All history": Infinity, "Last 3 days": 72 * 3600e3, "Last day": 86400e3, "Last hour": 3600e3, "Last 5 minutes": 300e3 };
+const STEPS = { "−1 min": -60e3, "−1 s": -1e3, "+1 s": 1e3, "+1 min": 60e3 };
 
 function command(text) {
   const copy = html("button", { onclick: () => navigator.clipboard.writeText(text) }, "Copy");
@@ -10,13 +11,15 @@ function command(text) {
 }
 
 // The cluster has checked these names, so they are safe in a shell.
-function waysBack({ group, time, volumes }, session) {
+function waysBack({ group, time, volumes }, session, pick) {
+  const step = ([text, ms]) => html("button", { onclick: () => pick(new Date(Date.parse(time) + ms).toISOString()) }, text);
   const at = `${group}@${time}`;
   const download = (volume) => session.role === "viewer" ? "" :
     html("a", { href: apiUrl(["groups", group, "images", volume.name], { at: time }), download: "" }, "Download the image");
   return [
-    html("p", { class: "good" }, `${time} can be restored.`),
-    table(["Volume", "Size then", ""], volumes.map((volume) => [volume.name, size(volume.size), download(volume)])),
+    html("p", { class: "row" }, html("span", { class: "good" }, `${time} can be restored.`), Object.entries(STEPS).map(step)),
+    html("div", { class: "scroll" },
+      table(["Volume", "Size then", ""], volumes.map((volume) => [volume.name, size(volume.size), download(volume)]))),
     html("p", {}, "Run from it at once, copy it out, or take the live volumes back to it:"),
     command(`varve serve ${at} --listen unix:/tmp/${group}.sock --writable`),
     command(`varve restore ${at} --to ./${group}`),
@@ -34,7 +37,7 @@ function picker(name, session, onPicked) {
     answer.replaceChildren(html("p", { class: "faint" }, "Looking…"));
     const found = await call(["groups", name, "point"], { at: point }).catch((error) => ({ error }));
     if (turn !== asked) return;
-    answer.replaceChildren(...(found.error ? [html("p", { class: "bad" }, found.error.message)] : waysBack(found, session)));
+    answer.replaceChildren(...(found.error ? [html("p", { class: "bad" }, found.error.message)] : waysBack(found, session, pick)));
     onPicked(found.time);
   }
   const onsubmit = (event) => {
@@ -51,29 +54,49 @@ function legend() {
     html("span", {}, "▼ bookmark"), html("span", {}, html("span", { class: "suspicion" }, "▼ "), "suspected encryption"));
 }
 
-function details(group, bookmarks, activity, pick) {
+function details(pick) {
   const button = (text, point) => html("button", { onclick: () => pick(point) }, text);
-  const suspicions = activity.volumes.flatMap((volume) => volume.suspicious.map(({ last_before: time }) =>
-    [html("span", { class: "bad" }, volume.name), moment(time), button("Pick the moment before", time)]));
-  return [
-    suspicions.length > 0 ? card("Began to fill with what looks encrypted", table(["Volume", "After", ""], suspicions)) : "",
-    card("Bookmarks", table(["Name", "Time", ""], bookmarks.slice(-100).reverse().map((bookmark) =>
-      [button(bookmark.name, bookmark.name), moment(bookmark.time), bookmark.pinned ? "pinned" : ""]))),
-    card("Volumes", table(["Volume", "Size", "Host", "State", ""], group.volumes.map((volume) =>
-      [volume.name, size(volume.size), volume.host, badge(volume.state), volume.attached ? "" : "detached"]))),
-    card("Gaps", table(["From", "To"], group.gaps.map((gap) => [moment(gap.from), gap.to ? moment(gap.to) : "open"]))),
-  ];
+  const suspicions = listCard("Began to fill with what looks encrypted", ["Volume", "After", ""],
+    ({ name, time }) => [html("span", { class: "bad" }, name), moment(time), button("Pick the moment before", time)], ({ name }) => name);
+  const pin = (bookmark) => (bookmark.pinned ? "pinned" : "");
+  const bookmarks = listCard("Bookmarks", ["Name", "Time", ""],
+    (bookmark) => [button(bookmark.name, bookmark.name), moment(bookmark.time), pin(bookmark)],
+    (bookmark) => `${bookmark.name} ${moment(bookmark.time)} ${pin(bookmark)}`);
+  const volumes = listCard("Volumes", ["Volume", "Size", "Host", "State", ""],
+    (volume) => [volume.name, size(volume.size), volume.host, badge(volume.state), volume.attached ? "" : "detached"],
+    (volume) => `${volume.name} ${volume.host} ${volume.state}`);
+  const gaps = listCard("Gaps", ["From", "To"], (gap) => [moment(gap.from), gap.to ? moment(gap.to) : "open"], (gap) => moment(gap.from));
+  function show({ group, bookmarks: marks, activity }) {
+    const found = activity.volumes.flatMap(({ name, suspicious }) => suspicious.map((each) => ({ name, time: each.last_before })));
+    suspicions.element.hidden = found.length === 0;
+    suspicions.show(found);
+    bookmarks.show([...marks].reverse());
+    volumes.show(group.volumes);
+    gaps.show([...group.gaps].reverse());
+  }
+  suspicions.element.hidden = true;
+  return { show, elements: [suspicions, bookmarks, volumes, gaps].map((list) => list.element) };
+}
+
+function describePolicy(policy) {
+  const tiers = policy.keep.map((tier) => `, a point each ${span(tier.every_seconds)} for ${span(tier.for_seconds)}`);
+  const overload = policy.on_overload === "gap" ? `a gap after ${span(policy.max_stall_seconds)}` : "hosts are slowed";
+  return `Keeps every write for ${span(policy.keep_all_seconds)}${tiers.join("")}; ${policy.copies} copies; on overload, ${overload}.`;
 }
 
 export function groupPage(name, session) {
   const known = { group: null, bookmarks: [], activity: { volumes: [] }, picked: null };
   let activityAt = 0;
   const [note, drawing] = [html("span", { class: "warn" }), html("div", {})];
-  const [tiles, lists] = ["tiles", "stack"].map((kind) => html("div", { class: kind }));
+  const tiles = html("div", { class: "tiles" });
+  const [policy, hint, activityNote] = ["faint", "faint", "warn"].map((kind) => html("span", { class: kind }));
+  const onHover = (time) => (hint.textContent = time ? `Click to pick ${moment(time)}.` : "Click to pick a moment.");
+  onHover(null);
   const chooser = picker(name, session, (time) => {
     known.picked = time;
     draw();
   });
+  const lists = details(chooser.pick);
   const range = html("select", { "aria-label": "Time shown", onchange: () => loadActivity() },
     Object.keys(WINDOWS).map((text) => html("option", {}, text)));
 
@@ -84,8 +107,8 @@ export function groupPage(name, session) {
   }
 
   function draw() {
-    drawing.replaceChildren(timeline({ ...known, ...bounds(), onPick: chooser.pick }));
-    lists.replaceChildren(...details(known.group, known.bookmarks, known.activity, chooser.pick));
+    drawing.replaceChildren(timeline({ ...known, ...bounds(), onPick: chooser.pick, onHover }));
+    lists.show(known);
   }
 
   // It comes from the store, so the rest of the page must not wait for it.
@@ -93,8 +116,9 @@ export function groupPage(name, session) {
     activityAt = Date.now();
     try {
       known.activity = await call(["groups", name, "activity"], { since: new Date(bounds().from).toISOString() });
+      activityNote.textContent = "";
     } catch (error) {
-      note.textContent = `Activity is not shown: ${error.message}`;
+      activityNote.textContent = `Activity is not shown: ${error.message}`;
     }
     draw();
   }
@@ -103,6 +127,7 @@ export function groupPage(name, session) {
     const group = (known.group = await call(["groups", name]));
     if (group.leader) known.bookmarks = await call(["groups", name, "bookmarks"]);
     note.textContent = outlook(group);
+    policy.textContent = describePolicy(group.policy);
     tiles.replaceChildren(
       tile("State", group.state, toneOf(group.state)), tile("Lag", span(group.lag_seconds)),
       tile("Backlog", size(group.backlog_bytes)), tile("Writes", rate(group.write_rate)),
@@ -111,8 +136,8 @@ export function groupPage(name, session) {
     if (Date.now() - activityAt > ACTIVITY_MS) loadActivity();
   }
 
-  const element = html("div", { class: "stack" }, html("div", { class: "row" }, html("h1", {}, name), note), tiles,
-    card("Timeline", html("div", { class: "row" }, range, html("span", { class: "faint" }, "Click to pick a moment.")), drawing, legend()),
-    chooser.element, lists);
+  const element = html("div", { class: "stack" }, html("div", { class: "row" }, html("h1", {}, name), policy, note), tiles,
+    card("Timeline", html("div", { class: "row" }, range, hint, activityNote), drawing, legend()),
+    chooser.element, lists.elements);
   return { element, refresh };
 }

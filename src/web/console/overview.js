@@ -1,5 +1,5 @@
 import { lineChart } from "./charts.js";
-import { badge, call, card, html, outlook, rate, ratio, size, span, table, tile, toneOf } from "./ui.js";
+import { badge, call, card, html, listCard, outlook, rate, ratio, size, span, table, tile, toneOf } from "./ui.js";
 
 const TREND_MS = 10000;
 
@@ -28,18 +28,17 @@ function charts(trend) {
   ];
 }
 
-// Those in trouble come first.
-function groupTable(groups, filter) {
+function groupCells(group) {
+  return [
+    html("a", { href: `#/group/${encodeURIComponent(group.name)}` }, group.name),
+    badge(group.state), group.volumes.length, group.leader ?? "none", rate(group.write_rate),
+    span(group.lag_seconds), size(group.backlog_bytes), group.gaps.length, outlook(group),
+  ];
+}
+
+function troubleFirst(groups) {
   const rank = (group) => ["bad", "warn", "good"].indexOf(toneOf(group.state));
-  const rows = groups
-    .filter((group) => group.name.toLowerCase().includes(filter.trim().toLowerCase()))
-    .sort((one, other) => rank(one) - rank(other))
-    .map((group) => [
-      html("a", { href: `#/group/${encodeURIComponent(group.name)}` }, group.name),
-      badge(group.state), group.volumes.length, group.leader ?? "none", rate(group.write_rate),
-      span(group.lag_seconds), size(group.backlog_bytes), group.gaps.length, outlook(group),
-    ]);
-  return table(["Group", "State", "Volumes", "Leader", "Writes", "Lag", "Backlog", "Gaps", ""], rows);
+  return groups.sort((one, other) => rank(one) - rank(other) || one.name.localeCompare(other.name, "en", { numeric: true }));
 }
 
 function nodeTable(nodes) {
@@ -54,21 +53,19 @@ function nodeTable(nodes) {
 }
 
 export function overviewPage() {
-  const [warnings, groups, nodes] = [1, 2, 3].map(() => html("div", {}));
+  const [warnings, nodes] = [1, 2].map(() => html("div", {}));
   const [tileRow, chartRow] = ["tiles", "charts"].map((kind) => html("div", { class: kind }));
-  let status = { groups: [] };
   let trendAt = 0;
-  const showGroups = () => groups.replaceChildren(groupTable(status.groups, filter.value));
-  const filter = html("input", { type: "search", placeholder: "Find a group", "aria-label": "Find a group", oninput: showGroups });
-  const element = html("div", { class: "stack" }, warnings, tileRow, chartRow,
-    card("Groups", html("div", { class: "row" }, filter), groups), card("Nodes", nodes));
+  const groups = listCard("Groups", ["Group", "State", "Volumes", "Leader", "Writes", "Lag", "Backlog", "Gaps", ""], groupCells,
+    (group) => [group.name, group.state, ...group.volumes.map((volume) => volume.host)].join(" "));
+  const element = html("div", { class: "stack" }, warnings, tileRow, chartRow, groups.element, card("Nodes", nodes));
 
   async function refresh() {
-    status = await call(["status"]);
+    const status = await call(["status"]);
     warnings.hidden = status.warnings.length === 0;
     warnings.replaceChildren(card("Needs attention", status.warnings.map((text) => html("div", { class: "bad" }, text))));
     tileRow.replaceChildren(...tiles(status));
-    showGroups();
+    groups.show(troubleFirst(status.groups));
     nodes.replaceChildren(nodeTable(status.nodes));
     if (Date.now() - trendAt < TREND_MS) return;
     chartRow.replaceChildren(...charts(await call(["trend"])));

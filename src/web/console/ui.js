@@ -19,10 +19,35 @@ export const card = (title, ...children) =>
 export const tile = (title, figure, tone = "") =>
   html("div", { class: "card" }, html("div", { class: "faint" }, title), html("div", { class: `figure ${tone}` }, figure));
 
-export function table(headings, rows, whenEmpty = "None.") {
-  if (rows.length === 0) return html("p", { class: "faint" }, whenEmpty);
+export function table(headings, rows) {
+  if (rows.length === 0) return html("p", { class: "faint" }, "None.");
   const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
   return html("table", {}, html("thead", {}, row("th", headings)), html("tbody", {}, rows.map((cells) => row("td", cells))));
+}
+
+// A card whose table can be searched. It is redrawn only when its items change, so that text stays selected.
+export function listCard(title, headings, cellsOf, textOf) {
+  const MOST_ROWS = 500;
+  const body = html("div", { class: "scroll" });
+  const more = html("p", { class: "faint", hidden: "" });
+  const search = html("input", { type: "search", placeholder: "Search", "aria-label": `Search: ${title}`, hidden: "", oninput: draw });
+  let [items, drawn] = [[], null];
+  function draw() {
+    const wanted = search.value.trim().toLowerCase();
+    const found = items.filter((item) => textOf(item).toLowerCase().includes(wanted));
+    const shown = found.slice(0, MOST_ROWS);
+    search.hidden = items.length <= 10 && !wanted;
+    more.hidden = found.length === shown.length;
+    more.textContent = `${shown.length} of ${found.length} are shown. Search to find the others.`;
+    const content = JSON.stringify(shown);
+    if (content !== drawn) body.replaceChildren(table(headings, shown.map(cellsOf)));
+    drawn = content;
+  }
+  function show(next) {
+    items = next;
+    draw();
+  }
+  return { show, element: html("section", { class: "card" }, html("div", { class: "row heading" }, html("h2", {}, title), search), body, more) };
 }
 
 export function toneOf(state) {
