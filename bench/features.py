@@ -38,12 +38,13 @@ class Size:
     bookmarks: int  # in the group `marks`
     writes: int  # of 4 KiB, scattered over the one volume of the group `long`
     long_size: int
+    full_size: int  # of the one volume of the group `full`, which is written once, in order
     sparse_size: int  # of the one volume of the group `sparse`, which holds 64 MiB
 
 
 SIZES = {
-    "small": Size(1, 1, 1, 1000, 16 * MiB, GiB),
-    "large": Size(400, 1000, 4000, 1_000_000, GiB, 64 * 10**12),
+    "small": Size(1, 1, 1, 1000, 16 * MiB, 16 * MiB, GiB),
+    "large": Size(400, 1000, 4000, 1_000_000, GiB, 512 * MiB, 64 * 10**12),
 }
 
 
@@ -93,7 +94,7 @@ class Estate:
             groups = range(first, min(first + 20, size.groups))
             lab.protect(*(f"g{group}/v{volume}" for group in groups for volume in range(6)), size=MiB)
         once("group create", self.command("group create wide"))
-        for group in ("marks", "long", "sparse"):
+        for group in ("marks", "long", "full", "sparse"):
             lab.create_group(group)
 
         once(
@@ -113,6 +114,8 @@ class Estate:
         lab.primary("sparse/v").symlink_to(self.sparse_folder / "v.img")
         once("protect, sparse", partial(self.protect, "sparse", ["v"], size.sparse_size))
 
+        lab.primary("full/v").write_bytes(b"".join(os.urandom(MiB) for _ in range(size.full_size // MiB)))
+        self.protect("full", ["v"], size.full_size)
         self.protect("long", ["v"], size.long_size)
         for group in self.hosts:
             lab.bookmark(group, "early")
@@ -165,7 +168,7 @@ class Estate:
             *("check", "check long --read-data", "check --from-store KIT", "gc --dry-run", "gc"),
         ):
             yield line, self.command(line)
-        for group in ("long", "sparse", "wide"):
+        for group in ("long", "full", "sparse", "wide"):
             yield f"restore {group}", partial(self.restore, f"{group}@good")
             yield f"restore {group} --from-store", partial(self.restore, f"{group}@good", "--from-store KIT")
             yield f"serve {group}, to the first read", partial(self.first_read, group)
@@ -190,11 +193,14 @@ class Estate:
         for path in (
             *("status", "status?history", "trend", "audit", "groups/wide", "groups/marks/bookmarks"),
             *("groups/long/activity", "groups/wide/activity", "groups/long/point?at=good"),
-            "groups/long/images/v?at=good",
+            *("groups/full/images/v?at=good", "groups/long/images/v?at=good"),
         ):
             self.watch.thrice(f"GET {path}", partial(fetch, f"/api/v1/{path}"))
         self.watch.thrice("GET /metrics", partial(fetch, "/metrics"))
+        if self.watch.only.search("console"):
+            self.time_the_console(token)
 
+    def time_the_console(self, token: str) -> None:
         url = self.lab.process("node3")["url"]
         with open_browser(self.lab.fresh_path("browser")) as browser:
 

@@ -1,5 +1,6 @@
 #include "web/history_api.h"
 
+#include <deque>
 #include <regex>
 
 #include "access/messages.h"
@@ -7,6 +8,7 @@
 #include "history/activity_json.h"
 #include "history/moment.h"
 #include "history/point.h"
+#include "history/volume_reader.h"
 
 namespace varve {
 namespace {
@@ -14,7 +16,6 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kArchiveMemory = 256 * kMiB;
-constexpr uint64_t kPieceSize = 8 * kMiB;
 
 Point point_of(const WebRequest& request) {
   if (!request.query.contains("at")) throw Error(ErrorCode::kUsage, "name the point with ?at=");
@@ -38,8 +39,9 @@ struct HistoryApi::Reading {
   std::shared_ptr<Archive> archive;
   std::optional<Source> source;
   std::unique_ptr<Moment> moment;
-  VolumeId volume;
-  Range unsent;
+  std::optional<VolumeReader> reader;
+  ReadVolumeRequest rest;      // Of an image.
+  std::deque<VolumeRun> runs;  // Read and not yet sent.
 
   Task<> open(Point point) {
     const Timestamp time = co_await resolve_point(*source, point);
@@ -48,8 +50,16 @@ struct HistoryApi::Reading {
   }
 
   Task<Bytes> next_piece() {
-    const Bytes piece = co_await moment->read(volume, unsent.offset, std::min(unsent.length, kPieceSize));
-    unsent = {unsent.offset + piece.size(), unsent.length - piece.size()};
+    static const Bytes kZeros(std::string(kMiB, '\0'));
+    while (runs.empty()) {
+      const VolumeRuns reply = co_await reader->read(rest);
+      runs.assign(reply.runs.begin(), reply.runs.end());
+      rest.offset = reply.next;
+    }
+    VolumeRun& run = runs.front();
+    const Bytes piece =
+        run.is_zeros ? kZeros.slice(0, std::min<uint64_t>(run.length, kZeros.size())) : run.content;
+    if ((run.length -= piece.size()) == 0) runs.pop_front();
     co_return piece;
   }
 };
@@ -124,9 +134,14 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
     response.headers["content-range"] = fmt::format("bytes {}-{}/{}", range->offset, range->end() - 1, size);
   }
   co_await audit_once(who, fmt::format("download {}/{}@{}", group, volume, time));
-  reading->volume = found->first;
-  reading->unsent = range.value_or(Range{0, size});
-  response.length = reading->unsent.length;
+  const Range wanted = range.value_or(Range{0, size});
+  reading->reader.emplace(reading->archive, group, cluster_);
+  reading->rest = {.group = group,
+                   .volume = found->first,
+                   .at = reading->moment->position(),
+                   .offset = wanted.offset,
+                   .end = wanted.end()};
+  response.length = wanted.length;
   response.next_piece = [reading] { return reading->next_piece(); };
   co_return response;
 }

@@ -4,6 +4,7 @@ import json
 import random
 import re
 import socket
+import time
 from contextlib import closing, suppress
 from functools import partial
 from http.client import HTTPConnection
@@ -78,6 +79,23 @@ def test_an_image_downloads_whole_or_in_ranges_and_is_audited(lab):
     assert get(lab, path + "latest", operator, Range="bytes=5-99")[0] == 400
     entries = json.loads(get(lab, "/api/v1/audit", token(lab))[1])
     assert len([entry for entry in entries if entry["detail"].startswith("download g/v@")]) == 1
+
+
+def test_a_download_has_its_holes_and_its_moment_after_thinning(lab):
+    lab.create_group("holes", keep_all="1s", keep="none")
+    client = lab.protect("holes/v", size=8 * MiB + 3).client("holes/v")
+    for offset in (5, 3 * MiB + 1, 3 * MiB + 9000):
+        client.pwrite(random.randbytes(5000), offset)
+    expected = client.pread(8 * MiB + 3, 0)
+    lab.bookmark("holes", "a", "--pin")
+    client.pwrite(random.randbytes(4 * MiB), 0)
+    operator, path = token(lab, "operator"), "/api/v1/groups/holes/images/v?at=a"
+    assert get(lab, path, operator) == (200, expected)
+    time.sleep(1.1)
+    lab.wait("holes", "shipped")
+    lab.varve("gc")
+    assert get(lab, path, operator) == (200, expected)
+    assert get(lab, path, operator, Range=f"bytes=7-{3 * MiB + 99}") == (206, expected[7 : 3 * MiB + 100])
 
 
 def test_malformed_and_idle_connections_do_not_stop_the_server(lab):
