@@ -27,7 +27,7 @@ Task<CheckReport> check_store(Bucket bucket, const Options& options) {
   std::set<std::string> complaints;
   for (int attempt = 1;; ++attempt) {
     std::vector<Catalogue> catalogues;
-    co_await parallel_for(names.size(), 16, [&](size_t index) -> Task<> {
+    co_await parallel_for(names.size(), 64, [&](size_t index) -> Task<> {
       try {
         Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
         if (catalogue.later_is_damaged)

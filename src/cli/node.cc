@@ -26,7 +26,8 @@ Task<> serve(Invocation& invocation) {
   LocalDisk index_disk(config.node.data_dir / "index");
   Etcd etcd(etcd_options(config.etcd));
   Scope upkeep;
-  upkeep.spawn(repeat("watching etcd's quota", 1min, [&]() -> Task<> {
+  upkeep.spawn(repeat("watching etcd's quota", 30s, [&]() -> Task<> {
+    co_await sleep_for(30s);
     co_await etcd.get("quorum");
     if (co_await etcd.reclaim_space()) spdlog::warn("etcd had run out of space, and has been shrunk");
   }));

@@ -6,7 +6,7 @@
 namespace varve::cli {
 namespace {
 
-constexpr size_t kGroupsAtOnce = 64;
+constexpr size_t kGroupsAtOnce = 128;
 
 Task<GroupReport> read_group(Bucket bucket, std::string name) {
   const Catalogue catalogue = co_await find_catalogue(bucket, std::move(name));

@@ -22,16 +22,35 @@ Task<std::vector<splitter::VolumeName>> volumes_named(ClusterClient& cluster, co
   co_return names;
 }
 
+Task<std::vector<OrderStatus>> verify_all(ClusterClient& cluster,
+                                          const std::vector<splitter::VolumeName>& names, bool repair) {
+  constexpr size_t kVolumesAtOnce = 8;
+  std::vector<OrderStatus> outcomes(names.size());
+  Progress progress("verifying");
+  uint64_t done = 0;
+  uint64_t total = 0;
+  co_await parallel_for(names.size(), kVolumesAtOnce, [&](size_t index) -> Task<> {
+    const auto note = [&, &last = outcomes[index]](const OrderStatus& status) {
+      done += status.progress - last.progress;
+      total += status.total - last.total;
+      last = status;
+      progress.update(done, total);
+    };
+    co_await give_order(cluster, names[index].group, names[index].volume,
+                        {.kind = repair ? OrderKind::kRepair : OrderKind::kVerify}, kPatience, note);
+  });
+  co_return outcomes;
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
   Json results = Json::array();
   std::vector<std::string> lines;
   uint64_t differing = 0;
-  for (const splitter::VolumeName& name : co_await volumes_named(invocation.cluster(), options.target)) {
-    Progress progress("verifying " + name.text());
-    const OrderStatus found = co_await give_order(
-        invocation.cluster(), name.group, name.volume,
-        {.kind = options.repair ? OrderKind::kRepair : OrderKind::kVerify}, kPatience,
-        [&](const OrderStatus& status) { progress.update(status.progress, status.total); });
+  const auto names = co_await volumes_named(invocation.cluster(), options.target);
+  const std::vector<OrderStatus> outcomes = co_await verify_all(invocation.cluster(), names, options.repair);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const splitter::VolumeName& name = names[index];
+    const OrderStatus& found = outcomes[index];
     differing += found.bytes;
     Json ranges = Json::array();
     for (const Range& range : found.ranges)

@@ -11,7 +11,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kGroupsAtOnce = 8;
+constexpr size_t kGroupsAtOnce = 64;  // Each is a few round trips.
 
 struct LastOwner {
   uint32_t era = 0;
@@ -87,13 +87,18 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
 // The old collector deletes only what these catalogues do not name, and leaves a note before it hollows.
 Task<> condemn_what_may_vanish(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues) {
   Marks named(kMiB, 0);
-  for (const Catalogue& catalogue : catalogues) {
+  Semaphore room{kGroupsAtOnce};
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const Timeline& timeline = catalogues[index].timeline;
+    const auto turn = co_await room.acquire(cost_of_marking(timeline));
+    Marks marks = named.fresh();
     try {
-      co_await mark_timeline(parts.bucket, catalogue.timeline, {}, named, {.lost = [](const Loss&) {}});
+      co_await mark_timeline(parts.bucket, timeline, {}, marks, {.lost = [](const Loss&) {}});
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kDamaged) throw;  // More is condemned, which deletes nothing.
     }
-  }
+    named.add(marks);
+  });
   Stocktake stock(parts.bucket);
   co_await stock.list(named);
   ObjectSet known = stock.unneeded(named, {});

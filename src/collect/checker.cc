@@ -24,8 +24,10 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   Marks named(kMarkMemory, 0);
   std::vector<const Catalogue*> walked;
   Semaphore adding{1};
-  co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+  Semaphore room{kGroupsAtOnce * kCostOfLongMark};
+  co_await parallel_for(catalogues.size(), kGroupsAtOnce * kCostOfLongMark, [&](size_t index) -> Task<> {
     const Catalogue& catalogue = catalogues[index];
+    const auto turn = co_await room.acquire(cost_of_marking(catalogue.timeline));
     Marks marks(kMarkMemory / kGroupsAtOnce, 0);
     try {
       co_await mark_timeline(

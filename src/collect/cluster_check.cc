@@ -12,7 +12,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kGroupsAtOnce = 16;
+constexpr size_t kGroupsAtOnce = 32;  // Each is a few round trips.
 constexpr size_t kMaxRebuilds = 32;
 constexpr Duration kPatience = 15s;
 

@@ -223,21 +223,22 @@ Task<> Collection::mark(const Roots& roots) {
   std::map<PackId, Damage> lost;
   Marks named = needed_.fresh();
   Semaphore adding{1};
-  co_await parallel_for(
-      requests.size(), std::max<size_t>(kGroupsAtOnce, live_nodes_.size()), [&](size_t index) -> Task<> {
-        Marked marked;
-        try {
-          marked = co_await ask_node<MarkRequest>(index, requests[index].second,
-                                                  std::bind_front(answer_mark, parts_.bucket));
-          for (const auto& [object, what] : marked.lost)
-            lost.emplace(object, Damage{timeline_key(object), what});
-        } catch (const Error& error) {
-          throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
-                      requests[index].first, error.what());
-        }
-        const auto alone = co_await adding.acquire();
-        co_await offload(Pool::kCompute, [&] { named.add(marked.marks); });
-      });
+  const size_t most = std::max(kGroupsAtOnce, live_nodes_.size()) * kCostOfLongMark;
+  Semaphore room{most};
+  co_await parallel_for(requests.size(), most, [&](size_t index) -> Task<> {
+    const auto turn = co_await room.acquire(cost_of_marking(requests[index].second.timeline));
+    Marked marked;
+    try {
+      marked = co_await ask_node<MarkRequest>(index, requests[index].second,
+                                              std::bind_front(answer_mark, parts_.bucket));
+      for (const auto& [object, what] : marked.lost) lost.emplace(object, Damage{timeline_key(object), what});
+    } catch (const Error& error) {
+      throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
+                  requests[index].first, error.what());
+    }
+    const auto alone = co_await adding.acquire();
+    co_await offload(Pool::kCompute, [&] { named.add(marked.marks); });
+  });
 
   // A lost pack should hold other packs only while some needed byte really copies from it.
   const auto wants_exact = [&](PackId base) -> Task<bool> {

@@ -6,6 +6,14 @@
 
 namespace varve {
 
+size_t cost_of_marking(const Timeline& timeline) {
+  constexpr uint64_t kMostInShort = 20'000;
+  uint64_t weight = 0;
+  for (const SegmentRef& segment : timeline.open.segments) weight += segment.weight;
+  for (const LayerRef& layer : timeline.open.base.layers) weight += layer.extents;
+  return timeline.pages.empty() && weight <= kMostInShort ? 1 : kCostOfLongMark;
+}
+
 Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks,
                      TimelineVisitor visitor) {
   ObjectSet objects;

@@ -9,6 +9,10 @@ namespace varve {
 
 constexpr size_t kMarksInReply = kMaxMessageSize / 3;
 
+// Marking a short timeline is all round trips, so it costs 1, and any other this much.
+constexpr size_t kCostOfLongMark = 8;
+size_t cost_of_marking(const Timeline& timeline);
+
 // As walk_timeline(), with the `reads_all` and `lost` of `visitor`.
 Task<> mark_timeline(Bucket bucket, Timeline timeline, Position after, Marks& marks, TimelineVisitor visitor);
 

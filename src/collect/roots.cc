@@ -3,7 +3,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kGroupsAtOnce = 8;
+constexpr size_t kGroupsAtOnce = 32;  // Each is a few round trips.
 
 Task<std::vector<Catalogue>> load_catalogues(Kv& kv) {
   std::vector<Catalogue> catalogues;
