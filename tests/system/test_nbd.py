@@ -6,13 +6,14 @@ import socket
 import ssl
 import stat
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
 
 from lab.harness.exports import NbdServer, free_port
-from lab.harness.programs import VARVE, KiB, MiB, run
+from lab.harness.programs import VARVE, Background, KiB, MiB, run, wait_until
 
 SIZE = 64 * MiB
 OPTION_MAGIC = 0x49484156454F5054
@@ -138,6 +139,27 @@ def test_writes_sent_before_a_disconnect_are_carried_out(host):
 
 
 @pytest.mark.skipif("asan" in str(VARVE) or "tsan" in str(VARVE), reason="sanitizers keep freed memory")
+def test_qemu_rides_out_a_restart_of_the_splitter(shared_lab, folder):
+    shared_lab.create_group("again")
+    host = shared_lab.protect("again/v")
+    drive = f"driver=nbd,server.type=unix,server.path={host.address},export=again/v,reconnect-delay=60"
+    command = ("qemu-io", "--image-opts", drive)
+    with Background(*command, log=folder / "qemu.log", stdin=subprocess.PIPE) as qemu:
+
+        def order(line):
+            qemu.process.stdin.write(line + b"\n")
+            qemu.process.stdin.flush()
+
+        order(b"write -P 1 0 4k")
+        wait_until(lambda: shared_lab.primary("again/v").read_bytes()[0] == 1, "the first write")
+        host.stop()
+        order(b"write -P 2 4k 4k")
+        host.start()
+        qemu.process.stdin.close()
+        assert qemu.process.wait(90) == 0
+    assert (shared_lab.restore("again@latest") / "v.img").read_bytes()[:8192] == b"\1" * 4096 + b"\2" * 4096
+
+
 def test_memory_stays_bounded_under_the_largest_requests(host):
     def work(index):
         client = connect(host.uri(host.volumes[index % 2]))
