@@ -19,7 +19,7 @@ def planted(name, bug):
     text, count = re.subn(pattern, lambda _: bug["put"], (ROOT / bug["file"]).read_text())
     if count != 1:
         sys.exit(f"{name}: its text occurs {count} times in {bug['file']}; update tests/planted/bugs.toml")
-    return text.encode()
+    return ('#pragma clang diagnostic ignored "-Weverything"\n' + text).encode()
 
 
 def read_project():
