@@ -55,7 +55,7 @@ everything, cost a gap and a full copy although nothing was lost.
 | --- | --- |
 | Believe a damaged journal that has all that the leader noted in etcd (`5330ad6`) | 185 more faults passed. Review showed that the note is up to 200 ms old, so two damaged tails could lose a write without a gap. Taken out |
 | Believe it if the damage lies in segments before the stream's last record | Reasoned about only. Only the last two segments are scanned, so the damage is often in the same one |
-| Believe it, stream by stream, if an intact record was appended after the damage | Built |
+| Believe it, stream by stream, if an intact record was appended after the damage | Built. The two seeds of the promise check that had failed held, with 100 faults each |
 
 Two things were not obvious. A repair writes old positions after newer ones, so "a record after the damage" can be a
 mended one with the real end hidden before it: entries now say whether they were filled in. And the old flag had to expire
@@ -68,14 +68,14 @@ which identity took each copy. Damage to a payload alone names its stream, and c
 etcd's note is up to 200 ms old, and absent while etcd is down. The splitter's tally was never synced. So with a power cut
 of the host as well, writes could go without a gap. Worse, the roll forward could put older bytes over flushed ones, and
 the primary could keep bytes that history would lack for ever. Disks that ignore syncs produce just this in a power cut of
-the site. The options were reasoned about, not measured:
+the site. Only the last option was built:
 
 | Option | Against |
 | --- | --- |
 | Sync the tally before each write reaches the primary | Exact, but a third sync in every write |
 | A durable map of the regions being written, as in software RAID, and compare only those | A sync in front of each write to a cold region, which shows in the slowest 1% |
 | Treat slight doubt as strong | A gap and a full copy of the estate after every power cut |
-| Sync the tally with each flush and every 200 ms, and compare everything in the background | Chosen. A flush has a second, parallel sync. After a power cut of the site the estate is read once, slowly |
+| Sync the tally with each flush and every 200 ms, and compare everything in the background | Chosen. A flush has a second, parallel sync: the median of one 4 KiB FUA write at a time went from 1,003, 1,182 and 1,173 µs to 1,161, 1,356 and 1,222 µs, in alternating runs with one disk under everything. After a power cut of the site the estate is read once, slowly |
 
 The comparison's gap must reach back to the loss. A first draft let the lapse name that time, which would have let any
 host withdraw its group's whole past. The log now notes the time itself, while the splitter says that it is comparing.
