@@ -9,8 +9,6 @@
 
 #include "base/event_loop.h"
 #include "base/local_disk.h"
-#include "bench/reducer/dense_index.h"
-#include "bench/reducer/dictionary.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
 #include "pack/pack_reader.h"
@@ -30,8 +28,6 @@ struct Options {
   bool has_index = false;
   bool sampled_only = false;
   bool restart = false;
-  bool dense = false;
-  bool dictionaries = false;
   double fill = 0;
 };
 
@@ -71,7 +67,6 @@ class Run {
         co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
         store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
         reducer_.value().committed(pack.id);
-        if (options_.dense) co_await sleep_for(500ms);
       }
       for (const Recipe& recipe : reduced.recipes) pieces.insert(pieces.end(), recipe.begin(), recipe.end());
     }
@@ -91,31 +86,6 @@ class Run {
         throw Error(ErrorCode::kDamaged, "piece {} is wrong", index);
       co_return;
     });
-  }
-
-  Task<> empty_memory() {
-    co_await sleep_for(2s);
-    reducer_.value().forget({});
-  }
-
-  Task<> try_dictionaries(std::span<const Piece> pieces) {
-    std::set<PackId> packs;
-    for (const Piece& piece : pieces) {
-      if (!piece.is_zeros()) packs.insert(piece.pack);
-    }
-    DictionaryTrial trial;
-    for (const PackId pack : packs) {
-      if (packs.size() > 20 && pack.serial % 8 > 1) continue;
-      const PackTail tail = co_await fetch_tail({store, key_}, pack, Urgency::kData);
-      std::vector<uint8_t> literals;
-      for (const FrameEntry& entry : tail.directory.frames) {
-        const Frame frame =
-            open_frame(key_, entry, co_await fetch_range({store, key_}, pack, entry.stored, Urgency::kData));
-        literals.insert(literals.end(), frame.literals.begin(), frame.literals.end());
-      }
-      trial.add(literals);
-    }
-    trial.print();
   }
 
   // Of the whole process but the store.
@@ -143,8 +113,7 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
 
   Run run(options, index, disk);
   co_await run.ship(stream.base);
-  if (options.restart && !uses_old_blocks) run.restart();
-  if (options.restart && uses_old_blocks) co_await run.empty_memory();
+  if (options.restart) run.restart();
   run.store.uploaded = run.store.downloaded = 0;
   if (run.disk) run.disk->counts = {};
   const double cpu_before = run.cpu();
@@ -160,7 +129,6 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
              megabytes / cpu, megabytes / to_seconds(shipped - began), fetched,
              megabytes / to_seconds(now() - shipped), counts.reads * 1000 / megabytes,
              counts.read / 1e6 / megabytes, counts.written / 1e6 / megabytes);
-  if (options.dictionaries) co_await run.try_dictionaries(pieces);
   co_return ratio;
 }
 
@@ -181,17 +149,9 @@ Task<> measure_all(const Options& options) {
                to_seconds(now() - began));
   }
   fmt::print("stream    ratio MB/CPU-sec   MB/s  down/up  read MB/s  reads/GB     read  written\n");
-  DenseIndex dense;
-  if (options.dense) co_await dense.open(disk.value());
   double logs = 0;
   for (const std::string& name : options.names)
-    logs += std::log(co_await measure(options, name,
-                                      options.dense ? static_cast<Index*>(&dense)
-                                      : index       ? &*index
-                                                    : nullptr,
-                                      disk ? &*disk : nullptr));
-  if (options.dense)
-    fmt::print("dense: {} lookups, {} reads, {} added\n", dense.lookups, dense.lookup_reads, dense.added);
+    logs += std::log(co_await measure(options, name, index ? &*index : nullptr, disk ? &*disk : nullptr));
   fmt::print("geometric mean {:.2f}\n", std::exp(logs / static_cast<double>(options.names.size())));
 }
 
@@ -216,10 +176,6 @@ int main(int argc, char** argv) try {
   app.add_flag("--sampled-only", options.sampled_only, "Treats every pack as old")->needs(index);
   app.add_option("--fill", options.fill, "First adds a twelfth of so many 8 KB chunks to the index")
       ->needs(index);
-  app.add_flag("--dense", options.dense, "Runs a dense index on disk")->needs(scratch);
-  app.add_flag("--dictionaries", options.dictionaries, "Also tries smaller frames, and dictionaries");
-  app.add_flag("--old-blocks", varve::uses_old_blocks,
-               "The disk cache plays a splitter that reads the old blocks");
   CLI11_PARSE(app, argc, argv);
   varve::EventLoop().run([&] { return varve::bench::measure_all(options); });
 } catch (const std::exception& error) {

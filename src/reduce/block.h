@@ -9,8 +9,6 @@ constexpr uint32_t kMaxBlock = 64 * kKiB;
 // A piece is verified whole, so a longer one slows a small read. A shorter one enlarges the timeline.
 constexpr uint32_t kMaxPiece = 4 * kMaxBlock;
 
-uint64_t address_key(uint64_t volume, uint64_t page);
-
 // A write, or a part of a long one: what is matched at a time.
 struct Block {
   uint64_t volume = 0;  // Any number that tells volumes apart. A clash costs bytes only.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kFileName = "cache";
 constexpr uint64_t kGrowth = 64 * kMiB;
-constexpr size_t kMaxWaitingParcels = 4096;
+constexpr size_t kMaxWaitingParcels = 256;
 constexpr size_t kMaxForgotten = 4096;
 
 // Bounds the memory for a long row of small parcels.
@@ -24,7 +24,7 @@ constexpr size_t kMaxSkipped = 16 * kKiB;
 constexpr size_t kParallelJobs = 4;
 constexpr size_t kReadsInJob = 256;
 
-constexpr Duration kPatience = 20s;
+constexpr Duration kPatience = 2s;
 constexpr Duration kRestAfterFailure = 10s;
 
 }  // namespace
@@ -108,11 +108,8 @@ std::vector<DiskCache::Span> DiskCache::look_up(const Batch& batch, size_t share
   std::vector<Span> slices;
   batch.for_each_block(share, [&](const Block& block) {
     if (!block.may_copy) return;
-    std::vector<Anchor> addresses;
-    for (size_t at = 0; uses_old_blocks && at < block.content.size(); at += 4096)
-      addresses.push_back({0, address_key(block.volume, (block.address + at) / 4096)});
     for (const Anchor& anchor : block.anchors) marks_.prefetch(anchor.key);
-    for (const Anchor& anchor : uses_old_blocks ? addresses : block.anchors) {
+    for (const Anchor& anchor : block.anchors) {
       const MarkTable::Entry* entry = marks_.find(anchor.key);
       if (entry == nullptr) continue;
       const uint64_t age =

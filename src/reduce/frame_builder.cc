@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "reduce/reducer.h"
 
 namespace varve {
 namespace {
@@ -193,12 +192,6 @@ void FrameBuilder::note_hooks(const Block& block, uint32_t start) {
 }
 
 void FrameBuilder::cut_slices(const Block& block, uint32_t start, std::span<const Match> matches) {
-  for (size_t at = 0; uses_old_blocks && at < block.content.size(); at += 4096) {
-    cutter_->add_old_block(start + at,
-                           block.content.subspan(at, std::min<size_t>(4096, block.content.size() - at)),
-                           address_key(block.volume, (block.address + at) / 4096));
-  }
-  if (uses_old_blocks) return;
   size_t matched = 0;
   for (const Match& match : matches) matched += match.size();
   plan_.admission.earn(block.volume, block.content.size(), matched);

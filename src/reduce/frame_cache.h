@@ -59,9 +59,6 @@ class FrameCache {
   // Slices that name the pack stay until begin_batch().
   void forget(PackId pack);
   void begin_batch();
-  void clear() {
-    while (!by_age_.empty()) remove(*by_age_.front());
-  }
   size_t room() const { return capacity_ - std::min(used_, capacity_); }
 
   // Null if that frame has left the cache.

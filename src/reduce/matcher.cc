@@ -19,6 +19,10 @@ constexpr uint32_t kGoodRun = 28;
 constexpr int64_t kCostOfRun = 24;
 constexpr int64_t kCostOfAlignment = 128;
 
+uint64_t address_key(uint64_t volume, uint64_t page) {
+  return checksum({reinterpret_cast<const uint8_t*>(&page), sizeof page}, volume);
+}
+
 uint64_t word_at(const uint8_t* at) {
   uint64_t word = 0;
   std::memcpy(&word, at, sizeof word);
@@ -57,10 +61,6 @@ bool are_chance(std::span<const Match> runs, size_t block_size) {
 }
 
 }  // namespace
-
-uint64_t address_key(uint64_t volume, uint64_t page) {
-  return checksum({reinterpret_cast<const uint8_t*>(&page), sizeof page}, volume);
-}
 
 // Lists the window's runs of 15 bytes or more, and those at its edges, which may go on in the next window.
 // Widens `good` to those that are worth a step.

@@ -78,7 +78,6 @@ class Reducer::Pipeline {
   }
 
   void forget(PackId pack) {
-    if (pack == PackId{}) return cache_.clear();
     std::erase_if(unannounced_, [&](const auto& entry) { return entry.first == pack; });
     if (disk_) disk_->forget(pack);
     for (Call* call : calls_) call->forgotten.insert(pack);
@@ -104,12 +103,12 @@ class Reducer::Pipeline {
     if (evidence.empty()) co_return std::vector<OldFrame>();
     while (matching_) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
-      return cache_.holds(entry.first) || (uses_disk() && !uses_old_blocks && disk_->holds(entry.first)) ||
+      return cache_.holds(entry.first) || (uses_disk() && disk_->holds(entry.first)) ||
              options_.is_condemned(entry.first.pack);
     });
     const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
     co_return co_await borrow_frames(bucket_, std::move(evidence), budget,
-                                     uses_disk() && !uses_old_blocks ? disk_->room() : cache_.room());
+                                     uses_disk() ? disk_->room() : cache_.room());
   }
 
   Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<OldFrame> borrowed, Call& call,
@@ -127,7 +126,7 @@ class Reducer::Pipeline {
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
         cache_.adopt(old);
-        if (plan.slice_seed && !uses_old_blocks)
+        if (plan.slice_seed)
           std::ranges::move(cut_literals(cache_, old, *plan.slice_seed), std::back_inserter(parcels));
       }
       for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);

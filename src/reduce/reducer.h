@@ -14,10 +14,6 @@
 
 namespace varve {
 
-// A trial. The disk cache keeps every page, finds only the last version of an address, and outlives
-// forget({}). That is what a splitter's old block would give, if the node knew its place in the store.
-inline bool uses_old_blocks = false;
-
 struct HostWrite {
   GroupId group;
   VolumeId volume;

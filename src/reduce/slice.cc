@@ -143,11 +143,6 @@ void SliceCutter::add(uint32_t start, ByteView content, std::span<const Anchor> 
   draft.length += content.size();
 }
 
-void SliceCutter::add_old_block(uint32_t start, ByteView content, uint64_t key) {
-  drafts_.push_back({.content = {content}, .length = static_cast<uint32_t>(content.size()), .keys = {key}});
-  trace(frame_, start, content.size(), {});
-}
-
 std::vector<Parcel> SliceCutter::finish() {
   std::erase_if(drafts_, [](const SliceDraft& draft) {
     return draft.keys.empty() || stored_size(draft) > kMaxSliceSize;

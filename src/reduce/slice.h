@@ -51,8 +51,6 @@ class SliceCutter {
   // `origin` in the frame. All must stay until finish().
   void add(uint32_t start, ByteView content, std::span<const Anchor> anchors, uint32_t origin);
 
-  void add_old_block(uint32_t start, ByteView content, uint64_t key);
-
   // The frame must be whole by now.
   std::vector<Parcel> finish();
 
