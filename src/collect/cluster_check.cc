@@ -30,8 +30,8 @@ class ClusterCheck {
     std::vector<std::string> groups = {only};
     if (only.empty()) {
       groups.clear();
-      for (const KvEntry& entry : (co_await parts_.kv.list(group_key(""))).entries)
-        groups.push_back(decode<GroupInfo>(entry.value).name);
+      for (const GroupInfo& group : co_await load_all<GroupInfo>(parts_.kv, group_key("")))
+        groups.push_back(group.name);
     }
     renewals_.spawn(
         repeat("renewing pins", kPinLifetime / 10, [this] { return for_each_pin<RenewPinRequest>(); }));

@@ -124,11 +124,9 @@ Task<ObjectSet> Collection::hold(const Stocktake& stock) {
   for (const OpenObjects& node : open_) drawn.add_before(node.first);
   Held held = co_await renew_hold(parts_.kv, lost_, std::move(drawn), settings_.dry_run);
   if (held.left > 0s) {
-    report_.problems.push_back(
-        fmt::format("{} lost objects may refer to anything older, so that is kept until they are put back or "
-                    "no point needs them, "
-                    "and for {} at most",
-                    lost_.size(), format_rough_duration(held.left)));
+    report_.problems.push_back(fmt::format(
+        "all that is older than {} is kept until that is put back or no point needs it, for {} at most",
+        format_count(lost_.size(), "lost object"), format_rough_duration(held.left)));
   }
   co_return std::move(held.objects);
 }
@@ -167,9 +165,7 @@ Task<> Collection::ask_open_objects() {
 
 // A group that cannot be thinned now only keeps more than it must.
 Task<std::map<GroupId, Timeline>> Collection::thin() {
-  std::vector<GroupInfo> groups;
-  for (const KvEntry& entry : (co_await parts_.kv.list(group_key(""))).entries)
-    groups.push_back(decode<GroupInfo>(entry.value));
+  const auto groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
   std::map<GroupId, Timeline> thinned;
   co_await parallel_for(groups.size(), 4 * kGroupsAtOnce, [&](size_t index) -> Task<> {
     const GroupInfo& group = groups[index];

@@ -9,29 +9,22 @@
 namespace varve {
 namespace {
 
-constexpr size_t kRangesInOrder = 50'000;
 constexpr Duration kPatience = 15s;
 constexpr Duration kMendPatience = 1h;
 
 // One volume whose host is down does not hold up the others.
 Task<uint64_t> copy_again(ClusterClient& cluster, SpoiledPoints& spoiled, RangesByVolume by_volume) {
   uint64_t bytes = 0;
-  std::exception_ptr failure;
+  std::optional<Error> failure;
   for (const auto& [volume, ranges] : by_volume) {
     spoiled.volumes.push_back(volume);
     try {
-      for (std::span rest(ranges); !rest.empty();) {
-        const auto some = rest.first(std::min(rest.size(), kRangesInOrder));
-        rest = rest.subspan(some.size());
-        Order order{.kind = OrderKind::kRecopy, .ranges = {some.begin(), some.end()}};
-        co_await give_order(cluster, spoiled.group, volume, std::move(order));
-        for (const Range& range : some) bytes += range.length;
-      }
-    } catch (const Error&) {
-      failure = std::current_exception();
+      bytes += co_await order_recopy(cluster, spoiled.group, volume, ranges);
+    } catch (const Error& error) {
+      failure = Error(error.code(), "the host of {} did not send what they lack ({})", volume, error.what());
     }
   }
-  if (failure) std::rethrow_exception(failure);
+  if (failure) throw Error(*failure);
   co_return bytes;
 }
 

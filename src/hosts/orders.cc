@@ -35,6 +35,20 @@ Task<OrderStatus> give_order(ClusterClient& cluster, std::string group, std::str
   }
 }
 
+Task<uint64_t> order_recopy(ClusterClient& cluster, std::string group, std::string volume,
+                            std::span<const Range> ranges, std::function<bool()> may_go_on) {
+  constexpr size_t kRangesInOrder = 2048;
+  uint64_t bytes = 0;
+  while (!ranges.empty() && may_go_on()) {
+    const auto some = ranges.first(std::min(ranges.size(), kRangesInOrder));
+    ranges = ranges.subspan(some.size());
+    Order order{.kind = OrderKind::kRecopy, .ranges = {some.begin(), some.end()}};
+    co_await give_order(cluster, group, volume, std::move(order));
+    for (const Range& range : some) bytes += range.length;
+  }
+  co_return bytes;
+}
+
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
                                  Position position, OrderProgress on_progress) {
   const Round reserved =

@@ -15,6 +15,12 @@ using OrderProgress = std::function<void(const OrderStatus&)>;
 Task<OrderStatus> give_order(ClusterClient& cluster, std::string group, std::string volume, Order order,
                              Duration patience = kOrderPatience, OrderProgress on_progress = {});
 
+// Has the splitter send these ranges to history again, a few at a time, for as long as `may_go_on`. Returns
+// their bytes.
+Task<uint64_t> order_recopy(
+    ClusterClient& cluster, std::string group, std::string volume, std::span<const Range> ranges,
+    std::function<bool()> may_go_on = [] { return true; });
+
 // What became of one order to many volumes at once.
 struct Round {
   OrderStatus sum;

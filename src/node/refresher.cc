@@ -11,7 +11,6 @@ namespace {
 
 constexpr uint64_t kUploadsForOneRefreshed = 12;  // Its own uploads are among them.
 constexpr uint64_t kLooksInTurnover = 8;
-constexpr size_t kRangesInOrder = 2048;
 constexpr size_t kMemory = 96 * kMiB;
 
 }  // namespace
@@ -65,12 +64,8 @@ Task<> Refresher::refresh(GroupInfo group, GroupState state) {
   if (plan.cost > 0) spdlog::info("refreshing about {} of {}", format_size(plan.cost), group.name);
   for (const auto& [volume, all] : plan.ranges) {
     if (!state.volumes.at(volume).attached) continue;
-    for (std::span rest(all); !rest.empty() && !shipper_.counters().uplink_is_full;) {
-      const auto some = rest.first(std::min(rest.size(), kRangesInOrder));
-      rest = rest.subspan(some.size());
-      Order order{.kind = OrderKind::kRecopy, .ranges = {some.begin(), some.end()}};
-      co_await give_order(cluster_, group.name, state.volumes.at(volume).name, std::move(order));
-    }
+    co_await order_recopy(cluster_, group.name, state.volumes.at(volume).name, all,
+                          [this] { return !shipper_.counters().uplink_is_full; });
   }
 }
 

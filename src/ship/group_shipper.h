@@ -55,6 +55,10 @@ class GroupShipper {
   Task<Timeline> thin(bool dry_run);
   Task<Mended> mend();
 
+  // Returns once the store has no bookmark of that name that has been deleted, so that a name which is used
+  // again never gives its old moment. Throws kUnavailable if that takes long.
+  Task<> wait_until_name_is_free(std::string name);
+
   std::set<ObjectId> open_objects() const { return timeline_.drawn(); }
   uint64_t backlog_bytes() const;
   double write_rate() const { return written_.rate(); }

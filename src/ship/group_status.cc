@@ -61,6 +61,25 @@ Task<ShipStatus> GroupShipper::status() {
                        .trouble = trouble()};
 }
 
+Task<> GroupShipper::wait_until_name_is_free(std::string name) {
+  Kv& kv = shared_.catalogue.kv;
+  const GroupInfo group = log_->group();
+  const auto& published = catalogue_.published();
+  // A new leader does not know yet what the store has, but that is the committed catalogue or the one before.
+  const bool is_in_store = published ? published->find_bookmark(name) != nullptr
+                                     : (co_await load<CatalogueRecord>(kv, catalogue_key(group.name)))
+                                               .value.catalogue.find_bookmark(name) != nullptr;
+  if (!is_in_store) co_return;
+  const auto list = co_await load<BookmarkList>(kv, bookmarks_key(group.id));
+  if (std::ranges::count(list.value.bookmarks, name, &Bookmark::name) > 0) co_return;
+  try {
+    co_await wait_shipped(Timestamp{}, kClaimPatience);
+  } catch (const Error& error) {
+    throw Error(error.code(), "the store still has an earlier bookmark {}: wait, or choose another name ({})",
+                name, error.what());
+  }
+}
+
 Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Duration patience) {
   const Instant deadline = now() + patience;
   const Revision bookmarks =

@@ -170,6 +170,7 @@ class NodeShipper : public Shipper {
     server.handle<CreateBookmarkRequest>(
         kOperatorsAndUp, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
           const auto group = find(request.group);
+          co_await group->wait_until_name_is_free(request.name);
           Bookmark bookmark = co_await bookmarks_.create(group->log(), request);
           co_await publish_soon(*group);
           co_return bookmark;

@@ -3,6 +3,26 @@
 namespace varve::rig {
 namespace {
 
+TEST(Bookmarks, ANameThatIsUsedAgainNeverGivesItsOldMomentFromTheStore) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto ask = [&](auto request) { return site.admin.call_leader("g", request, 20s); };
+    const auto direct = store.attach();
+    for (const bool store_is_down : {false, true}) {
+      const std::string name = store_is_down ? "b" : "c";
+      const Bookmark old = co_await ask(CreateBookmarkRequest{.name = name});
+      co_await site.ship("g");
+      store.faults().down = store_is_down;
+      co_await ask(DeleteBookmarkRequest{.name = name, .token = store_is_down ? 1U : 2U});
+      const auto failure = co_await failure_of(ask(CreateBookmarkRequest{.name = name}));
+      EXPECT_EQ(failure, store_is_down ? std::optional(ErrorCode::kUnavailable) : std::nullopt);
+      if (failure) continue;
+      const Catalogue stored = co_await find_catalogue({*direct, site.key}, "g");
+      EXPECT_EQ(std::ranges::count(stored.bookmarks, old), 0);
+    }
+  });
+}
+
 TEST(Bookmarks, EveryRequestIsSafeToRepeat) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");
