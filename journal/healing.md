@@ -1,0 +1,68 @@
+# Healing, and collecting past what is lost
+
+## The problem
+
+At first only packs were healed, and only from the primary. A lost timeline object spoiled every later point for good and stopped
+all collection. A pack without its directory stopped sweeping for as long as any point needed it, which with a pinned bookmark is
+for ever. All three were known, and were written in the manual. Unless it says otherwise, an option below was only reasoned about.
+
+## A lost timeline object
+
+| | |
+| --- | --- |
+| Open a gap and copy the volumes again | A gap is refused for good, so an object that is put back an hour later would not bring its points back. |
+| Cut the spoiled spans out | The same, and one wrong 404 would destroy history. |
+| Store every timeline object twice | Doubles a cost that every write pays, for a rare fault. |
+| Make a lost layer again from older segments | Exact, and needs no host. But it works only within `keep_all`, and not for segments, so the other way is needed anyway. Not built. |
+| A checkpoint at once, with unreadable pieces for what is unknown | Built. No reader had to change, and the healing of packs does the rest. But the points until the copy ends stay spoiled even if the object is put back. |
+| **Copy first, then checkpoint** | Built, and preferred. The leader sees from the later changes that nothing is unknown any more, so it keeps no state and trusts no order. Nothing is spoiled for good. |
+
+The open span lives in the catalogue, and cannot close while a segment is lost, so waiting has a limit: 16 GiB to copy, four spans'
+worth of segments, or 64 layers. Past it the first of the two takes over. They are one function.
+
+On a lab with two 40 MiB volumes, one flipped bit in a leaf cost 9 MB of copying. A lost segment cost the whole volume that it
+changed, since its reference says no more than that.
+
+A wrong guess: that a point is safe if all its writes lie before the lost segment. A reader knows only where each segment ends, so
+any time after the last change of the one before needs it. The report had that right, and two new tests had it wrong.
+
+## Marking past it
+
+Treating a lost block as empty lets older extents show through, whose packs may be rightly gone, so they would be reported as
+lost too. Treating it as "everything older is needed" rests promise 4 on knowing every older id, which takes a listing. So the walk
+is exact: it names what a reader can reach, and the span after a damaged one is walked in full, because a walk otherwise leaves out
+what the span before has shown. `loss_test` loses each object of four small timelines in turn, and checks both bounds.
+
+## What a lost pack copies from
+
+| | |
+| --- | --- |
+| Sweep nothing | As it was. At 13 TB a day, it fills any budget. |
+| Sweep as if it had no bases | Putting it back would then be useless. |
+| A second copy of the directory in the pack | No help when the object is missing. |
+| Its bases in the timeline as well | More bytes for every commit, and another format. |
+| **Hold what is older, for a week** | Built. It costs at most a week of expiry, and newer garbage goes as usual. |
+
+The hold ages by at most two hours for each collection, so a clock that jumps does not end it.
+
+## From the journals
+
+Journals are released as soon as the catalogue is published, so we first thought that they never have what a stored pack holds.
+They do until the segment is reused. A piece names a place in the pack's content, which is just the hosts' bytes, so a pack can be
+made again as plain frames without touching a timeline or a delta. That is all or nothing: half a pack would replace one whose
+sound frames can still be read. Keeping released segments until their room is needed would stretch this from the last segment or so
+to hours. It was not built, as journal files would then always grow to their full size, and restarts would read more.
+
+## Found by reading, then shown by tests
+
+- A lost `owners/0` stopped all shipping, and `adopt` said that the bucket was empty. The roster now proves whose bucket it is.
+- On an old copy of etcd, a group that had been idle since the backup went on committing. The first proof now stops every group.
+- A loss that only a mount's pin needed stopped collection: only a check could record it, and checks look at catalogues.
+- A bookmark that was deleted and made again gave its old moment from the store for a few seconds.
+
+## Reading directories
+
+One node read the directory of every needed pack, and again at each of up to five levels of bases once marks were coarse. A
+summary of bases kept in the store would avoid the reads, but at the level of packs it would make every base wholly needed and stop
+hollowing, and at the level of frames it is nearly the directories again. So the nodes share them, each is read once, and the first
+request asks for 4 KiB in place of 32.
