@@ -32,6 +32,20 @@ TEST(Sessions, AVolumeBelongsToItsHostUntilItIsMoved) {
   });
 }
 
+TEST(Sessions, AHostCannotWithdrawPointsFromBeforeItsRecheck) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await host.write();
+    const Timestamp point = (co_await cluster.status()).state.time;
+    host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{.rechecks = true})));
+    host.attachment->append(make_record(RecordKind::kLapse, encode(Lapse{.found_by_recheck = true})));
+    co_await host.write();
+    EXPECT_GT((co_await cluster.status()).state.gaps.at(0).from, point);
+  });
+}
+
 TEST(Sessions, BadRecordsNeverEnterTheLog) {
   Record corrupt = make_write(0, Bytes(std::string("data")));
   corrupt.checksum ^= 1;

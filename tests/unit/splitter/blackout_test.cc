@@ -97,6 +97,16 @@ TEST(Blackout, AFlushedWriteThatEveryCopyLostIsKeptAndIsAGap) {
   });
 }
 
+TEST(Blackout, AFlushDoesNotFailWithTheStateDirectory) {
+  at_site([](Site& site) -> Task<> {
+    site.host.state.fail_syncs(true);
+    for (int i = 0; i < 3; ++i) {
+      co_await site.write(kFirst);
+      EXPECT_EQ(co_await failure_of(with_timeout(10ms, "", site.host.volume().flush())), std::nullopt);
+    }
+  });
+}
+
 TEST(Blackout, AWriteOlderThanAMomentThatEveryCopyLostIsAGapThoughEtcdWasDown) {
   at_site([](Site& site) -> Task<> {
     co_await site.write(kFirst);
