@@ -24,7 +24,7 @@ struct Options {
 
 Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {
   const auto moment = co_await Moment::open(source, {time});
-  const int code = co_await run_trial(*moment, options.trial, options.reading.cache / 4);
+  const int code = co_await run_trial(*moment, options.trial, options.reading);
   if (code > kCannotTell)
     throw Error(ErrorCode::kFailed, "the command exited with {} at {}, which ends the search", code,
                 format_time(time));

@@ -24,7 +24,7 @@ Task<> try_newest(Source& source, const Options& options, Drill& drill) {
   drill.point =
       co_await resolve_point(source, point_at_or_before(state.time, state, {}).value_or(state.time));
   const auto moment = co_await Moment::open(source, {*drill.point});
-  const int code = co_await run_trial(*moment, options.trial, options.reading.cache / 4);
+  const int code = co_await run_trial(*moment, options.trial, options.reading);
   if (code != 0) throw Error(ErrorCode::kFailed, "the command exited with {}", code);
 }
 

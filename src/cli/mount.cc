@@ -16,7 +16,6 @@ struct Options {
   std::string point;
   std::string folder;
   std::vector<std::string> volumes;
-  std::string scratch;
   ReadingOptions reading{.is_hurried = true};
 };
 
@@ -111,7 +110,7 @@ Task<> run(Invocation& invocation, const Options& options) {
       if (fs::exists(place) && !(fs::is_directory(place) && fs::is_empty(place)))
         throw Error(ErrorCode::kExists, "{} is not an empty folder", place.string());
     }
-    ScratchCopy copy(moment, volumes, options.reading.cache / 4, options.scratch);
+    ScratchCopy copy(moment, volumes, options.reading.cache / 4, options.reading.scratch);
     Mounts mounts(copy);
     Scope stop;  // From here on a signal lets the mounts be undone.
     stop.spawn(invocation.wait_for_stop());
@@ -135,7 +134,6 @@ const Registration kMount([](CLI::App& varve) {
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
   command.add_option("DIR", options.folder, "Each volume appears as DIR/VOLUME")->required();
   add_volume_option(command, options.volumes);
-  add_scratch_option(command, options.scratch);
   add_reading_options(command, options.reading);
   add_examples(command, {"varve mount files@-1h /mnt/past"});
 });

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/scratch.h"
 #include "cli/stored_groups.h"
 #include "history/hedged_store.h"
 #include "history/nearby_store.h"
@@ -40,6 +41,9 @@ const std::string kPointHelp =
 void add_reading_options(CLI::App& command, ReadingOptions& options) {
   add_kit_option(command, options.kit);
   add_size(command, "--cache", options.cache, "Memory for what has been fetched");
+  command.add_option("--scratch", options.scratch, "For temporary files, if not $TMPDIR or /var/tmp")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory);
 }
 
 Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
@@ -50,6 +54,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
     const Bucket bucket = invocation.open_kit(options.kit);
     HedgedStore store(bucket.store, spare);
     Archive archive({store, bucket.key}, options.cache);
+    archive.packs.shelf().emplace(scratch_parent(options.scratch));
     Source source(archive, std::move(group));
     co_await use(source);
     co_return;
@@ -62,6 +67,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   Archive archive(
       {store, co_await cluster.call_any(BucketKeyRequest{invocation.options().summary}, kPatience)},
       options.cache);
+  archive.packs.shelf().emplace(scratch_parent(options.scratch));
   Source source(archive, std::move(group), &cluster);
   co_await use_pinned(source, use);
 }

@@ -9,6 +9,7 @@ namespace varve::cli {
 
 struct ReadingOptions {
   std::string kit;
+  std::string scratch;
   uint64_t cache = kGiB;
   bool is_hurried = false;  // The first read matters more than finding out what the store holds.
 };

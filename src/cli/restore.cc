@@ -32,6 +32,7 @@ Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Op
                                  VolumePaths& paths) {
   FolderTarget target(options.folder, (co_await moment.source().catalogue())->group.id, moment.mark().time,
                       volumes);
+  if (options.reading.scratch.empty()) moment.source().archive().packs.shelf().emplace(options.folder);
   try {
     const uint64_t bytes =
         co_await copy(moment, volumes, target, target.scratch(), options, co_await target.open());
@@ -46,7 +47,7 @@ Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Op
 
 Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options& options,
                             const VolumePaths& paths) {
-  const ScratchFolder folder;
+  const ScratchFolder folder(options.reading.scratch);
   LocalDisk scratch(folder.path());
   ImageTarget target;
   for (const auto& [id, volume] : volumes) target.add(id, paths.at(volume.name), volume.size);

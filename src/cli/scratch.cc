@@ -6,14 +6,13 @@
 
 namespace varve::cli {
 
-void add_scratch_option(CLI::App& command, std::string& parent) {
-  command.add_option("--scratch", parent, "Where changes to the copies go, if not in $TMPDIR or /var/tmp")
-      ->type_name("DIR")
-      ->check(CLI::ExistingDirectory);
+std::filesystem::path scratch_parent(std::filesystem::path chosen) {
+  if (!chosen.empty()) return chosen;
+  return secure_getenv("TMPDIR") != nullptr ? secure_getenv("TMPDIR") : "/var/tmp";
 }
 
 ScratchFolder::ScratchFolder(std::filesystem::path parent) {
-  if (parent.empty()) parent = secure_getenv("TMPDIR") != nullptr ? secure_getenv("TMPDIR") : "/var/tmp";
+  parent = scratch_parent(std::move(parent));
   std::string name = std::filesystem::absolute(parent) / "varve-XXXXXX";
   if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make a scratch folder in " + parent.string());
   path_ = name;

@@ -1,16 +1,16 @@
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 
 namespace varve::cli {
 
-void add_scratch_option(CLI::App& command, std::string& parent);
+// Unless one is chosen: $TMPDIR, or /var/tmp, which unlike /tmp is seldom in memory.
+std::filesystem::path scratch_parent(std::filesystem::path chosen);
 
 // A new, private folder that is removed with all that it holds.
 class ScratchFolder {
  public:
-  // Under `parent`, or else under $TMPDIR or /var/tmp, which unlike /tmp is seldom in memory.
+  // Under scratch_parent().
   explicit ScratchFolder(std::filesystem::path parent = {});
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;

@@ -69,11 +69,10 @@ void add_trial_options(CLI::App& command, TrialOptions& options) {
       ->required();
   command.add_flag("--files", options.files,
                    "Show the copies as $VARVE_IMAGES/VOLUME.img too (needs nbdfuse)");
-  add_scratch_option(command, options.scratch);
 }
 
-Task<int> run_trial(Moment& moment, const TrialOptions& options, size_t memory) {
-  ScratchCopy copy(moment, moment.volumes(), memory, options.scratch);
+Task<int> run_trial(Moment& moment, const TrialOptions& options, const ReadingOptions& reading) {
+  ScratchCopy copy(moment, moment.volumes(), reading.cache / 4, reading.scratch);
   ChildOptions child{{{"VARVE_GROUP", moment.source().group()},
                       {"VARVE_POINT", format_time(moment.mark().time)},
                       {"VARVE_SOCKET", copy.socket()}}};

@@ -3,6 +3,7 @@
 
 #include "base/child.h"
 #include "cli/command.h"
+#include "cli/reading.h"
 #include "cli/scratch.h"
 #include "cli/served.h"
 
@@ -38,12 +39,11 @@ class ScratchCopy {
 struct TrialOptions {
   std::vector<std::string> command;
   bool files = false;
-  std::string scratch;
 };
 
 void add_trial_options(CLI::App& command, TrialOptions& options);
 
 // Runs the user's command on a new ScratchCopy, and returns its exit code.
-Task<int> run_trial(Moment& moment, const TrialOptions& options, size_t memory);
+Task<int> run_trial(Moment& moment, const TrialOptions& options, const ReadingOptions& reading);
 
 }  // namespace varve::cli

@@ -14,7 +14,6 @@ struct Options {
   std::string point;
   nbd::ServerOptions server;
   bool writable = false;
-  std::string scratch;
   std::vector<std::string> fill;
   std::string state;
   bool yes = false;
@@ -44,7 +43,7 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
               moment.source().group(), format_time(moment.mark().time));
   }
   std::optional<ScratchFolder> scratch;
-  if (options.writable) scratch.emplace(options.scratch);
+  if (options.writable) scratch.emplace(options.reading.scratch);
   const Served served(moment, moment.volumes(), options.reading.cache / 4, [&](const VolumeShape& volume) {
     auto overlay = filling ? filling->make_overlay(volume) : nullptr;
     return overlay || !scratch ? std::move(overlay) : scratch_overlays(scratch->path())(volume);
@@ -82,7 +81,6 @@ const Registration kServe([](CLI::App& varve) {
   add_listening_options(command, options.server);
   command.add_flag("--writable", options.writable,
                    "Take writes into a scratch layer, which is dropped at the end");
-  add_scratch_option(command, options.scratch);
   auto* fill = command.add_option(
       "--fill", options.fill,
       "Copy a volume to this file or device meanwhile, and keep its writes there; may be repeated");

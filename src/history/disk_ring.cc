@@ -74,7 +74,7 @@ Task<std::optional<Bytes>> DiskRing::read(Range range) {
       parts[i] = block->slice(wanted.offset - whole.offset, wanted.length);
   });
   if (size_of(parts) != range.length) co_return std::nullopt;
-  co_return co_await offload(Pool::kCompute, [&] { return flatten(parts); });
+  co_return co_await offload(Pool::kBrief, [&] { return flatten(parts); });
 }
 
 Task<std::optional<Bytes>> DiskRing::read_block(uint64_t block) {
@@ -83,7 +83,7 @@ Task<std::optional<Bytes>> DiskRing::read_block(uint64_t block) {
   const uint64_t slot = block % checksums_.size();
   try {
     const Bytes found = co_await file_->read(slot * kBlock, kBlock);
-    const uint64_t sum = co_await offload(Pool::kCompute, [&] { return checksum(found, block); });
+    const uint64_t sum = co_await offload(Pool::kBrief, [&] { return checksum(found, block); });
     if (sum == checksums_[slot]) co_return found;
   } catch (const Error& error) {
     spdlog::debug("reading recent {}: {}", name_, error.what());

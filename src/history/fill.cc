@@ -11,6 +11,10 @@ class FillTarget : public RestoreTarget {
 
   void expect(uint64_t /*bytes*/) override {}
 
+  bool fills_files() const override {
+    return std::ranges::any_of(overlays_, [](const auto& entry) { return !entry.second->is_device(); });
+  }
+
   Task<> write(std::vector<Filled> parts) override {
     std::map<VolumeId, std::vector<Filled>> by_volume;
     for (Filled& part : parts) by_volume[part.spot.volume].push_back(std::move(part));

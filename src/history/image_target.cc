@@ -37,6 +37,10 @@ void ImageTarget::expect(uint64_t bytes) {
   }
 }
 
+bool ImageTarget::fills_files() const {
+  return std::ranges::any_of(images_, [](const auto& entry) { return !entry.second->is_device(); });
+}
+
 Task<> ImageTarget::expect_scattered(Extents runs) {
   co_await offload(Pool::kBlocking, [&] {
     for (const Extent& run : runs) images_.at(run.volume)->lay_out({run.offset, run.length});

@@ -138,7 +138,7 @@ Task<> fetch_in_pack_order(Moment& moment, OrderedFetch how) {
 Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents) {
   co_await offload(Pool::kCompute, [&] { std::ranges::sort(extents, {}, &Extent::piece); });
   std::vector<Filled> all;
-  OrderedFetch how{.batch_bytes = 8 * kMiB, .batches_in_flight = 4};
+  OrderedFetch how{.batch_bytes = 32 * kMiB, .batches_in_flight = 2};
   how.next = [&]() -> Task<Extents> { co_return std::exchange(extents, {}); };
   how.use = [&](std::vector<Filled> parts) -> Task<> {
     co_await offload(Pool::kCompute, [&] {

@@ -17,6 +17,9 @@ class RestoreTarget {
   // them.
   virtual void expect(uint64_t bytes) = 0;
 
+  // Whether those bytes take room in a file system.
+  virtual bool fills_files() const { return false; }
+
   // Ranges that will be filled by small writes in no order. It comes next.
   virtual Task<> expect_scattered(Extents /*runs*/) { co_return; }
 

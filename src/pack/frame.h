@@ -33,29 +33,13 @@ struct Step {
   bool is_copy() const { return source >= kSelf; }
 };
 
-struct Frame {
-  std::vector<Step> steps;  // In order, from 0, without holes.
+constexpr uint32_t kSignpostGap = 4096;
+
+// What a read needs of a Frame, wherever that lies.
+struct FrameView {
+  std::span<const Step> steps;
+  std::span<const uint32_t> signposts;
   ByteView literals;
-  std::shared_ptr<const void> literals_owner;
-
-  // The step at every kSignpostGap bytes, which spares a read most of its search. See add_signposts().
-  static constexpr uint32_t kSignpostGap = 4096;
-  std::vector<uint32_t> signposts;
-
-  uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
-  size_t memory() const {
-    return literals.size() + steps.capacity() * sizeof(Step) + signposts.capacity() * sizeof(uint32_t);
-  }
-
-  void add(const Step& step) {
-    steps.push_back(step);
-    add_signposts();
-  }
-
-  // Call it whenever the last step is new or has grown.
-  void add_signposts() {
-    while (signposts.size() * kSignpostGap < length()) signposts.push_back(steps.size() - 1);
-  }
 
   // Calls `visit` with each step of a range, cut to that range, until it returns false. The range must
   // lie inside the frame, and not be empty.
@@ -73,6 +57,37 @@ struct Frame {
       offset = step.end();
     }
     return true;
+  }
+};
+
+struct Frame {
+  std::vector<Step> steps;  // In order, from 0, without holes.
+  ByteView literals;
+  std::shared_ptr<const void> literals_owner;
+
+  // The step at every kSignpostGap bytes, which spares a read most of its search. See add_signposts().
+  std::vector<uint32_t> signposts;
+
+  uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
+  size_t memory() const {
+    return literals.size() + steps.capacity() * sizeof(Step) + signposts.capacity() * sizeof(uint32_t);
+  }
+
+  void add(const Step& step) {
+    steps.push_back(step);
+    add_signposts();
+  }
+
+  // Call it whenever the last step is new or has grown.
+  void add_signposts() {
+    while (signposts.size() * kSignpostGap < length()) signposts.push_back(steps.size() - 1);
+  }
+
+  FrameView view() const { return {steps, signposts, literals}; }
+
+  template <class Visit>
+  bool for_each_step(uint32_t offset, uint32_t size, Visit visit) const {
+    return view().for_each_step(offset, size, visit);
   }
 };
 

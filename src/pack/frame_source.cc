@@ -53,6 +53,16 @@ Task<> FrameSource::with_frame(PackRange range, Use use) {
   }
 }
 
+Task<> FrameSource::with_view(PackRange range, std::function<Task<>(const FrameEntry&, FrameView)> use) {
+  const std::optional<FrameView> shelved = shelf_ ? shelf_->find(range) : std::nullopt;
+  if (!shelved) {
+    co_return co_await with_frame(
+        range, [&](const FrameEntry& entry, const Frame& frame) { return use(entry, frame.view()); });
+  }
+  const auto pack = co_await tail(range.pack);
+  co_await use(pack->directory.frames_of(range).front(), *shelved);
+}
+
 Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retry) {
   const auto pack = co_await tail(range.pack);
   const auto entries = pack->directory.frames_of(range);
@@ -70,8 +80,11 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     }
     in_use = co_await frames_in_use_.acquire();
     if (!frame) {
-      frame = co_await open_.get(entry.content, [&] {
-        return offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, stored.value()); });
+      frame = co_await open_.get(entry.content, [&]() -> Task<Frame> {
+        Frame opened =
+            co_await offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, stored.value()); });
+        if (shelf_ && !shelf_->find(entry.content)) co_await shelf_->offer(entry.content, opened);
+        co_return opened;
       });
     }
   } catch (const PackError&) {
@@ -114,6 +127,7 @@ Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
       const FrameEntry& entry =
           known.directory.frames_of({piece->pack, piece->offset, piece->length}).front();
       if ((!frames.empty() && frames.back().second == &entry) || known.find(entry.stored)) continue;
+      if (shelf_ && shelf_->find(entry.content)) continue;
       frames.emplace_back(&known, &entry);
       bytes += entry.stored.length;
     }

@@ -19,6 +19,12 @@ class FrameSource {
   // Calls `use` once the frame that holds `range` is open. Only a bounded number of frames are in use.
   Task<> with_frame(PackRange range, Use use);
 
+  // The same, for a frame that may be on the shelf.
+  Task<> with_view(PackRange range, std::function<Task<>(const FrameEntry&, FrameView)> use);
+
+  // Set it before any read.
+  std::optional<FrameShelf>& shelf() { return shelf_; }
+
   // As PackReader::prefetch().
   Task<Prefetched> prefetch(std::span<const Piece> pieces);
 
@@ -36,6 +42,7 @@ class FrameSource {
   // fetched again.
   SharedCache<std::pair<PackId, Range>, Bytes> stored_;
   SharedCache<PackRange, Frame> open_;
+  std::optional<FrameShelf> shelf_;
   Semaphore requests_;
   Semaphore bytes_on_link_;
   Semaphore bytes_unopened_;

@@ -14,7 +14,7 @@ constexpr size_t kFewPacks = 8;
 constexpr size_t kMostLookedUp = 16;
 
 // Fills in what this frame holds, and lists under each base what is left for it.
-void resolve(const FrameEntry& entry, const Frame& frame, const Fragment& wanted,
+void resolve(const FrameEntry& entry, FrameView frame, const Fragment& wanted,
              std::vector<std::vector<Fragment>>& by_base) {
   if (wanted.depth > kMaxDepth || wanted.copies > kMaxCopies) {
     throw PackError(entry.content.pack, "a chain of copies is too long");
@@ -69,7 +69,7 @@ Task<> Gather::look_up(PackId pack) {
 Task<> Gather::visit(PackRange range) {
   try {
     co_await look_ahead(range);
-    co_await frames_.with_frame(range, [&](const FrameEntry& entry, const Frame& frame) -> Task<> {
+    co_await frames_.with_view(range, [&](const FrameEntry& entry, FrameView frame) -> Task<> {
       if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
       Fragments wanted = std::move(waiting_.extract(range).mapped());
       Fragments by_base(entry.bases.size());

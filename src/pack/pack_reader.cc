@@ -104,6 +104,8 @@ Task<std::shared_ptr<const PackDirectory>> PackReader::directory(PackId pack) {
   co_return std::shared_ptr<const PackDirectory>(tail, &tail->directory);
 }
 
+std::optional<FrameShelf>& PackReader::shelf() { return frames_->shelf(); }
+
 Task<Prefetched> PackReader::prefetch(std::span<const Piece> pieces) { return frames_->prefetch(pieces); }
 
 }  // namespace varve

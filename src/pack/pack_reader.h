@@ -11,6 +11,7 @@
 #include "base/sync.h"
 #include "format/cipher.h"
 #include "format/recipe.h"
+#include "pack/frame_shelf.h"
 #include "pack/pack_file.h"
 
 namespace varve {
@@ -42,6 +43,9 @@ class PackReader {
   // For the collector: frames_of(range) gives the frames under a piece, and each names its bases. All
   // that a piece needs lies within kMaxDepth such levels. Bases further down may be gone, rightly.
   Task<std::shared_ptr<const PackDirectory>> directory(PackId pack);
+
+  // Where frames that keep being needed go when memory is short. None unless it is set, before any read.
+  std::optional<FrameShelf>& shelf();
 
  private:
   size_t memory_;

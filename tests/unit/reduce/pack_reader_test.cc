@@ -84,6 +84,31 @@ TEST_F(PackReaderTest, StreamsEveryPieceAndFetchesEachFrameOnce) {
   });
 }
 
+TEST_F(PackReaderTest, FetchesBasesAtMostTwiceWhenTheyOutgrowItsMemory) {
+  constexpr size_t kPage = 8 * kKiB;
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    std::vector<Content> tables;
+    for (uint64_t i = 0; i < 16; ++i)
+      co_await ship(*node, {write_at(i * kMiB, tables.emplace_back(noise(32 * kPage, i)))});
+    std::vector<HostWrite> edits;
+    for (uint64_t i = 0; i < 16 * 32; ++i) {
+      Content page(&tables[i % 16][i / 16 * kPage], &tables[i % 16][i / 16 * kPage] + kPage);
+      ++page[100];
+      edits.push_back(write_at((i % 16 * kMiB) + (i / 16 * kPage), page));
+    }
+    const Shipped shipped = co_await ship(*node, edits);
+    for (const bool has_shelf : {false, true}) {
+      PackReader reader(*store_, key_, 4 * kMiB);
+      if (has_shelf) reader.shelf().emplace(testing::TempDir());
+      bucket_.counters() = {};
+      for (size_t i = 0; i < edits.size(); ++i)
+        EXPECT_TRUE(flatten(co_await reader.read(shipped.recipes[i])) == edits[i].content);
+      EXPECT_EQ(bucket_.counters().downloaded_bytes < bucket_.stored_bytes() * 5 / 2, has_shelf);
+    }
+  });
+}
+
 TEST_F(PackReaderTest, FollowsAPackThatIsRewrittenUnderIt) {
   world_.run([&]() -> Task<> {
     const PackId pack{1, 1};
