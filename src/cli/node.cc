@@ -44,6 +44,8 @@ Task<> serve(Invocation& invocation) {
        .journal_size = config.node.journal_size,
        .index_memory = config.node.index_memory,
        .upload_cache = upload_cache_size(config.node),
+       .shelf = {config.node.data_dir,
+                 config.node.journal_size + upload_cache_size(config.node) + disk_cache_size(config.node)},
        .ship = {.cache_size = config.node.cache_size,
                 .disk_cache_size = disk_cache_size(config.node),
                 .effort = config.node.effort},

@@ -16,8 +16,8 @@ bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) 
 
 }  // namespace
 
-HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server)
-    : bucket_(bucket), cluster_(cluster), nearby_(bucket.store, cluster) {
+HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server, ShelfPlace shelf)
+    : bucket_(bucket), cluster_(cluster), shelf_(std::move(shelf)), nearby_(bucket.store, cluster) {
   const Roles restorers{Role::kAdmin, Role::kOperator};
   server.handle<BucketKeyRequest>(restorers,
                                   [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
@@ -62,6 +62,7 @@ std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const Re
     if (!archive) {
       const Bucket bucket{request.checksums_only ? bucket_.store : nearby_, bucket_.key};
       shared = archive = std::make_shared<Archive>(bucket, kArchiveMemory);
+      if (!shelf_.folder.empty()) archive->packs.shelf().emplace(shelf_.folder).leave_room(shelf_.promised);
     }
     passes_.push_front({group, request, std::make_shared<VolumeReader>(archive, request.group, cluster_)});
     if (passes_.size() > kMostPasses) passes_.pop_back();

@@ -8,10 +8,16 @@
 
 namespace varve {
 
+// Where a node's readers may shelve frames, and the room there that is promised to others.
+struct ShelfPlace {
+  std::filesystem::path folder;  // Empty for nowhere.
+  uint64_t promised = 0;
+};
+
 class HistoryService {
  public:
   // `cluster` reaches the nodes as this node.
-  HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server);
+  HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server, ShelfPlace shelf);
 
  private:
   struct Pass {
@@ -28,6 +34,7 @@ class HistoryService {
 
   Bucket bucket_;
   ClusterClient& cluster_;
+  ShelfPlace shelf_;
   NearbyStore nearby_;
   std::weak_ptr<Archive> nearby_archive_;  // Their caches live only while a pass does.
   std::weak_ptr<Archive> stored_archive_;

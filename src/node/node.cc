@@ -33,7 +33,7 @@ class WiredNode : public Node {
         index_(name_, *directory_, rpc_, server_, parts.index_disk, parts.bucket.store, parts.bucket.key,
                parts.index_memory),
         catalogues_(kv_, *directory_, parts.bucket, server_),
-        history_(parts.bucket, cluster_, server_),
+        history_(parts.bucket, cluster_, server_, parts.shelf),
         drills_(kv_, *directory_, server_),
         uploads_(parts.bucket.store, parts.index_disk, parts.upload_cache, server_),
         shipper_(Shipper::start({name_,

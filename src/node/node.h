@@ -7,6 +7,7 @@
 #include "collect/collector.h"
 #include "control/directory.h"
 #include "format/bucket.h"
+#include "history/service.h"
 #include "log/cluster_client.h"
 #include "node/refresher.h"
 #include "node/uplink_share.h"
@@ -27,6 +28,7 @@ class Node {
     uint64_t journal_size = 0;
     size_t index_memory = 4 * kGiB;
     uint64_t upload_cache = 0;  // Of `index_disk`.
+    ShelfPlace shelf;
     ShipOptions ship;
     UplinkCap uplink;
     CollectOptions collect;

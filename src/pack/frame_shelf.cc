@@ -56,8 +56,7 @@ Task<> FrameShelf::offer(PackRange range, const Frame& frame) {
     co_await offload(Pool::kBlocking, [&] { file_->write(at, content); });
   } catch (const Error& error) {
     if (!std::exchange(has_given_up_, true))
-      spdlog::warn("{}, so some data will be fetched many times: give --scratch or --cache more",
-                   error.what());
+      spdlog::warn("{}: without scratch space, some data is fetched many times", error.what());
     co_return;
   }
   const uint8_t* steps = mapping_.get() + at;
