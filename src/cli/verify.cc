@@ -24,7 +24,7 @@ Task<std::vector<splitter::VolumeName>> volumes_named(ClusterClient& cluster, co
 
 Task<std::vector<OrderStatus>> verify_all(ClusterClient& cluster,
                                           const std::vector<splitter::VolumeName>& names, bool repair) {
-  constexpr size_t kVolumesAtOnce = 8;
+  constexpr size_t kVolumesAtOnce = 4;  // A node keeps the state of only a few passes.
   std::vector<OrderStatus> outcomes(names.size());
   Progress progress("verifying");
   uint64_t done = 0;
