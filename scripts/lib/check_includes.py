@@ -7,7 +7,7 @@ from pathlib import Path
 
 ORDER = """
     base net store format control config access journal log pack index reduce timeline catalogue history ship
-    hosts collect nbd splitter node web cli
+    hosts collect nbd splitter etcd admin node web cli
 """.split()
 
 

@@ -1,3 +1,4 @@
+#include "admin/report_json.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/steps.h"
@@ -36,9 +37,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
   Json groups = Json::array();
   for (const AdoptedGroup& group : report.groups) {
-    groups.push_back({{"name", group.name},
-                      {"newest_point", group.newest_point ? Json(format_time(*group.newest_point)) : Json()},
-                      {"hosts", group.hosts}});
+    groups.push_back(
+        {{"name", group.name}, {"newest_point", time_or_null(group.newest_point)}, {"hosts", group.hosts}});
   }
   std::string text =
       "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"

@@ -1,11 +1,12 @@
 #include <spdlog/spdlog.h>
 
+#include "admin/report_json.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "catalogue/catalogue.h"
+#include "cli/reading.h"
 #include "cli/stored_groups.h"
 #include "hosts/frozen_bookmark.h"
-#include "node/report_json.h"
 
 namespace varve::cli {
 namespace {
@@ -16,6 +17,7 @@ struct Options {
   bool pin = false;
   bool freeze = false;
   bool yes = false;
+  std::string at;
   std::string kit;
 };
 
@@ -40,7 +42,14 @@ Task<> create(Invocation& invocation, const Options& options) {
                                                           {.name = options.name, .pinned = options.pin});
     co_return print_bookmark(invocation, options, made);
   }
-  const CreateBookmarkRequest request{.pinned = options.pin, .token = runtime().random()};
+  CreateBookmarkRequest request{.pinned = options.pin, .token = runtime().random()};
+  if (!options.at.empty()) {
+    const Point point = parse_point(options.at);
+    check_name("group", options.group);
+    co_await with_history(invocation, {}, options.group, [&](Source& source) -> Task<> {
+      request.time = co_await resolve_point(source, point);
+    });
+  }
   print_bookmark(invocation, options, co_await ask(invocation, options, request));
 }
 
@@ -108,10 +117,13 @@ const Registration kBookmark([](CLI::App& varve) {
     if (run != list) added.first.add_option("NAME", added.second.name, "The bookmark's name")->required();
     return added;
   };
-  auto [command, options] = add("create", "Name the present moment of a group", create);
+  auto [command, options] = add("create", "Name the present moment of a group, or an earlier one", create);
   command.add_flag("--pin", options.pin, "Keep it until it is unpinned, whatever the retention");
-  command.add_flag("--freeze", options.freeze, "Run the hosts' freeze commands before, and thaw after");
-  add_examples(command, {"varve bookmark create orders before-upgrade --pin"});
+  command.add_option("--at", options.at, "An earlier point, such as -15m")->type_name("POINT");
+  command.add_flag("--freeze", options.freeze, "Run the hosts' freeze commands before, and thaw after")
+      ->excludes("--at");
+  add_examples(command, {"varve bookmark create orders before-upgrade --pin",
+                         "varve bookmark create orders last-good --at 2027-03-01T14:29:58Z --pin"});
   const auto listing = add("list", "List a group's bookmarks", list);
   add_kit_option(listing.first, listing.second.kit);
   add("pin", "Keep a bookmark's moment until it is unpinned", pin);

@@ -1,3 +1,4 @@
+#include "admin/report_json.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
@@ -55,7 +56,7 @@ Json to_json(const Damage& damage) {
   for (const SpoiledPoints& spoiled : damage.spoils) {
     spoils.push_back({{"group", spoiled.group},
                       {"from", spoiled.from == Timestamp{} ? Json() : Json(format_time(spoiled.from))},
-                      {"to", spoiled.until ? Json(format_time(*spoiled.until)) : Json()},
+                      {"to", time_or_null(spoiled.until)},
                       {"volumes", spoiled.volumes},
                       {"healing", spoiled.healing}});
   }

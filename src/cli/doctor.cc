@@ -1,4 +1,4 @@
-#include "node/doctor.h"
+#include "admin/doctor.h"
 
 #include "cli/command.h"
 #include "config/enrolment.h"

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "node/etcd_member.h"
+#include "etcd/member.h"
 
 namespace varve::cli {
 namespace {

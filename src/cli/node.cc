@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/disk_room.h"
 #include "base/defer.h"
 #include "base/local_disk.h"
 #include "cli/command.h"
-#include "node/disk_room.h"
-#include "node/etcd_member.h"
+#include "etcd/member.h"
 #include "web/site.h"
 
 namespace varve::cli {

@@ -1,11 +1,11 @@
 // varve node list, add, drain and remove.
+#include "admin/report_json.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/report_text.h"
 #include "config/enrolment.h"
 #include "config/text.h"
-#include "node/report_json.h"
 
 namespace varve::cli {
 namespace {

@@ -1,8 +1,8 @@
-#include "node/plan.h"
+#include "admin/plan.h"
 
+#include "admin/report_json.h"
 #include "base/units.h"
 #include "cli/policy_options.h"
-#include "node/report_json.h"
 
 namespace varve::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Reports as people read them.
 #pragma once
 
-#include "node/report.h"
+#include "admin/report.h"
 
 namespace varve::cli {
 

@@ -1,8 +1,8 @@
+#include "admin/report_json.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "hosts/orders.h"
-#include "node/report_json.h"
 #include "splitter/replica.h"
 
 namespace varve::cli {

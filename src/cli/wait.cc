@@ -1,7 +1,7 @@
+#include "admin/report.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/command.h"
-#include "node/report.h"
 
 namespace varve::cli {
 namespace {

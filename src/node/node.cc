@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/admin_service.h"
+#include "admin/audited_calls.h"
+#include "admin/membership.h"
+#include "admin/trend.h"
 #include "catalogue/catalogue_service.h"
 #include "history/drills.h"
 #include "history/recent_uploads.h"
@@ -11,10 +15,6 @@
 #include "index/cluster_index.h"
 #include "log/cluster_client.h"
 #include "log/log_service.h"
-#include "node/admin_service.h"
-#include "node/audited_calls.h"
-#include "node/membership.h"
-#include "node/trend.h"
 
 namespace varve {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "access/messages.h"
-#include "node/report.h"
+#include "admin/report.h"
 
 namespace varve {
 

@@ -1,11 +1,11 @@
 #include "web/site.h"
 
 #include "access/token.h"
+#include "admin/report_json.h"
+#include "admin/trend.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "net/role.h"
-#include "node/report_json.h"
-#include "node/trend.h"
 #include "web/console_files.h"
 #include "web/metrics.h"
 

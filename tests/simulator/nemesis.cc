@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/messages.h"
+#include "admin/messages.h"
 
 namespace varve::sim {
 

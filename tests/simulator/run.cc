@@ -3,8 +3,8 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/messages.h"
 #include "collect/jobs.h"
-#include "node/messages.h"
 #include "simulator/auditor.h"
 #include "simulator/nemesis.h"
 

@@ -1,4 +1,4 @@
-#include "node/disk_room.h"
+#include "admin/disk_room.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
-#include "node/etcd_rule.h"
-
 #include <gtest/gtest.h>
+
+#include "etcd/start_rule.h"
 
 namespace varve {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/plan.h"
+#include "admin/plan.h"
 
 #include <gtest/gtest.h>
 

@@ -5,11 +5,11 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/messages.h"
 #include "collect/jobs.h"
 #include "history/moment.h"
 #include "history/point.h"
 #include "log/attachment.h"
-#include "node/messages.h"
 #include "node/node.h"
 #include "unit/ship/hooks.h"
 #include "world/failure.h"

@@ -1,4 +1,4 @@
-#include "node/report_json.h"
+#include "admin/report_json.h"
 
 #include "base/units.h"
 #include "net/role.h"
@@ -8,7 +8,6 @@ namespace {
 
 using nlohmann::json;
 
-json time_or_null(const std::optional<Timestamp>& time) { return time ? json(format_time(*time)) : json(); }
 json seconds_or_null(const std::optional<Duration>& span) { return span ? json(to_seconds(*span)) : json(); }
 json number_or_null(const std::optional<double>& number) { return number ? json(*number) : json(); }
 
@@ -32,6 +31,8 @@ json describe_volumes(const GroupState& state) {
 }
 
 }  // namespace
+
+json time_or_null(const std::optional<Timestamp>& time) { return time ? json(format_time(*time)) : json(); }
 
 std::string_view phase_name(VolumePhase phase) {
   if (phase == VolumePhase::kFirstCopy) return "first-copy";

@@ -1,4 +1,4 @@
-#include "node/report.h"
+#include "admin/report.h"
 
 #include <algorithm>
 

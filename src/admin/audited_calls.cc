@@ -1,5 +1,6 @@
-#include "node/audited_calls.h"
+#include "admin/audited_calls.h"
 
+#include "admin/report_json.h"
 #include "base/units.h"
 #include "collect/messages.h"
 #include "config/pki.h"
@@ -7,7 +8,6 @@
 #include "hosts/messages.h"
 #include "log/messages.h"
 #include "net/role.h"
-#include "node/report_json.h"
 
 namespace varve {
 namespace {

@@ -1,11 +1,11 @@
 // What a cluster says of itself. `status`, the HTTP API, the console and the metrics all show this.
 #pragma once
 
+#include "admin/messages.h"
 #include "collect/messages.h"
 #include "history/drills.h"
 #include "log/cluster_client.h"
 #include "log/health.h"
-#include "node/messages.h"
 #include "ship/messages.h"
 
 namespace varve {

@@ -1,4 +1,4 @@
-#include "node/etcd_log.h"
+#include "etcd/raft_log.h"
 
 #include <boost/endian/buffers.hpp>
 #include <fstream>

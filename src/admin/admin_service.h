@@ -1,9 +1,9 @@
-// A node's answers to node/messages.h.
+// A node's answers to admin/messages.h.
 #pragma once
 
+#include "admin/messages.h"
 #include "catalogue/catalogue_service.h"
 #include "log/log_service.h"
-#include "node/messages.h"
 
 namespace varve {
 

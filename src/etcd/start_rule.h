@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "node/etcd_log.h"
+#include "etcd/raft_log.h"
 
 namespace varve {
 

@@ -1,4 +1,4 @@
-#include "node/membership.h"
+#include "admin/membership.h"
 
 #include <spdlog/spdlog.h>
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "node/report.h"
+#include "admin/report.h"
 
 namespace varve {
 

@@ -1,4 +1,4 @@
-#include "node/doctor.h"
+#include "admin/doctor.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -9,12 +9,12 @@
 #include <algorithm>
 
 #include "access/credential_list.h"
+#include "admin/disk_room.h"
 #include "base/defer.h"
 #include "base/units.h"
 #include "catalogue/layout.h"
+#include "etcd/member.h"
 #include "log/intake.h"
-#include "node/disk_room.h"
-#include "node/etcd_member.h"
 
 namespace varve {
 namespace {

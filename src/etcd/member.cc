@@ -1,4 +1,4 @@
-#include "node/etcd_member.h"
+#include "etcd/member.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,8 +8,8 @@
 #include "base/event_loop.h"
 #include "base/local_disk.h"
 #include "config/text.h"
+#include "etcd/start_rule.h"
 #include "net/rpc.h"
-#include "node/etcd_rule.h"
 
 namespace varve {
 namespace {

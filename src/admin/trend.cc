@@ -1,4 +1,4 @@
-#include "node/trend.h"
+#include "admin/trend.h"
 
 namespace varve {
 namespace {

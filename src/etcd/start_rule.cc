@@ -1,4 +1,4 @@
-#include "node/etcd_rule.h"
+#include "etcd/start_rule.h"
 
 #include <algorithm>
 

@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "access/messages.h"
-#include "node/report.h"
+#include "admin/report.h"
 
 namespace varve {
+
+nlohmann::json time_or_null(const std::optional<Timestamp>& time);
 
 nlohmann::json describe(const AuditEntry& entry);
 nlohmann::json describe(const GroupPolicy& policy);

@@ -1,7 +1,7 @@
 // Which nodes belong to the cluster. A node lists itself when it starts: its certificate is its ticket.
 #pragma once
 
-#include "node/messages.h"
+#include "admin/messages.h"
 
 namespace varve {
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "access/messages.h"
+#include "admin/report.h"
 #include "config/config.h"
 #include "format/bucket.h"
-#include "node/report.h"
 
 namespace varve {
 

@@ -1,8 +1,8 @@
-#include "node/admin_service.h"
+#include "admin/admin_service.h"
 
+#include "admin/membership.h"
 #include "base/names.h"
 #include "base/units.h"
-#include "node/membership.h"
 
 namespace varve {
 namespace {
