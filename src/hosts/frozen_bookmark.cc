@@ -7,8 +7,7 @@ namespace varve {
 
 Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
                                       CreateBookmarkRequest request) {
-  const std::string& name = request.name;
-  check_name("bookmark", name);
+  check_name("bookmark", request.name);
   const auto ask = [&](auto question) {
     return cluster.call_leader(group, std::move(question), kOrderPatience);
   };
@@ -18,27 +17,25 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
     if (volume.attached) volumes.push_back(volume.name);
   }
 
+  // Only the moment is taken while the hosts are frozen. It gets its name once all have stayed so, and so
+  // no request that is late or left unanswered can leave a bookmark of a moment that was not frozen.
   const uint64_t token = request.token = runtime().random();
-  const bool pinned = std::exchange(request.pinned, false);  // A pinned one could not be taken back.
   Round frozen = co_await order_all(cluster, group, volumes, {.kind = OrderKind::kFreeze, .token = token});
-  std::optional<Bookmark> made;
   try {
     frozen.rethrow();
     if (frozen.sum.bytes == 0) {
       throw Error(ErrorCode::kFailed, "no running host of {0} has a [hooks.{0}] section in its config",
                   group);
     }
-    made = co_await ask(request);
+    request.time = (co_await ask(LogStatusRequest{.to_read = true})).state.time;
   } catch (const Error&) {
     frozen.failure = std::current_exception();
   }
   const Round thawed =
       co_await order_all(cluster, group, volumes, {.kind = OrderKind::kThaw, .token = token});
-  if (!made) std::rethrow_exception(frozen.failure);
-  if (thawed.failure) co_await ask(DeleteBookmarkRequest{.name = name, .token = token});
+  frozen.rethrow();
   thawed.rethrow();
-  if (pinned) co_return co_await ask(PinBookmarkRequest{.name = name});
-  co_return *made;
+  co_return co_await ask(request);
 }
 
 }  // namespace varve

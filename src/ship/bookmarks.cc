@@ -89,33 +89,39 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request) {
     throw Error(ErrorCode::kUsage, "`latest` already names a point: choose another name");
   const GroupInfo group = log.group();
   Bookmark made{request.name, co_await log.tick(), request.pinned, request.scheduled, request.token};
+  if (request.time > made.time)
+    throw Error(ErrorCode::kNotRetained, "a bookmark cannot name a moment in the future");
+  made.time = request.time.value_or(made.time);
   co_await require_restorable(log, made.time);
   co_await log.note_served(made.time);
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
   Bookmark result;
-  co_await update(group, request.pinned || is_full, [&](BookmarkList& list, const Retention& kept) {
-    auto& bookmarks = list.bookmarks;
-    if (const auto same = std::ranges::find(bookmarks, made.name, &Bookmark::name); same != bookmarks.end()) {
-      if (same->token != made.token || made.token == 0) {
-        throw Error(ErrorCode::kExists, "{} already has a bookmark {}, at {}", group.name, made.name,
-                    format_time(same->time));
-      }
-      result = *same;
-      return;
-    }
-    if (!kept.keeps(made.time))
-      throw Error(ErrorCode::kUnavailable, "the moment expired before it was pinned");
-    if (bookmarks.size() >= kMaxBookmarks) {
-      const auto spare = std::ranges::find_if(bookmarks, [&](const Bookmark& old) {
-        return !old.pinned && (old.scheduled || !kept.keeps(old.time));
+  co_await update(
+      group, request.pinned || request.time || is_full, [&](BookmarkList& list, const Retention& kept) {
+        auto& bookmarks = list.bookmarks;
+        if (const auto same = std::ranges::find(bookmarks, made.name, &Bookmark::name);
+            same != bookmarks.end()) {
+          if (same->token != made.token || made.token == 0) {
+            throw Error(ErrorCode::kExists, "{} already has a bookmark {}, at {}", group.name, made.name,
+                        format_time(same->time));
+          }
+          result = *same;
+          return;
+        }
+        if (!kept.keeps(made.time))
+          throw Error(request.time ? ErrorCode::kNotRetained : ErrorCode::kUnavailable,
+                      "the moment expired before it was named");
+        if (bookmarks.size() >= kMaxBookmarks) {
+          const auto spare = std::ranges::find_if(bookmarks, [&](const Bookmark& old) {
+            return !old.pinned && (old.scheduled || !kept.keeps(old.time));
+          });
+          if (spare == bookmarks.end())
+            throw Error(ErrorCode::kFailed, "{} has {} bookmarks, which is the limit: delete some",
+                        group.name, kMaxBookmarks);
+          bookmarks.erase(spare);
+        }
+        result = *bookmarks.insert(std::ranges::upper_bound(bookmarks, made.time, {}, &Bookmark::time), made);
       });
-      if (spare == bookmarks.end())
-        throw Error(ErrorCode::kFailed, "{} has {} bookmarks, which is the limit: delete some", group.name,
-                    kMaxBookmarks);
-      bookmarks.erase(spare);
-    }
-    result = *bookmarks.insert(std::ranges::upper_bound(bookmarks, made.time, {}, &Bookmark::time), made);
-  });
   co_return result;
 }
 

@@ -65,6 +65,7 @@ struct CreateBookmarkRequest {
   bool pinned = false;
   uint64_t token = 0;  // Random, and the same for each repeat.
   bool scheduled = false;
+  std::optional<Timestamp> time;  // An earlier moment to name instead.
 };
 
 struct ListBookmarksRequest {

@@ -54,6 +54,10 @@ def test_bookmarks(shared_lab):
     lab.varve("bookmark", "delete", "marks", "a")
     lab.varve("bookmark", "pin", "marks", "b")
     assert [(each["name"], each["pinned"]) for each in lab.json("bookmark", "list", "marks")] == [("b", True)]
+    then = lab.json("bookmark", "list", "marks")[0]["time"]
+    assert lab.json("bookmark", "create", "marks", "c", "--at", then, "--pin")["time"] == then
+    lab.varve("bookmark", "create", "marks", "d", "--at", "-1h", expect=5)
+    lab.varve("bookmark", "create", "marks", "d", "--at", "2099-01-01T00:00:00Z", expect=5)
 
 
 def test_unpinning_asks_a_person_if_only_the_pin_keeps_the_moment(shared_lab):

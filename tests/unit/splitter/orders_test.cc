@@ -144,12 +144,14 @@ class Freeze : public testing::Test {
     host.options.shell = [this](std::string command) -> Task<> {
       ran_.push_back(command);
       if (command == "freeze" && on_freeze_) co_await on_freeze_();
+      if (command == "thaw" && on_thaw_) co_await on_thaw_();
     };
     return host.protect();
   }
 
   std::vector<std::string> ran_;
   std::function<Task<>()> on_freeze_;
+  std::function<Task<>()> on_thaw_;
 };
 
 TEST_F(Freeze, TheBookmarkHoldsWhatTheFreezeWrote) {
@@ -161,6 +163,22 @@ TEST_F(Freeze, TheBookmarkHoldsWhatTheFreezeWrote) {
     EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
     EXPECT_TRUE(made.pinned);
     EXPECT_TRUE(co_await estate.restore(made.time) == host.primary->content());
+  });
+}
+
+TEST_F(Freeze, ThereIsNoBookmarkUntilTheHostsHaveStayedFrozen) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    Bytes while_frozen;
+    on_thaw_ = [&]() -> Task<> {
+      EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s), IsEmpty());
+      while_frozen = host.primary->content();
+      co_await host.scribble(20);
+    };
+    co_await protect(host);
+    const Bookmark made = co_await create_frozen_bookmark(estate.admin, "g", {.name = "b"});
+    EXPECT_TRUE(co_await estate.restore(made.time) == while_frozen);
+    EXPECT_FALSE(host.primary->content() == while_frozen);
   });
 }
 
