@@ -15,6 +15,8 @@
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
 
+#include "base/trial.h"
+
 namespace varve {
 namespace {
 
@@ -26,6 +28,10 @@ constexpr int kComputeNiceness = 10;
 // Tasks that keep waking each other get this many rounds before sockets and timers have their turn.
 constexpr int kRoundsInTurn = 16;
 constexpr int kRoundsAfterClosing = 2;
+
+// A loop that polls loses its right to interrupt other threads. So once one has kept its core, it sleeps again.
+constexpr Duration kLongYield = 500us;
+constexpr Duration kCrowdedFor = 250ms;
 
 thread_local EventLoop* this_threads_loop = nullptr;
 
@@ -105,6 +111,20 @@ struct EventLoop::State {
     running.clear();
   }
 
+  void poll_while_awake() {
+    if (TRIAL(SPIN, 0)) awake_until = Instant::clock::now() + TRIAL(SPIN, 0) * 1us;
+    while (awake_until != Instant{} && !context.stopped()) {
+      context.poll();
+      const Instant polled = Instant::clock::now();
+      if (polled >= awake_until || polled < crowded_until) {
+        awake_until = {};
+      } else {
+        if (TRIAL(YIELD, 1)) std::this_thread::yield();
+        if (Instant::clock::now() - polled > kLongYield) crowded_until = polled + kCrowdedFor;
+      }
+    }
+  }
+
   void watch(asio::signal_set& signals) {
     signals.async_wait([this, &signals](boost::system::error_code cancelled, int /*number*/) {
       if (cancelled || !in_run) return;
@@ -120,6 +140,9 @@ struct EventLoop::State {
   std::vector<Callback> closing;
   std::vector<Callback> running;
   bool turn_scheduled = false;
+
+  Instant awake_until;
+  Instant crowded_until;
 
   bool in_run = false;
   bool stopping = false;
@@ -172,7 +195,7 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  state.context.run();
+  while (state.context.run_one() > 0) state.poll_while_awake();
   if (failure) std::rethrow_exception(failure);
 }
 
@@ -211,6 +234,8 @@ std::unique_ptr<Runtime::Timer> EventLoop::at(Instant when, Callback callback) {
 void EventLoop::compute_in_spare_time() {
   if (!state_->spare_time) state_->spare_time.emplace();
 }
+
+void EventLoop::stay_awake(Instant until) { state_->awake_until = std::max(state_->awake_until, until); }
 
 void EventLoop::submit(Pool pool, Callback job) {
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));

@@ -3,6 +3,7 @@
 
 #include "base/rate_meter.h"
 #include "log/epoch_change.h"
+#include "log/fresh_records.h"
 #include "log/group_log.h"
 #include "log/replicator.h"
 
@@ -30,6 +31,9 @@ class Leader : public GroupLog {
   Task<> wait_for_room(Instant deadline);
   Position append(Record record);
   Task<> wait_until_committed(Position position);
+
+  // For the records that are appended next: see haste.h.
+  void hasten();
 
   Task<> note_served(Timestamp time) override;
 
@@ -70,6 +74,7 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
+  FreshRecords fresh_{context_.fresh_bytes};
   std::deque<Record> read_ahead_;  // Read from a journal, and not yet expanded.
   Timestamp served_until_;
   Semaphore serving_turn_{1};

@@ -112,6 +112,7 @@ struct WriteRequest {
   std::vector<Record> records;
   Position
       began;  // Of the session. Positions are never used twice, so it tells a lost one from a fenced one.
+  bool in_haste = false;  // See haste.h.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

@@ -3,6 +3,7 @@
 
 #include "base/rate_meter.h"
 #include "log/context.h"
+#include "log/haste.h"
 
 namespace varve {
 
@@ -22,6 +23,8 @@ class Replicator {
 
   // `rate` is the log's, for the copies to report.
   void append(Record record, double rate);
+
+  void hasten() { hasty_until_ = now() + kHastyRoundTrip; }
 
   const std::deque<Record>& uncommitted() const { return uncommitted_; }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
@@ -52,6 +55,7 @@ class Replicator {
   std::deque<Record> uncommitted_;
   size_t uncommitted_bytes_ = 0;
   double rate_ = 0;
+  Instant hasty_until_;
   std::vector<Link> links_;
   std::optional<Instant> sealed_at_;
   Signal work_;

@@ -4,6 +4,8 @@
 
 #include "base/names.h"
 
+#include "base/trial.h"
+
 namespace varve {
 namespace {
 
@@ -198,6 +200,8 @@ Task<> VolumeDesk::record_lost_writes(VolumeId volume) {
 
 Task<WriteReply> VolumeDesk::handle(Identity caller, WriteRequest request) {
   const VolumeId volume = request.volume;
+  trace_all(2 + 0 * TRIAL(X, 0), request.records);
+  if (request.in_haste) leader_->hasten();
   std::optional<Error> verdict;
   try {
     const WriteReply reply = co_await sequence(caller, std::move(request));

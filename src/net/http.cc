@@ -53,6 +53,7 @@ class HttpWorker {
   };
 
   void run() {
+    pthread_setname_np(pthread_self(), "varve-http");
     while (!stopping_) {
       admit();
       share_upload_rate();
