@@ -15,8 +15,6 @@
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
@@ -29,9 +27,11 @@ constexpr int kComputeNiceness = 10;
 constexpr int kRoundsInTurn = 16;
 constexpr int kRoundsAfterClosing = 2;
 
-// A loop that polls loses its right to interrupt other threads. So once one has kept its core, it sleeps again.
+// A loop that polls waits for its core like any busy thread, while one that wakes goes first. So when another
+// thread keeps the core, the loop sleeps between events for a while, and for longer if that recurs.
 constexpr Duration kLongYield = 500us;
-constexpr Duration kCrowdedFor = 250ms;
+constexpr Duration kCrowdingRecurs = 50ms;
+constexpr Duration kLongestCrowded = 2s;
 
 thread_local EventLoop* this_threads_loop = nullptr;
 
@@ -112,17 +112,23 @@ struct EventLoop::State {
   }
 
   void poll_while_awake() {
-    if (TRIAL(SPIN, 0)) awake_until = Instant::clock::now() + TRIAL(SPIN, 0) * 1us;
     while (awake_until != Instant{} && !context.stopped()) {
       context.poll();
       const Instant polled = Instant::clock::now();
       if (polled >= awake_until || polled < crowded_until) {
         awake_until = {};
       } else {
-        if (TRIAL(YIELD, 1)) std::this_thread::yield();
-        if (Instant::clock::now() - polled > kLongYield) crowded_until = polled + kCrowdedFor;
+        std::this_thread::yield();
+        if (Instant::clock::now() - polled > kLongYield) note_crowding();
       }
     }
+  }
+
+  void note_crowding() {
+    const Instant time = Instant::clock::now();
+    crowded_for =
+        time - crowded_until < kCrowdingRecurs ? std::min(4 * crowded_for, kLongestCrowded) : kLongYield;
+    crowded_until = time + crowded_for;
   }
 
   void watch(asio::signal_set& signals) {
@@ -143,6 +149,7 @@ struct EventLoop::State {
 
   Instant awake_until;
   Instant crowded_until;
+  Duration crowded_for = kLongYield;
 
   bool in_run = false;
   bool stopping = false;

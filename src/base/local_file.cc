@@ -9,13 +9,11 @@
 #include "base/event_loop.h"
 #include "base/ring.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
 // Up to this size, the copy into aligned memory is too short to be worth another thread.
-constexpr size_t kMaxRingWrite = 256 * kKiB;
+constexpr size_t kMaxRingWrite = 1 * kMiB;
 
 // Messages that this turn has queued leave first: their way is longer.
 Task<> end_of_turn() {
@@ -79,7 +77,7 @@ Task<> LocalFile::write_cached(uint64_t offset, Chain content, bool synced) {
 
 Task<> LocalFile::write_direct(uint64_t offset, Chain content, size_t size) {
   co_await end_of_turn();
-  if (ring_ && size <= size_t(TRIAL(RING, kMaxRingWrite / 1024)) * 1024)
+  if (ring_ && size <= kMaxRingWrite)
     co_return co_await ring_->write(*direct_, offset, aligned_copy(content));
   co_await in_background([file = *direct_, offset, content = std::move(content)] {
     file->write(offset, {aligned_copy(content)});

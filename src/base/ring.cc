@@ -5,8 +5,6 @@
 #include "base/error.h"
 #include "base/event_loop.h"
 
-#include "base/trial.h"
-
 namespace varve {
 
 std::shared_ptr<Ring> Ring::shared() {
@@ -14,7 +12,7 @@ std::shared_ptr<Ring> Ring::shared() {
   thread_local std::weak_ptr<Ring> current;
   if (auto ring = current.lock()) return ring;
   io_uring queues{};
-  if (const int result = io_uring_queue_init(kEntries, &queues, TRIAL(COOP, 1) ? IORING_SETUP_COOP_TASKRUN : 0); result != 0) {
+  if (const int result = io_uring_queue_init(kEntries, &queues, 0); result != 0) {
     spdlog::debug("writing without io_uring: {}", std::generic_category().message(-result));
     return nullptr;
   }

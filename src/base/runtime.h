@@ -41,8 +41,8 @@ class Runtime {
 
   [[nodiscard]] virtual std::unique_ptr<Timer> at(Instant when, Callback callback) = 0;
 
-  // A hint that someone will be waiting for each of the loop's events until `until`. It may then poll for them
-  // instead of sleeping, while no other thread wants its core.
+  // A hint that someone waits for each of the loop's events until then. It may poll for them instead of
+  // sleeping, while no other thread wants its core.
   virtual void stay_awake(Instant /*until*/) {}
 
   // Runs `job` on another thread. Tasks use offload() instead.

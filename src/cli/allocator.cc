@@ -1,23 +1,22 @@
 // jemalloc's settings. Large buffers are made on one thread and freed on another, so glibc's allocator, with
 // an arena for each thread that never shrinks, would hold several times what a node uses.
+#include <jemalloc/jemalloc.h>
+
 extern "C" {
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
 const char* malloc_conf =
     "narenas:2,oversize_threshold:0,dirty_decay_ms:1500,muzzy_decay_ms:0,background_thread:true";
 }
-#include <jemalloc/jemalloc.h>
-#include <sys/types.h>
 
-#include <cstdlib>
-#include <string>
 namespace {
-const bool kOwnArena = [] {
-  if (getenv("T_NOARENA")) return false;
+
+// The main thread runs the event loop. It must not wait for an arena's lock while a thread of low priority
+// holds that and has no core.
+[[gnu::constructor]] void give_the_loop_an_arena() {
   unsigned arena = 0;
   size_t size = sizeof arena;
-  mallctl("arenas.create", &arena, &size, nullptr, 0);
-  ssize_t decay = 10000;
-  mallctl(("arena." + std::to_string(arena) + ".dirty_decay_ms").c_str(), nullptr, nullptr, &decay, sizeof decay);
-  return mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena) == 0;
-}();
+  if (mallctl("arenas.create", &arena, &size, nullptr, 0) == 0)
+    mallctl("thread.arena", nullptr, nullptr, &arena, size);
 }
+
+}  // namespace

@@ -2,8 +2,6 @@
 
 #include <lz4.h>
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
@@ -19,8 +17,8 @@ void compress_payload(Record& record) {
   const size_t size = record.payload.size();
   if (record.kind != RecordKind::kWrite || record.expanded_checksum || size < kLeastSize) return;
   Buffer block(size - (size / kLeastSavedPart));
-  const int block_size = LZ4_compress_fast(chars(record.payload), chars(block), static_cast<int>(size),
-                                              static_cast<int>(block.size()), TRIAL(ACCEL, 1));
+  const int block_size = LZ4_compress_default(chars(record.payload), chars(block), static_cast<int>(size),
+                                              static_cast<int>(block.size()));
   if (block_size <= 0) return;
   Record compressed = record;
   compressed.payload = block.share(0, block_size);

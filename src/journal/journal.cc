@@ -9,8 +9,6 @@
 #include "journal/segment_pool.h"
 #include "journal/stream_map.h"
 
-#include "base/trial.h"
-
 namespace varve::journal {
 namespace {
 
@@ -173,7 +171,7 @@ class DiskJournal : public Journal {
 
   bool wants_batch() const {
     if (queue_.empty() || writing_.size() >= kMaxBatchesInFlight) return false;
-    return writing_.size() < size_t(TRIAL(SMALL, kSmallBatchesInFlight)) || queued_bytes_ >= size_t(TRIAL(SMALLSIZE, kSmallBatchSize / 1024)) * 1024;
+    return writing_.size() < kSmallBatchesInFlight || queued_bytes_ >= kSmallBatchSize;
   }
 
   uint64_t room() const { return head_->file().size() - head_end_; }
@@ -201,7 +199,7 @@ class DiskJournal : public Journal {
       size += queue_.front().size();
       batch.entries.push_back(std::move(queue_.front()));
       queue_.pop_front();
-    } while (!queue_.empty() && size + queue_.front().size() <= std::min<uint64_t>(room(), TRIAL(JBATCH, kMaxBatchSize / 1024) * 1024));
+    } while (!queue_.empty() && size + queue_.front().size() <= std::min(room(), kMaxBatchSize));
     queued_bytes_ -= size - kBatchHeaderSize;
     head_end_ += round_to_blocks(size);
     return batch;

@@ -8,9 +8,6 @@
 #include "base/offload.h"
 #include "format/lz4_record.h"
 #include "log/batch.h"
-#include "log/peer_messages.h"
-
-#include "base/trial.h"
 
 namespace varve {
 namespace {
@@ -22,7 +19,8 @@ constexpr Duration kRetryPause = 5ms;
 constexpr size_t kMaxCalls = 128;
 
 // A smaller batch goes at once: its time is in round trips, not in bytes.
-
+constexpr size_t kWorthCompressing = 16 * kKiB;
+constexpr size_t kWorthAnotherThread = 128 * kKiB;
 
 // After this long without an answer, it looks whether the leader has moved.
 constexpr Duration kSuspicious = 200ms;
@@ -47,8 +45,6 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
 WriteId Attachment::append(Record record) {
   record.volume = volume_;
   record.write = last_appended() + 1;
-  trace(0, record.write.value);
-  if (owed_ > 0) --owed_;
   unsaved_bytes_ += record.footprint();
   unsaved_.push_back(std::move(record));
   appended_.notify();
@@ -86,7 +82,6 @@ Task<> Attachment::run() {
 // Sends records until a call fails, which it throws, or another node leads, which it returns.
 Task<Location> Attachment::stream_to(Location at) {
   const Promise<Location> ended;
-  copies_ = at.copies;
   Promise<> last_sent;
   last_sent.set();
   const auto call = [&](std::vector<Record> batch) {
@@ -103,24 +98,14 @@ Task<Location> Attachment::stream_to(Location at) {
   });
   calls.spawn([&]() -> Task<> {
     WriteId sent;
-    Instant next_call;
     while (!ended.settled()) {
       sent = std::max(sent, progress_.saved);
-      if (sent == progress_.saved + unsaved_.size() || calls_ >= kMaxCalls ||
- (calls_ >= size_t(TRIAL(CALLS, 128)) && footprint_of(batch_from(unsaved_, sent - progress_.saved)) < 128 * kKiB)) {
+      if (sent == progress_.saved + unsaved_.size() || calls_ >= kMaxCalls) {
         co_await appended_.wait();
         continue;
       }
-      if (TRIAL(LINGER, 0) > 0 && calls_ > 0 && now() < next_call) co_await sleep_until(next_call);
-      sent = std::max(sent, progress_.saved);
-      if (sent == progress_.saved + unsaved_.size()) continue;
       std::vector<Record> batch = batch_from(unsaved_, sent - progress_.saved);
-      if (owed_ > 0 && now() < owed_until_ && footprint_of(batch) < size_t(TRIAL(GMAX, 192)) * kKiB) {
-        co_await appended_.wait_for(owed_until_ - now());
-        continue;
-      }
       sent = batch.back().write;
-      if (footprint_of(batch) < 96 * kKiB) next_call = now() + TRIAL(LINGER, 0) * 1us;
       calls.spawn(call(std::move(batch)));
     }
   });
@@ -140,24 +125,20 @@ Task<Location> Attachment::watch_for_successor(Location at) {
 }
 
 Task<> Attachment::send(Address leader, std::vector<Record> batch, Turn turn, Promise<Location> ended) {
-  const bool in_haste = haste_.call_begins(calls_ == 0 && batch.size() == 1) && TRIAL(HASTE, 2);
-  if (in_haste && TRIAL(HASTE, 2) == 2) make_haste();
+  const bool in_haste = haste_.call_begins(calls_ == 0 && batch.size() == 1);
+  if (in_haste) make_haste();
   if (calls_++ == 0) quiet_since_ = now();
   const Defer finish([this] {
-    calls_--; appended_.notify();
+    if (calls_-- == kMaxCalls) appended_.notify();
   });
-  if (footprint_of(batch) >= size_t(TRIAL(LZ, 96)) * kKiB) {
-    co_await offload(Pool::kBlocking, [&] { std::ranges::for_each(batch, compress_payload); });
-  } else if (footprint_of(batch) >= TRIAL(LZINLINE, 999) * kKiB) {
-    std::ranges::for_each(batch, compress_payload);
+  const auto compress = [&] { std::ranges::for_each(batch, compress_payload); };
+  if (const size_t bytes = footprint_of(batch); bytes >= kWorthAnotherThread) {
+    co_await offload(Pool::kBlocking, compress);
+  } else if (bytes >= kWorthCompressing) {
+    compress();
   }
   co_await turn.earlier_sent.get();
   turn.sent.set();
-  trace_all(1, batch);
-  for (const Address& copy : copies_) {
-    if (!TRIAL(BOTH, 0) || copy == leader || batch.empty()) continue;
-    tasks_.spawn(deliver(cluster_.rpc().call(copy, StashRequest{group_.id, batch}, kWriteTimeout, Lane::kWrites), {}));
-  }
   try {
     WriteRequest request{group_.id, volume_, session_, progress_.saved, std::move(batch), began_, in_haste};
     accept(co_await cluster_.rpc().call(std::move(leader), std::move(request), kWriteTimeout, Lane::kWrites));
@@ -175,11 +156,7 @@ void Attachment::accept(const WriteReply& reply) {
   if (reply.saved - progress_.saved > unsaved_.size()) {
     throw Error(ErrorCode::kFenced, "the log holds writes of this session that it never made");
   }
-  if (now() > owed_until_) owed_ = 0;
-  if (reply.saved > progress_.saved) owed_until_ = now() + TRIAL(GATHER, 0) * 1us;
-  owed_ += reply.saved - progress_.saved;
   for (; !unsaved_.empty() && unsaved_.front().write <= reply.saved; unsaved_.pop_front()) {
-    trace(7, unsaved_.front().write.value);
     unsaved_bytes_ -= unsaved_.front().footprint();
   }
   progress_ = reply;

@@ -56,9 +56,6 @@ class Attachment {
   std::deque<Record> unsaved_;
   size_t unsaved_bytes_ = 0;
   Position began_;
-  size_t owed_ = 0;
-  Instant owed_until_;
-  std::vector<Address> copies_;
   size_t calls_ = 0;
   HasteMeter haste_;
   Instant quiet_since_;  // The last answer, or the first call after it.

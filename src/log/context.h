@@ -5,8 +5,6 @@
 #include "log/copies.h"
 #include "log/peers.h"
 
-#include "base/trial.h"
-
 namespace varve {
 
 struct LogContext {
@@ -18,14 +16,10 @@ struct LogContext {
   Copies copies{journal};
   Peers peers{directory, rpc};
   ClusterClock clock{self, directory, rpc};
-  size_t fresh_bytes = 0;  // Of all the leaders' FreshRecords.
 
   // Sends a request of peer_messages.h to a node, which may be this one.
   template <class Request>
   Task<typename Request::Reply> ask(NodeName node, Request request, Duration timeout, Lane lane) {
-    if constexpr (std::is_same_v<Request, AppendRequest>) {
-      if (node == self) request.rate = -1 + TRIAL(X, 0);
-    }
     if (node == self) co_return co_await copies.handle(std::move(request));
     co_return co_await rpc.call(directory.address_of(node), std::move(request), timeout, lane);
   }

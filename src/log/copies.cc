@@ -3,8 +3,6 @@
 #include "base/defer.h"
 #include "log/haste.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
@@ -44,23 +42,7 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   co_return OpenReply{journal_.identity(request.stream), life_};
 }
 
-Task<Done> Copies::handle(StashRequest request) {
-  for (Record& record : request.records)
-    stash_[{request.group, record.volume, record.write}] = std::move(record.payload);
-  stashed_.notify();
-  co_return Done{};
-}
-
 Task<AppendReply> Copies::handle(AppendRequest request) {
-  if (TRIAL(BOTH, 0)) {
-    const auto turn = co_await joining_.try_emplace(request.stream.group, 1).first->second.acquire();
-    for (Record& record : request.records) {
-      if (record.kind != RecordKind::kWrite || !record.payload.empty()) continue;
-      const std::tuple key{request.stream.group, record.volume, record.write};
-      while (!stash_.contains(key)) co_await stashed_.wait();
-      record.payload = std::move(stash_.extract(key).mapped());
-    }
-  }
   const auto found = live_.find(request.stream);
   if (found == live_.end()) throw Error(ErrorCode::kNotFound, "this node is no longer in the epoch");
   const std::shared_ptr<Live> live = found->second;
@@ -73,12 +55,7 @@ Task<AppendReply> Copies::handle(AppendRequest request) {
   if (request.records.empty()) co_return AppendReply{pressure()};
 
   if (request.in_haste) make_haste();
-  const bool own = request.rate < 0;
-  if (!own) trace_all(3 + TRIAL(X, 0), request.records);
-  std::vector<uint64_t> ids;
-  for (auto& r : request.records) if (r.volume.value) ids.push_back(r.write.value);
-  const Defer traced([&] { for (auto id : ids) trace(own ? 5 : 4, id); });
-  live->rate = std::max(0.0, request.rate);
+  live->rate = request.rate;
   live->heard = now();
   const Position last = request.records.back().position;
   std::erase_if(request.records, [&](const Record& record) { return record.position <= live->queued; });

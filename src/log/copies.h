@@ -14,7 +14,6 @@ class Copies {
 
   Task<OpenReply> handle(OpenRequest request);
   Task<AppendReply> handle(AppendRequest request);
-  Task<Done> handle(StashRequest request);
   Task<SealReply> handle(SealRequest request);
   Task<std::vector<Record>> handle(FetchRequest request);
   Task<uint64_t> handle(StoreRequest request);
@@ -60,9 +59,6 @@ class Copies {
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 
-  std::map<std::tuple<GroupId, VolumeId, WriteId>, Bytes> stash_;
-  Signal stashed_;
-  std::map<GroupId, Semaphore> joining_;
   Journal& journal_;
   Intake intake_;
   uint64_t life_ = runtime().random();

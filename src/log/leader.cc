@@ -1,7 +1,6 @@
 #include "log/leader.h"
 
 #include "base/offload.h"
-#include "base/trial.h"
 #include "format/lz4_record.h"
 #include "log/read_span.h"
 
@@ -29,16 +28,12 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
-  fresh_.clear();
   read_ahead_.clear();
   since_snapshot_ = 0;
   epoch_began_ = now();
   replicator_ = std::make_unique<Replicator>(context_, StreamId{group_.id, placement_.open.epoch},
                                              head_.position, next.lives, [this](const Record& record) {
                                                committed_.apply(record);
-                                               fresh_.offer(record);
-                                               if (record.volume.value)
-                                                 trace(6 + TRIAL(X, 0), record.write.value);
                                                progress_.notify();
                                              });
   progress_.notify();
@@ -54,7 +49,6 @@ void Leader::depose() {
   deposed_ = true;
   replicator_.reset();
   write_limit_ = {};
-  fresh_.clear();
   read_ahead_.clear();
   tasks_.cancel();
   progress_.notify();
@@ -148,9 +142,7 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
   if (read_ahead_.empty() || read_ahead_.front().position != from) {
-    std::vector<Record> stored = fresh_.peek(from, max_bytes);
-    if (stored.empty()) stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
-    if (!stored.empty()) fresh_.forget(from, stored.back().position);
+    std::vector<Record> stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
     read_ahead_.assign(std::make_move_iterator(stored.begin()), std::make_move_iterator(stored.end()));
   }
   std::erase_if(read_ahead_, [&](const Record& record) { return record.position > span->last; });
@@ -242,7 +234,6 @@ Task<> Leader::release(GroupState shipped) {
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
   if (deposed_) co_return;
-  fresh_.forget({}, released_.position);
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }
 

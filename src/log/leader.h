@@ -3,7 +3,6 @@
 
 #include "base/rate_meter.h"
 #include "log/epoch_change.h"
-#include "log/fresh_records.h"
 #include "log/group_log.h"
 #include "log/replicator.h"
 
@@ -32,7 +31,7 @@ class Leader : public GroupLog {
   Position append(Record record);
   Task<> wait_until_committed(Position position);
 
-  // For the records that are appended next: see haste.h.
+  // The records that are appended next are in haste: see haste.h.
   void hasten();
 
   Task<> note_served(Timestamp time) override;
@@ -74,7 +73,6 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
-  FreshRecords fresh_{context_.fresh_bytes};
   std::deque<Record> read_ahead_;  // Read from a journal, and not yet expanded.
   Timestamp served_until_;
   Semaphore serving_turn_{1};

@@ -102,9 +102,6 @@ class RunningLogService : public LogService {
   void serve_peers(RpcServer& server) {
     serve_copies<OpenRequest, AppendRequest, SealRequest, FetchRequest, StoreRequest, HoldsRequest,
                  TrimRequest>(server);
-    server.handle<StashRequest>({Role::kHost}, [this](const Identity&, StashRequest request) {
-      return context_.copies.handle(std::move(request));
-    });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });

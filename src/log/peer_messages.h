@@ -35,16 +35,8 @@ struct AppendRequest {
   StreamId stream;
   Position committed;
   std::vector<Record> records;
-  double rate = 0;  // The log's, in bytes a second. A moved log then counts on its new nodes at once.
+  double rate = 0;        // The log's, in bytes a second. A moved log then counts on its new nodes at once.
   bool in_haste = false;  // See haste.h.
-};
-
-// Payloads that a splitter sends straight to a follower. The leader then sends only their order.
-struct StashRequest {
-  static constexpr std::string_view kMethod = "copy.stash";
-  using Reply = Done;
-  GroupId group;
-  std::vector<Record> records;
 };
 
 // The end of a log as one copy knows it.

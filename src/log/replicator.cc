@@ -2,8 +2,6 @@
 
 #include "log/batch.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
@@ -75,13 +73,10 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   const Position last = batch.empty() ? link.synced : batch.back().position;
   const uint64_t round = link.round;
   link.told_committed = committed_;
-  for (Record& record : batch) {
-    if (TRIAL(BOTH, 0) && link.node != context_.self && record.kind == RecordKind::kWrite) record.payload = {};
-  }
   try {
-    const AppendReply reply =
-        co_await context_.ask(link.node, AppendRequest{stream_, committed_, std::move(batch), rate_, now() < hasty_until_},
-                              kAppendTimeout, Lane::kWrites);
+    const AppendReply reply = co_await context_.ask(
+        link.node, AppendRequest{stream_, committed_, std::move(batch), rate_, now() < hasty_until_},
+        kAppendTimeout, Lane::kWrites);
     context_.peers.note_pressure(link.node, reply.pressure);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();

@@ -4,8 +4,6 @@
 
 #include "base/names.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
@@ -200,7 +198,6 @@ Task<> VolumeDesk::record_lost_writes(VolumeId volume) {
 
 Task<WriteReply> VolumeDesk::handle(Identity caller, WriteRequest request) {
   const VolumeId volume = request.volume;
-  trace_all(2 + 0 * TRIAL(X, 0), request.records);
   if (request.in_haste) leader_->hasten();
   std::optional<Error> verdict;
   try {

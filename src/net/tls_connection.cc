@@ -3,22 +3,19 @@
 #include <netinet/tcp.h>
 
 #include <deque>
-#include <numeric>
 
 #include "base/event_loop.h"
 #include "base/offload.h"
 #include "base/scope.h"
 #include "net/tls_session.h"
 
-#include "base/trial.h"
-
 namespace varve {
 namespace {
 
 using Need = TlsSession::Need;
 
-// From this size on, encrypting and copying take longer than a hop to another thread and back.
-
+// Below this size, two wake-ups and moving the bytes to another core cost more than they spare the loop.
+constexpr size_t kOffLoopSize = 768 * kKiB;
 
 // What is sent in one go. The other direction waits that long.
 constexpr size_t kPortionSize = 512 * kKiB;
@@ -74,14 +71,6 @@ class TlsConnection : public Connection {
     const auto prefix = static_cast<uint32_t>(size);
     queue(Bytes::copy_of({reinterpret_cast<const uint8_t*>(&prefix), sizeof prefix}));
     for (Bytes& piece : message) queue(std::move(piece));
-    if (unsent_bytes_ >= size_t(TRIAL(EAGER, 99999)) * kKiB && unsent_bytes_ < 768 * kKiB && !sending_ && !lent_) {
-      try {
-        if (session_.write(unsent_) == Need::kNothing) unsent_bytes_ = 0;
-        else unsent_bytes_ = std::accumulate(unsent_.begin(), unsent_.end(), size_t{0}, [](size_t n, const Bytes& b) { return n + b.size(); });
-      } catch (const Error& error) {
-        note_failure(error.code(), error.what());
-      }
-    }
   }
 
   // What has arrived stays in members, so a cancelled call loses nothing.
@@ -110,7 +99,7 @@ class TlsConnection : public Connection {
       if (failure_) std::rethrow_exception(failure_);
       Need need{};
       try {
-        need = size < size_t(TRIAL(TLSOFF, 96)) * kKiB ? call() : co_await lend(call);
+        need = size < kOffLoopSize ? call() : co_await lend(call);
       } catch (const Error& error) {
         fail(error.code(), error.what());
       }
@@ -150,16 +139,10 @@ class TlsConnection : public Connection {
     try {
       while (true) {
         size_t size = 0;
-        if (const long cc = TRIAL(CC, 0); std::exchange(cc_, cc) != cc) {
-          const std::string_view name = std::array{"bbr", "cubic", "reno"}[cc];
-          setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
-        }
         for (; !unsent_.empty() && size < kPortionSize; unsent_.pop_front()) {
           size += portion.emplace_back(std::move(unsent_.front())).size();
         }
-        sending_ = true;
         co_await finish(size, [&] { return session_.write(portion); });
-        sending_ = false;
         unsent_bytes_ -= size;
         sender_idle_ = unsent_.empty();
         sender_wake_ = {};
@@ -192,8 +175,6 @@ class TlsConnection : public Connection {
   Peer peer_;
   std::exception_ptr failure_;
 
-  bool sending_ = false;
-  long cc_ = 0;
   uint32_t size_ = 0;
   TlsSession::Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};
   std::optional<Buffer> message_;

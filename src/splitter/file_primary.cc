@@ -12,8 +12,6 @@
 #include "base/offload.h"
 #include "splitter/write_back.h"
 
-#include "base/trial.h"
-
 namespace varve::splitter {
 namespace {
 
@@ -22,6 +20,7 @@ constexpr uint64_t kPage = 4 * kKiB;
 // A hop to a thread and back costs more than a small copy to or from the page cache. So small calls run on
 // the loop, and writes leave it for a while as soon as one is held up there.
 constexpr size_t kMaxReadOnLoop = kMiB;
+constexpr size_t kMaxWriteOnLoop = 192 * kKiB;
 constexpr Duration kHeldUp = 1ms;
 constexpr Duration kTimeOffLoop = 1s;
 
@@ -148,7 +147,7 @@ class FilePrimary : public Primary {
     size_t bytes = 0;
     return std::ranges::all_of(edits, [&](const Edit& edit) {
       bytes += edit.record.length;
-      return edit.record.kind == RecordKind::kWrite && bytes <= size_t(TRIAL(PRIM, 64)) * kKiB &&
+      return edit.record.kind == RecordKind::kWrite && bytes <= kMaxWriteOnLoop &&
              (edit.record.offset | edit.record.length) % kPage == 0;
     });
   }

@@ -4,8 +4,6 @@
 
 #include "base/defer.h"
 
-#include "base/trial.h"
-
 namespace varve::splitter {
 namespace {
 
@@ -127,7 +125,7 @@ Task<> WritePath::keep_applying() {
     if (!aim_ && log_ != nullptr)
       aim_ = {{log_->progress().position, log_->progress().saved}, ended_ + ready};
     size_t count = 0;
-    for (size_t bytes = 0; count < ready && bytes < size_t(TRIAL(APPLY, kMaxBatchBytes / 1024)) * 1024; ++count)
+    for (size_t bytes = 0; count < ready && bytes < kMaxBatchBytes; ++count)
       bytes += queue_[count].edit.record.footprint();
     if (count > 0) co_await apply_first(count);
     if (aim_ && ended_ >= aim_->after) {
@@ -135,7 +133,6 @@ Task<> WritePath::keep_applying() {
       aim_.reset();
     }
     if (count == 0) co_await ready_.wait();
-    else if (TRIAL(APPLY, 0) && count < ready) for (int i = 0; i < 3; ++i) co_await yield();
   }
 }
 
@@ -163,7 +160,6 @@ Task<> WritePath::apply_first(size_t count) {
   }
   for (; count > 0; --count, ++ended_) {
     error ? queue_.front().done.fail(error) : queue_.front().done.set();
-    trace(8 + TRIAL(X, 0), queue_.front().write.value);
     queue_.pop_front();
   }
   advanced_.notify();

@@ -112,7 +112,12 @@ Task<> TestHost::attach(std::string volume) {
 }
 
 WriteId TestHost::send(size_t size) {
+  // It does not compress, so it takes its whole size in a journal.
   std::vector<uint8_t> content(size);
+  for (size_t at = 0; at + sizeof(uint64_t) <= size; at += sizeof(uint64_t)) {
+    const uint64_t noise = checksum({}, at);
+    std::memcpy(content.data() + at, &noise, sizeof noise);
+  }
   std::memcpy(content.data(), &++sent, sizeof(sent));
   return attachment->append(make_write(0, Bytes(std::move(content))));
 }
