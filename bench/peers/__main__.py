@@ -13,15 +13,24 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from bench.common import MB, cpu_seconds, parser_for
 from bench.peers.ceph import ceph
 from bench.peers.fio import JOBS, run_job
-from bench.peers.subjects import VOLUME_SIZE, Setting, nbdkit, qemu, varve
+from bench.peers.subjects import VOLUME_SIZE, Setting, disk, nbdkit, qemu, varve
 
-SUBJECTS: dict[str, Callable[[Setting], Any]] = {"varve": varve, "qemu": qemu, "ceph": ceph, "nbdkit": nbdkit}
+SUBJECTS: dict[str, Callable[[Setting], Any]] = {
+    "varve": varve,
+    "qemu": qemu,
+    "ceph": ceph,
+    "nbdkit": nbdkit,
+    "disk": disk,
+    "varve-splitter-each": partial(varve, splitter_each=True),  # as QEMU and nbdkit have a process each
+    "varve-one-group": partial(varve, one_group=True),
+}
 Row = tuple[float, float, float, float]
 
 
@@ -51,7 +60,7 @@ def span(values: tuple[float, ...]) -> str:
 
 def main() -> None:
     parser = parser_for(__doc__)
-    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
+    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=["varve", "qemu", "ceph", "nbdkit"])
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")

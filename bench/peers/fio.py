@@ -24,7 +24,7 @@ JOBS = {
 
 # Every write is new data, of which half compresses away.
 COMMON = (
-    "ioengine=nbd group_reporting=1 norandommap=1 randrepeat=0 refill_buffers=1 lat_percentiles=1 "
+    "group_reporting=1 norandommap=1 randrepeat=0 refill_buffers=1 lat_percentiles=1 "
     "buffer_compress_percentage=50 buffer_compress_chunk=4096 clat_percentiles=0"
 ).split()
 
@@ -35,6 +35,12 @@ class Outcome:
     mb_per_second: float
     p50_us: float
     p99_us: float
+
+
+def engine_for(uri: str) -> list[str]:
+    if uri.startswith("file:"):
+        return ["ioengine=io_uring", "direct=1", "sync=dsync", f"filename={uri.removeprefix('file:')}"]
+    return ["ioengine=nbd", f"uri={uri}"]
 
 
 def run_job(job: Job, uris: list[str], folder: Path, volume_size: int, seconds: float, most: int) -> Outcome:
@@ -49,10 +55,11 @@ def run_job(job: Job, uris: list[str], folder: Path, volume_size: int, seconds: 
         limit,
     ]
     for number, uri in enumerate(uris):
-        lines += [f"[v{number}]", f"uri={uri}"]
+        lines += [f"[v{number}]", *engine_for(uri)]
     (folder / "job.fio").write_text("\n".join(lines) + "\n")
     run("fio", "--output-format=json", f"--output={folder}/fio.out", folder / "job.fio")
     text = (folder / "fio.out").read_text()
     done = json.loads(text[text.index("{") :])["jobs"][0][job.direction]
     p50, p99 = (done["lat_ns"]["percentile"][f"{share}.000000"] / 1e3 for share in (50, 99))
-    return Outcome(done["io_bytes"], done["bw_bytes"] / 1e6, p50, p99)
+    copies = len(uris) // job.volumes
+    return Outcome(done["io_bytes"] // copies, done["bw_bytes"] / copies / 1e6, p50, p99)

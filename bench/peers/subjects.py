@@ -100,7 +100,7 @@ def qemu(setting: Setting) -> Served:
     return served
 
 
-def varve(setting: Setting) -> Served:
+def varve(setting: Setting, one_group: bool = False, splitter_each: bool = False) -> Served:
     """With its defaults, but the peers ship nothing, so journals and uplink are sized not to be the limit."""
     journal_size = max(4 * GiB, 2 * setting.most_written)
     lab = setting.stack.enter_context(
@@ -111,22 +111,33 @@ def varve(setting: Setting) -> Served:
             set=f"node.effort={setting.effort}",
         )
     )
-    groups = [f"g{number}" for number in range(setting.volumes)]
+    volumes = [f"g{0 if one_group else number}/v{number}" for number in range(setting.volumes)]
+    groups = sorted({volume.split("/")[0] for volume in volumes})
     for group in groups:
         lab.create_group(group)
-        prefill(lab.primary(f"{group}/v"), VOLUME_SIZE, setting.with_content)
-    host = lab.protect(*(f"{group}/v" for group in groups))
+    for volume in volumes:
+        prefill(lab.primary(volume), VOLUME_SIZE, setting.with_content)
+    hosts = [lab.protect(volume) for volume in volumes] if splitter_each else [lab.protect(*volumes)]
 
     def drain() -> None:
         for group in groups:
             lab.wait(group, "shipped")
 
     def verify() -> None:
-        for group in groups:
-            image = lab.restore(f"{group}@latest", from_store=True) / "v.img"
-            run("cmp", image, lab.primary(f"{group}/v"))
-            image.unlink()
+        restored = {group: lab.restore(f"{group}@latest", from_store=True) for group in groups}
+        for volume in volumes:
+            group, name = volume.split("/")
+            run("cmp", restored[group] / f"{name}.img", lab.primary(volume))
 
     drain()
-    pids = [host.pid, *(process["pid"] for process in lab.processes() if process["role"] != "store")]
-    return Served(host.uris(), pids, drain, verify)
+    servers = [process["pid"] for process in lab.processes() if process["role"] != "store"]
+    uris = [uri for host in hosts for uri in host.uris()]
+    return Served(uris, [*(host.pid for host in hosts), *servers], drain, verify)
+
+
+def disk(setting: Setting) -> Served:
+    """The ceiling: fio itself writes and syncs two files for each volume. Their bytes count as one copy."""
+    files = [setting.folder / f"copy{number}" for number in range(2 * setting.volumes)]
+    for file in files:
+        prefill(file, VOLUME_SIZE)
+    return Served([f"file:{file}" for file in files])
