@@ -70,8 +70,8 @@ Task<> merge_pages(Bucket bucket, const std::function<ObjectId()>& next_id, std:
     co_await parallel_for(run->count, 2 * kPagesInFlight, [&](size_t i) -> Task<> {
       PageRef& page = pages[run->first + i];
       auto spans = co_await read_unless_lost(bucket, page.id);
-      if (spans) parts[i] = *std::move(spans);
       if (!spans) page.spans = kSpansInPage;  // So that it is never chosen again.
+      if (spans) parts[i] = *std::move(spans);
     });
     if (std::ranges::any_of(parts, &std::vector<Span>::empty)) continue;
     std::vector<Span> spans;

@@ -108,6 +108,30 @@ TEST(Collection, APausedWriterCannotCommitItsSweptPacks) {
   });
 }
 
+TEST(Collection, ACollectorThatWakesAfterAnotherHasSweptRecordsNoDamage) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.fill("g", 1);
+    const auto links = site.network.attach({Role::kAdmin, "admin"});
+    RpcClient rpc(*links);
+    const auto follow = [&] { return rpc.call("n1:1", CollectRequest{.token = 1}, kPatience); };
+    store.faults().least = store.faults().most = 2s;
+    while ((co_await follow()).doing != "marking") {
+    }
+    co_await sleep_for(200ms);
+    site.machines.at("n1").process.pause();
+    store.faults() = {};
+    co_await site.fill("g", 2);
+    co_await sleep_for(3s);
+    EXPECT_GT((co_await site.collect()).deleted_bytes, kVolumeSize);
+    site.machines.at("n1").process.resume();
+    co_await sleep_for(10s);
+    EXPECT_EQ(co_await failure_of(follow()), ErrorCode::kDamaged) << "it should have missed the old pack";
+    EXPECT_TRUE((co_await site.admin.call_any(CollectorStatusRequest{}, kPatience)).damage.empty());
+    co_await expect_whole(site);
+  });
+}
+
 TEST(Collection, KeepsTheBasesOfDeltasAndLittleElse) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);
