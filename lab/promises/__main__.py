@@ -1,6 +1,7 @@
 """Records what clients send and get back while things fail, and checks it against each promise."""
 
 import argparse
+import math
 import os
 import random
 import shutil
@@ -14,16 +15,18 @@ from lab.harness.estate import Lab
 from lab.harness.points import SECOND
 from lab.harness.programs import MiB, run
 from lab.promises import nemesis
-from lab.promises.faults import KINDS, Victims
+from lab.promises.aftermath import Aftermath
+from lab.promises.faults import KINDS, OVERLOAD, Victims
 from lab.promises.verdict import Verdict
-from lab.promises.witness import Witness
+from lab.promises.witness import EDITED, Witness
 
 GROUPS: dict[str, dict[str, object]] = {
     "plain": {},
     "triple": {"copies": 3},
     "gappy": {"on_overload": "gap", "max_stall": "3s"},
+    EDITED: {"keep_all": "30s", "keep": "20s:1d"},
 }
-HOSTS = [("plain/a", "triple/a", "gappy/a"), ("plain/b", "gappy/b"), ("plain/c", "triple/b")]
+HOSTS = [("plain/a", "triple/a", "gappy/a"), ("plain/b", "gappy/b", f"{EDITED}/a"), ("plain/c", "triple/b")]
 IN_NAMESPACE = "VARVE_PROMISES_IN_NAMESPACE"
 
 
@@ -41,10 +44,13 @@ def run_here(args: argparse.Namespace) -> int:
     else:
         print("No partitions: they need the right to make a network namespace.", file=sys.stderr)
     kinds = [k for k in KINDS if (partitions or not k.partition) and (not args.only or k.name in args.only)]
+    if args.overload:
+        kinds, args.journal_size, args.slack = [*kinds, OVERLOAD], "64MiB", math.inf
 
     folder = Path(tempfile.mkdtemp(prefix="varve-promises-", dir=args.scratch))
     print(f"Seed {args.seed}. Files and logs stay in {folder} unless every promise holds.", file=sys.stderr)
-    with Lab(folder, nodes=4, journal_size=args.journal_size, store_quirks=0.01) as lab:
+    cache = f"node.cache_size={args.cache_size}"
+    with Lab(folder, nodes=4, journal_size=args.journal_size, store_quirks=0.01, set=cache) as lab:
         for group, policy in GROUPS.items():
             lab.create_group(group, **policy)
         hosts = [lab.protect(*volumes, size=4 * MiB) for volumes in HOSTS]
@@ -52,10 +58,13 @@ def run_here(args: argparse.Namespace) -> int:
         for group in GROUPS:
             lab.wait(group, "shipped")
         with Witness(lab, [uri for host in hosts for uri in host.uris()], args.rate, args.seed):
-            nemesis.strike(victims, kinds, args.faults or len(kinds))
+            time.sleep(args.calm)
+            nemesis.strike(victims, kinds, len(kinds) if args.faults is None else args.faults)
         verdict = Verdict(lab, clock_error=0, max_wait=1, slack=args.slack)
         verdict.judge(gap_groups=["gappy"])
         verdict.judge_primaries(folder / "primary")
+        if not verdict.broken:  # it changes the volumes and the store, which would spoil the evidence
+            Aftermath(victims, verdict).run()
         broken = conclude(verdict)
     if not broken:
         shutil.rmtree(folder)
@@ -93,6 +102,9 @@ def main() -> int:
     for command in (here, judging):
         command.add_argument("--slack", type=float, default=1, help="multiplies each limit on a write's wait")
     here.add_argument("--faults", type=int, help="how many (one of each kind)")
+    here.add_argument("--calm", type=float, default=10, help="seconds of load before the first fault (10)")
+    here.add_argument("--overload", action="store_true", help="fill small journals too; waits are not judged")
+    here.add_argument("--cache-size", default="16MiB", help="small, so that the disk cache is used (16MiB)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
     here.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     here.add_argument("--journal-size", default="1GiB", help="enough to ride out a store outage (1GiB)")

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from lab.harness.programs import run
@@ -18,9 +19,9 @@ def copy_over(source: Path, target: Path) -> None:
     run("cp", "-aT", "--sparse=always", source, target)
 
 
-def flip_bits(folder: Path, rng: random.Random, count: int = 20) -> None:
+def flip_bits(paths: Iterable[Path], rng: random.Random, count: int = 20) -> None:
     """In bytes that are not zero, so that they hit data and not preallocated space."""
-    files = [path for path in sorted(folder.rglob("*")) if path.is_file() and path.stat().st_size]
+    files = [path for path in sorted(paths) if path.is_file() and path.stat().st_size]
     for path in rng.choices(files, [path.stat().st_size for path in files], k=100 * count):
         with path.open("r+b") as file:
             file.seek(rng.randrange(path.stat().st_size))

@@ -16,6 +16,7 @@ class Fault:
     end: int  # when it was undone and hosts wrote again
     max_wait: float | None  # seconds that a write may wait; None if hosts must wait until it is undone
     targets: str = ""
+    copies_lost: int = 0  # of writes since its start: a group with no more copies than this may get a gap
 
 
 @dataclass(frozen=True)
@@ -32,13 +33,35 @@ class Restore:
     exit_code: int
     message: str
     images: str
+    served: bool = False  # read from `varve serve`
 
     @property
     def point(self) -> Point:
         return Point(self.group, self.name, self.earliest, self.latest)
 
 
-Event = TypeVar("Event", Fault, Restore, Point)
+@dataclass(frozen=True)
+class Edit:
+    sent: int
+    acknowledged: int
+    digest: int  # of the whole volume after it
+
+
+@dataclass(frozen=True)
+class Sighting:
+    group: str
+    time: int
+    epoch: int
+
+
+@dataclass(frozen=True)
+class Breach:
+    """One that was plain at once."""
+
+    what: str
+
+
+Event = TypeVar("Event", Fault, Restore, Point, Edit, Sighting, Breach)
 _appending = threading.Lock()
 
 

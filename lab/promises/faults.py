@@ -1,18 +1,20 @@
 """The faults. Each is a generator: it strikes, yields its victims while it lasts, and undoes itself.
 
-None destroys more than the copies cover, so no saved write may be lost and a `slow` group may have no gap.
+Only those with `copies_lost` destroy more than the copies cover. No other may cost a `slow` group a gap.
 """
 
 import random
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
+from lab.harness.programs import wait_until
 from lab.promises import disks
 from lab.promises.partition import Switch
 
@@ -144,19 +146,101 @@ class Kind:
     weight: int = 1
     costs_a_copy: bool = False  # so all must be shipped before the next fault
     partition: bool = False
+    copies_lost: int = 0
 
     def strike(self, victims: Victims) -> AbstractContextManager[str]:
         return contextmanager(self.script)(victims)
 
 
 def _flip(v: Victims) -> Iterator[str]:
-    return v.damaged(v.node(), lambda folder: disks.flip_bits(folder, v.rng))
+    return v.damaged(v.node(), lambda folder: disks.flip_bits(folder.rglob("*"), v.rng))
 
 
 def _link(v: Victims) -> Iterator[str]:
     first, second = v.lab.group(v.rng.choice(v.groups))["journal_nodes"][:2]
     return v.cut([first], [second])
 
+
+def _rot_caches(v: Victims) -> Iterator[str]:
+    for folder in map(v.lab.data_dir, v.nodes):
+        with suppress(FileNotFoundError):  # the node runs, and may just have removed it
+            disks.flip_bits((path for path in folder.rglob("*") if path.parent.name != "journal"), v.rng, 200)
+    yield " ".join(v.nodes)
+
+
+def _lose_catalogue(v: Victims) -> Iterator[str]:
+    """The store loses one of the two objects that hold a group's newest catalogue."""
+    series = sorted(v.lab.data_dir(v.store[0]).glob("objects/*/catalogues/*/"))
+    lost = max(v.rng.choice(series).glob("0*+object"))
+    lost.unlink(missing_ok=True)
+    yield f"{lost.parent.name}/{lost.name}"
+
+
+def _move(v: Victims) -> Iterator[str]:
+    group = v.rng.choice(v.groups)
+    nodes = v.rng.sample(v.nodes, v.lab.group(group)["policy"]["copies"])
+    v.lab.varve("group", "move", group, *nodes, expect=None)  # one may not be back from the last fault yet
+    yield f"{group} to {' '.join(nodes)}"
+
+
+def _drain(v: Victims) -> Iterator[str]:
+    node = v.node()
+    v.lab.varve("node", "drain", node)
+    yield node
+    v.lab.varve("node", "add", node)
+
+
+def _settle(v: Victims) -> None:
+    """From here on every write has all its copies, and what came before is out of a gap's reach."""
+    for group in v.groups:
+        wait_until(lambda: not v.lab.group(group)["degraded"], f"{group} to have all its copies", 120)
+    for group in v.groups:
+        v.lab.wait(group, "shipped")
+
+
+def _wipe_two(v: Victims) -> Iterator[str]:
+    _settle(v)
+    nodes = v.lab.group(v.rng.choice(v.groups))["journal_nodes"][:2]
+    v.kill(*nodes)
+    yield " ".join(nodes)
+    for node in nodes:
+        disks.wipe(v.lab.data_dir(node))
+    v.start(*nodes)
+
+
+def _forget(v: Victims, *, dying: list[str], unseen_by: list[str]) -> Iterator[str]:
+    """Every node's disk forgets its last moments. `dying` die too, and `unseen_by` were down already."""
+    _settle(v)
+    folders = [v.lab.data_dir(node) for node in v.nodes]
+    v.kill(*unseen_by)
+    v.lab.pause(*v.nodes)
+    for folder in folders:
+        disks.copy_over(folder, v.lab.dir / f"synced-{folder.name}")
+    v.lab.resume(*v.nodes)
+    time.sleep(v.rng.uniform(0, 2))
+    v.kill(*v.nodes, *dying)
+    for folder in folders:
+        shutil.rmtree(folder)
+        (v.lab.dir / f"synced-{folder.name}").rename(folder)
+    yield " ".join([*unseen_by, *v.nodes, *dying])
+    v.start(*unseen_by, *v.nodes, *dying)
+
+
+def _fill_journals(v: Victims) -> Iterator[str]:
+    v.lab.set_store(errors=1)
+    wait_until(
+        lambda: any(v.lab.group(group)["state"] == "slowed" for group in v.groups), "full journals", 300
+    )
+    time.sleep(v.rng.uniform(0, 10))
+    victim = v.rng.choice([v.node(), v.host()])
+    v.kill(victim)
+    yield f"store, then {victim}"
+    v.lab.set_store(errors=0.01)
+    v.start(victim)
+
+
+ALL_COPIES = 5
+OVERLOAD = Kind("fill journals", _fill_journals, UNTIL_UNDONE, weight=20)  # takes small journals
 
 KINDS = [
     Kind("kill node", lambda v: v.down(v.node()), AFTER_CRASH, weight=4),
@@ -193,4 +277,17 @@ KINDS = [
     Kind("crash host", lambda v: v.host_crash(v.host()), UNTIL_UNDONE, weight=2),
     Kind("kill cluster", lambda v: v.down(*v.etcd, *v.nodes), UNTIL_UNDONE),
     Kind("kill everything", lambda v: v.down(*v.everything), UNTIL_UNDONE),
+    Kind("rot caches", _rot_caches, UNDISTURBED),
+    Kind("lose catalogue", _lose_catalogue, UNDISTURBED),
+    Kind("move group", _move, AFTER_CRASH),
+    Kind("drain node", _drain, AFTER_CRASH),
+    Kind("wipe two nodes", _wipe_two, UNTIL_UNDONE, costs_a_copy=True, copies_lost=2),
+    *(
+        Kind(name, script, UNTIL_UNDONE, costs_a_copy=True, copies_lost=ALL_COPIES)
+        for name, script in {
+            "forget": lambda v: _forget(v, dying=[], unseen_by=[]),
+            "forget with hosts": lambda v: _forget(v, dying=[*v.hosts], unseen_by=[]),
+            "forget without etcd": lambda v: _forget(v, dying=[*v.hosts], unseen_by=v.etcd),
+        }.items()
+    ),
 ]

@@ -15,10 +15,11 @@ import numpy as np
 from lab.harness.cluster import Cluster
 from lab.harness.load import ACKNOWLEDGED, REFUSED, read_record
 from lab.harness.points import SECOND, Point, format_time, parse_time, violations
-from lab.promises.events import Fault, Restore, recall
-from lab.promises.witness import attempt_restore
+from lab.promises.editor import wrong_state
+from lab.promises.events import Breach, Edit, Fault, Restore, Sighting, recall
+from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_restore
+from lab.promises.witness import EDITED
 
-UNREACHABLE, IN_GAP = 3, 4
 FOREVER = 2**63 - 1
 
 
@@ -32,9 +33,13 @@ class Verdict:
         with self.record.open("rb") as file:
             self.groups = sorted({v["name"].split("/")[0] for v in json.loads(file.readline())["volumes"]})
         self.writes = read_record(self.record)
+        self.edits = recall(cluster.dir, Edit)
+        self.groups += [EDITED] if self.edits else []
+        self.policies = {group: cluster.group(group)["policy"] for group in self.groups}
         self.gaps: dict[str, list[tuple[int, int]]] = {}
         self.digests: dict[str, str] = {}
-        self.broken: list[str] = []
+        self.broken = [breach.what for breach in recall(cluster.dir, Breach)]
+        self.exact: set[Point] = set()
         self.outcomes: list[str] = []
         self.longest_waits: dict[str, float] = defaultdict(float)
 
@@ -48,14 +53,17 @@ class Verdict:
             ]
             self.judge_gaps(group, allowed=group in gap_groups)
         self.judge_waits()
+        self.judge_stalls(gap_groups)
+        self.judge_calm()
         during = recall(self.cluster.dir, Restore)
         points = [restore.point for restore in during if restore.name != "latest"]
-        points += [*recall(self.cluster.dir, Point), *self.points_across_the_run()]
+        points += [*recall(self.cluster.dir, Point), *self.points_across_the_run(), *self.thinned_points()]
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(lambda restore: self.judge_restore(restore, healthy=False), during))
-            list(pool.map(self.restore_and_judge, points, (index % 2 == 0 for index in range(len(points)))))
-        if (result := self.cluster.varve("check", "--read-data", expect=None, timeout=3600)).returncode:
-            self.broken.append(f"varve check: {result.stdout}{result.stderr}")
+            list(pool.map(self.restore_and_judge, points, range(len(points))))
+        for command in (("check", "--read-data"), *(("verify", group) for group in self.groups)):
+            if (result := self.cluster.varve(*command, expect=None, timeout=3600)).returncode:
+                self.broken.append(f"varve {' '.join(command)}: {result.stdout}{result.stderr}")
 
     def points_across_the_run(self) -> list[Point]:
         """Close enough together that few writes are overwritten unseen; more where faults struck."""
@@ -69,12 +77,49 @@ class Verdict:
             )
         return [point for point in points if first <= point.earliest <= times[-1]]
 
-    def restore_and_judge(self, point: Point, from_store: bool) -> None:
-        if (
-            from_store and point.latest > self.writes["sent"].max()
-        ):  # the store need not know of idle time yet
-            from_store = False
-        self.judge_restore(attempt_restore(self.cluster, point, from_store), healthy=True)
+    def thinned_points(self) -> list[Point]:
+        """Those that each group's tiers keep."""
+        first, last = int(self.writes["sent"].min()), int(self.writes["sent"].max())
+        return [
+            Point.at(group, at)
+            for group in self.groups
+            for period in self.periods(group)
+            for at in range(first - first % period + period, last, period)
+        ]
+
+    def periods(self, group: str) -> list[int]:
+        """Every tier is taken to outlast the run."""
+        return [int(tier["every_seconds"] * SECOND) for tier in self.policies[group]["keep"]]
+
+    def is_pinned(self, point: Point) -> bool:
+        periods = self.periods(point.group)
+        return point.name.startswith(("pin-", "latest")) or any(
+            point.earliest % each == 0 for each in periods
+        )
+
+    def lasts(self, point: Point) -> bool:
+        return self.is_pinned(point) or self.policies[point.group]["keep_all_seconds"] > 24 * 3600
+
+    def may_have_expired(self, restore: Restore) -> bool:
+        kept_since = restore.answered - self.policies[restore.group]["keep_all_seconds"] * SECOND
+        # What was lost cannot be kept, and the record of its gap expires too.
+        is_kept = self.is_pinned(restore.point) and not self.losses(restore)
+        return not is_kept and restore.earliest - self.clock_error < kept_since
+
+    def losses(self, restore: Restore) -> list[Fault]:
+        """The faults around its point that destroyed all of its group's copies."""
+        copies = self.policies[restore.group]["copies"]
+        return [f for f in self.faults_between(restore.earliest, restore.latest) if f.copies_lost >= copies]
+
+    def restore_and_judge(self, point: Point, turn: int) -> None:
+        # The store need not know of idle time yet.
+        from_store = turn % 2 == 0 and bool(point.latest <= self.last_write(point.group))
+        self.judge_restore(
+            attempt_restore(self.cluster, point, from_store, served=turn % 5 == 0), healthy=True
+        )
+
+    def last_write(self, group: str) -> int:
+        return self.edits[-1].sent if group == EDITED else int(self.writes["sent"].max())
 
     def judge_restore(self, restore: Restore, healthy: bool) -> None:
         images = self.cluster.dir / restore.images
@@ -82,10 +127,12 @@ class Verdict:
             self.wrong_refusal(restore, healthy) if restore.exit_code else self.wrong_images(restore, images)
         )
         way = "from the store alone" if restore.from_store else "through the cluster"
+        way += ", served" if restore.served else ""
         if problem:
             self.broken.append(f"{restore.point} {way}, asked at {format_time(restore.asked)}: {problem}")
         elif healthy:
             shutil.rmtree(images, ignore_errors=True)
+            self.exact.update([] if restore.exit_code else [restore.point])
         outcome = (
             "WRONG"
             if problem
@@ -93,12 +140,14 @@ class Verdict:
             if restore.exit_code
             else "exact"
         )
-        self.outcomes.append(f"{'after' if healthy else 'during'} the faults, {way}: {outcome}")
+        self.outcomes.append(f"restores {'after' if healthy else 'during'} the faults, {way}: {outcome}")
 
     def wrong_refusal(self, restore: Restore, healthy: bool) -> str:
         if list((self.cluster.dir / restore.images).glob("*.img")):
             return f"exit {restore.exit_code} left images"
         if restore.exit_code == IN_GAP and self.gaps_touching(restore.point):
+            return ""
+        if restore.exit_code == NOT_RETAINED and self.may_have_expired(restore):
             return ""
         # While a host is away, nobody knows yet whether it has a gap to report.
         disturbed = not self.faults or self.faults_between(restore.earliest, restore.answered)
@@ -112,18 +161,26 @@ class Verdict:
         if (
             any(start < point.earliest and point.latest < end for start, end in gaps)
             and point.name != "latest"
+            and not any(restore.asked < loss.end for loss in self.losses(restore))  # it was not lost yet
         ):
             return "it was restored, though it lies inside a gap"
         if gaps and point.name == "latest" and restore.from_store:  # the newest point outside the gap
             point = replace(point, earliest=min(point.earliest, gaps[0][0]))
-        if found := violations(point, images, [self.record], clock_error=self.clock_error):
-            return f"{restore.images}: {found[0]}"
+        if found := self.violation(point, images):
+            return f"{restore.images}: {found}"
         digest = hashlib.sha256(
             b"".join(image.read_bytes() for image in sorted(images.iterdir()))
         ).hexdigest()
         if point.name != "latest" and self.digests.setdefault(str(point), digest) != digest:
             return "it gave other bytes than before"
         return ""
+
+    def violation(self, point: Point, images: Path) -> str:
+        if point.group == EDITED:
+            (image,) = images.iterdir()
+            return wrong_state(point, image, self.edits, self.clock_error)
+        found = violations(point, images, [self.record], clock_error=self.clock_error)
+        return str(found[0]) if found else ""
 
     def judge_primaries(self, folder: Path) -> None:
         """`folder` holds G/VOL.img. Unanswered writes must have fared the same there as in history."""
@@ -133,7 +190,10 @@ class Verdict:
                     self.broken.append(f"the primary of {group}/{image.stem} differs from {image}")
 
     def judge_gaps(self, group: str, allowed: bool) -> None:
+        losses = [fault for fault in self.faults if fault.copies_lost >= self.policies[group]["copies"]]
         for start, end in self.gaps[group]:
+            if any(loss.start - SECOND <= start <= loss.end for loss in losses):
+                continue
             stalled = any(fault.max_wait is None for fault in self.faults_between(start, end))
             if not allowed or (self.faults and not stalled and self.slack == 1):
                 self.broken.append(f"{group} has a gap from {format_time(start)} with no cause")
@@ -158,6 +218,32 @@ class Verdict:
                     f"a write sent at {when} waited {longest:.2f} s: {fault.kind} {fault.targets}"
                 )
 
+    def judge_stalls(self, gap_groups: list[str]) -> None:
+        """A `gap` group's writes go on after `--max-stall`, unless their own splitter is paused."""
+        for group in gap_groups:
+            writes = read_record(self.record, f"{group}/")
+            limit = (self.policies[group]["max_stall_seconds"] + 1) * self.slack
+            late = (writes["outcome"] == ACKNOWLEDGED) & (writes["ended"] - writes["sent"] > limit * SECOND)
+            for sent, ended in writes[late][["sent", "ended"]].tolist():
+                if not any(fault.kind == "pause splitter" for fault in self.faults_between(sent, ended)):
+                    waited = (ended - sent) / SECOND
+                    self.broken.append(
+                        f"{group} stalled a write sent at {format_time(sent)} for {waited:.2f} s"
+                    )
+                    break
+
+    def judge_calm(self) -> None:
+        """Until the first fault a group keeps its epoch, unless a node says that it moved it for balance."""
+        if not self.faults and not (self.cluster.dir / "lab").exists() or self.slack != 1:
+            return
+        calm_until = min((fault.start for fault in self.faults), default=FOREVER)
+        logs = "".join(path.read_text() for path in self.cluster.dir.glob("lab/logs/node*.log"))
+        sightings = [seen for seen in recall(self.cluster.dir, Sighting) if seen.time < calm_until]
+        for group in self.groups:
+            epochs = [seen.epoch for seen in sightings if seen.group == group] or [0]
+            if max(epochs) - min(epochs) > logs.count(f"{group}: moving to"):
+                self.broken.append(f"{group} failed over in a healthy cluster: epochs {sorted(set(epochs))}")
+
     def faults_between(self, start: int, end: int) -> list[Fault]:
         return [fault for fault in self.faults if fault.start <= end and start <= fault.end]
 
@@ -178,7 +264,7 @@ class Verdict:
             )
         lines += [
             "",
-            *(f"{count:>6} restores {outcome}" for outcome, count in sorted(Counter(self.outcomes).items())),
+            *(f"{count:>6} {outcome}" for outcome, count in sorted(Counter(self.outcomes).items())),
         ]
         saved = np.count_nonzero(self.writes["outcome"] == ACKNOWLEDGED)
         gaps = sum(map(len, self.gaps.values()))

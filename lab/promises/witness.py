@@ -10,31 +10,18 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from subprocess import TimeoutExpired
 from urllib.parse import urlparse
 
 from lab.harness.cluster import Cluster
 from lab.harness.load import AWKWARD, Load
 from lab.harness.points import SECOND, Point
-from lab.promises.events import Restore, note
+from lab.promises.editor import Editor
+from lab.promises.events import Sighting, note
+from lab.promises.reading import attempt_restore
 
 # Mostly small, so that some are in flight whenever a fault strikes.
 SIZES = "256:40,1KiB:30,4KiB:8,64KiB:1"
-HUNG = -1
-
-
-def attempt_restore(cluster: Cluster, point: Point, from_store: bool) -> Restore:
-    images = cluster.fresh_path(f"images-{time.time_ns()}-")
-    asked = time.time_ns()
-    try:
-        result = cluster.try_restore(point, images, from_store)
-        code, message = result.returncode, result.stderr[-400:] if result.returncode else ""
-    except TimeoutExpired as error:
-        code, message = HUNG, str(error)
-    return Restore(
-        *(point.group, point.name, point.earliest, point.latest, from_store),
-        *(asked, time.time_ns(), code, message, images.name),
-    )
+EDITED = "edited"  # the group of the one volume that an `Editor` writes
 
 
 class Witness:
@@ -44,17 +31,21 @@ class Witness:
         self.cluster = cluster
         self.groups = sorted({urlparse(uri).path.split("/")[1] for uri in uris})
         self.rng = random.Random(seed)
+        edited = [uri for uri in uris if urlparse(uri).path.startswith(f"/{EDITED}/")]
+        self.editors = [Editor(cluster.dir, uri, seed) for uri in edited]
+        uris = [uri for uri in uris if uri not in edited]
         self.load = Load(
             cluster.dir / "load.record", uris, rate=rate, seed=seed, sizes=SIZES, fua=0.002, **AWKWARD
         )
         self.started = time.time_ns()
         self.bookmarks: list[Point] = []
         self.stopping = threading.Event()
-        self.pool = ThreadPoolExecutor(4)
+        self.pool = ThreadPoolExecutor(6)
 
     def __enter__(self) -> "Witness":
-        chores = {self.bookmark: 2, self.restore: 4, self.test_lag: 4, self.collect: 30}
+        chores = {self.bookmark: 2, self.restore: 3, self.serve: 4, self.test_lag: 3, self.collect: 30}
         self.chores = [self.pool.submit(self.repeat, chore, period) for chore, period in chores.items()]
+        self.chores += [self.pool.submit(editor.edit_until, self.stopping) for editor in self.editors]
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
@@ -71,8 +62,9 @@ class Witness:
             chore(self.rng.choice(self.groups))
 
     def bookmark(self, group: str) -> None:
+        kind, options = ("pin", ["--pin"]) if self.rng.random() < 0.3 else ("mark", [])
         try:
-            point = self.cluster.bookmark(group, f"mark-{time.time_ns()}")
+            point = self.cluster.bookmark(group, f"{kind}-{time.time_ns()}", *options)
         except AssertionError:  # nothing was promised
             return
         self.bookmarks.append(point)
@@ -89,11 +81,17 @@ class Witness:
             point = self.bookmarks[-1]
         note(self.cluster.dir, attempt_restore(self.cluster, point, from_store=False))
 
+    def serve(self, group: str) -> None:
+        """Moments that the journals, the nodes' caches or the store hold, some just as they expire."""
+        point = Point.at(group, max(self.started, time.time_ns() - int(self.rng.expovariate(0.05) * SECOND)))
+        note(self.cluster.dir, attempt_restore(self.cluster, point, from_store=False, served=True))
+
     def test_lag(self, group: str) -> None:
         """The store alone must hold every write that is older than the lag."""
         asked = time.time_ns()
         result = self.cluster.varve("group", "show", group, "--json", expect=None)
         if result.returncode == 0 and (lag := json.loads(result.stdout)["lag_seconds"]) is not None:
+            note(self.cluster.dir, Sighting(group, time.time_ns(), json.loads(result.stdout)["epoch"]))
             self.restore_latest(group, asked - int(lag * SECOND), from_store=True)
 
     def restore_latest(self, group: str, earliest: int, from_store: bool) -> None:

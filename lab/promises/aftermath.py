@@ -1,0 +1,135 @@
+"""With the hosts quiet and the run judged: diffs, rollbacks under faults, and damage in the store."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from lab.harness.points import Point
+from lab.harness.programs import wait_until
+from lab.promises import disks
+from lab.promises.faults import Victims
+from lab.promises.reading import DAMAGED, attempt_restore
+from lab.promises.verdict import Verdict
+
+SECTOR = 512
+Images = dict[str, bytes]
+
+
+def _read(folder: Path) -> Images:
+    return {image.stem: image.read_bytes() for image in folder.glob("*.img")}
+
+
+class Aftermath:
+    def __init__(self, victims: Victims, verdict: Verdict) -> None:
+        self.victims, self.verdict = victims, verdict
+        self.lab, self.rng = victims.lab, victims.rng
+
+    def run(self) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            points = {group: self.lasting_points(group) for group in self.victims.groups}
+            everywhere = [point for some in points.values() for point in some]
+            known = dict(zip(everywhere, pool.map(self.restore, everywhere)))
+            for group, some in points.items():
+                if some:
+                    self.diff(some[0], some[-1], known)
+                    self.roll_back(some[0], known[some[0]])
+            self.damage_store()
+            list(pool.map(self.judge_spoiled, known, known.values()))
+        for group in self.victims.groups:
+            self.judge_healed(group)
+
+    def note(self, what: str, problem: object) -> None:
+        self.verdict.outcomes.append(f"{what}: {'WRONG' if problem else 'right'}")
+        if problem:
+            self.verdict.broken.append(f"{what}: {problem}")
+
+    def lasting_points(self, group: str) -> list[Point]:
+        """A few that were judged exact, and do not expire."""
+        points = sorted(
+            (p for p in self.verdict.exact if p.group == group and self.verdict.lasts(p)), key=str
+        )
+        return self.rng.sample(points, min(6, len(points)))
+
+    def restore(self, point: Point | str) -> Images:
+        folder = self.lab.restore(point)
+        images = _read(folder)
+        shutil.rmtree(folder)
+        return images
+
+    def primaries(self, group: str) -> Images:
+        return _read(self.lab.dir / "primary" / group)
+
+    def diff(self, first: Point, second: Point, known: dict[Point, Images]) -> None:
+        for volume in self.lab.json("diff", first, second)["volumes"]:
+            before, after = (
+                np.frombuffer(known[point][volume["name"]], np.uint8) for point in (first, second)
+            )
+            differs = (before != after).reshape(-1, SECTOR).any(axis=1)
+            listed = np.zeros_like(differs)
+            for each in volume["ranges"]:
+                listed[each["offset"] // SECTOR : -(-(each["offset"] + each["length"]) // SECTOR)] = True
+            wrong = np.flatnonzero(listed != differs)
+            self.note("diffs", len(wrong) and f"{first} {second}: {volume['name']} at sector {wrong[0]}")
+
+    def roll_back(self, point: Point, images: Images) -> None:
+        """A node or a splitter dies in the middle, so the command may have to be run again."""
+        before = self.primaries(point.group)
+        undo = self.lab.bookmark(point.group, "undo", "--pin")
+        victim = self.rng.choice([self.victims.node(), self.victims.host()])
+        command = self.lab.start_varve("rollback", point)
+        time.sleep(self.rng.uniform(0, 2))
+        self.victims.kill(victim)
+        self.victims.start(victim)
+        if command.process.wait(300):
+            self.lab.wait(point.group, "protected")
+            self.lab.varve("rollback", point)
+        self.judge_live(point, images, f"with {victim} killed")
+        self.lab.varve("rollback", undo)
+        self.judge_live(undo, before, "to undo it")
+
+    def judge_live(self, point: Point, images: Images, how: str) -> None:
+        right = self.primaries(point.group) == images == self.restore(f"{point.group}@latest")
+        self.note("rollbacks", not right and f"the volumes or their history differ from {point}, {how}")
+
+    def damage_store(self) -> None:
+        """Of the packs and timeline objects, some of the newest and some at random are spoiled or lost."""
+        for group in self.victims.groups:
+            self.lab.wait(group, "shipped")
+        store = self.lab.data_dir(self.victims.store[0])
+        self.victims.kill(*self.victims.store)
+        for kind in ("packs", "timelines"):
+            objects = sorted(
+                store.glob(f"objects/*/{kind}/*+object"), key=lambda path: path.stat().st_mtime_ns
+            )
+            for path in {*self.rng.sample(objects[-6:], 2), *self.rng.sample(objects, 2)}:
+                if self.rng.random() < 0.5:
+                    path.unlink()
+                else:
+                    disks.flip_bits([path], self.rng, 3)
+        self.victims.start(*self.victims.store)
+
+    def judge_spoiled(self, point: Point, images: Images) -> None:
+        restore = attempt_restore(self.lab, point, from_store=self.rng.random() < 0.5)
+        found = _read(self.lab.dir / restore.images)
+        right = (restore.exit_code, found) in ((0, images), (DAMAGED, {}))
+        what = f"restores from a damaged store that exit with {restore.exit_code}"
+        self.note(what, not right and f"{point}: {restore.images} {restore.message}")
+
+    def judge_healed(self, group: str) -> None:
+        """After a check, the store alone must come to hold the present again."""
+
+        def is_healed() -> bool:
+            folder = self.lab.fresh_path("healed")
+            code = self.lab.try_restore(f"{group}@latest", folder, from_store=True).returncode
+            if code == 0:
+                self.note("healed groups", _read(folder) != self.primaries(group) and f"{folder} differs")
+            return code == 0
+
+        self.lab.varve("check", group, "--read-data", expect=None, timeout=3600)
+        try:
+            wait_until(is_healed, f"{group} to be healed", 120, pause=2)
+        except TimeoutError as error:
+            self.note("healed groups", error)
