@@ -16,8 +16,9 @@ from lab.harness.points import SECOND
 from lab.harness.programs import MiB, run
 from lab.promises import nemesis
 from lab.promises.aftermath import Aftermath
-from lab.promises.faults import KINDS, OVERLOAD, Victims
+from lab.promises.faults import KINDS, OVERLOAD
 from lab.promises.verdict import Verdict
+from lab.promises.victims import Victims
 from lab.promises.witness import EDITED, Witness
 
 GROUPS: dict[str, dict[str, object]] = {
@@ -63,7 +64,7 @@ def run_here(args: argparse.Namespace) -> int:
         verdict = Verdict(lab, clock_error=0, max_wait=1, slack=args.slack)
         verdict.judge(gap_groups=["gappy"])
         verdict.judge_primaries(folder / "primary")
-        if not verdict.broken:  # it changes the volumes and the store, which would spoil the evidence
+        if not verdict.broken and not args.no_aftermath:  # it would spoil the evidence
             Aftermath(victims, verdict).run()
         broken = conclude(verdict)
     if not broken:
@@ -106,6 +107,7 @@ def main() -> int:
     here.add_argument("--overload", action="store_true", help="fill small journals too; waits are not judged")
     here.add_argument("--cache-size", default="16MiB", help="small, so that the disk cache is used (16MiB)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
+    here.add_argument("--no-aftermath", action="store_true", help="skip rollbacks, the blackout and healing")
     here.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     here.add_argument("--journal-size", default="1GiB", help="enough to ride out a store outage (1GiB)")
     here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")

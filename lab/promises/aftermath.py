@@ -1,8 +1,9 @@
-"""With the hosts quiet and the run judged: diffs, rollbacks under faults, and damage in the store."""
+"""With the hosts quiet and the run judged: diffs, rollbacks, a blackout, and damage in the store."""
 
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -10,9 +11,10 @@ import numpy as np
 from lab.harness.points import Point
 from lab.harness.programs import wait_until
 from lab.promises import disks
-from lab.promises.faults import Victims
-from lab.promises.reading import DAMAGED, attempt_restore
+from lab.promises.faults import forget
+from lab.promises.reading import DAMAGED, IN_GAP, attempt_restore
 from lab.promises.verdict import Verdict
+from lab.promises.victims import Victims
 
 SECTOR = 512
 Images = dict[str, bytes]
@@ -36,10 +38,12 @@ class Aftermath:
                 if some:
                     self.diff(some[0], some[-1], known)
                     self.roll_back(some[0], known[some[0]])
+            lost = self.black_out()
+            list(pool.map(lambda group: self.judge_blackout(Point.at(group, lost)), points))
             self.damage_store()
             list(pool.map(self.judge_spoiled, known, known.values()))
-        for group in self.victims.groups:
-            self.judge_healed(group)
+            self.lab.varve("check", "--read-data", expect=None, timeout=3600)
+            list(pool.map(self.judge_healed, points))
 
     def note(self, what: str, problem: object) -> None:
         self.verdict.outcomes.append(f"{what}: {'WRONG' if problem else 'right'}")
@@ -91,8 +95,39 @@ class Aftermath:
         self.judge_live(undo, before, "to undo it")
 
     def judge_live(self, point: Point, images: Images, how: str) -> None:
-        right = self.primaries(point.group) == images == self.restore(f"{point.group}@latest")
+        right = self.primaries(point.group) == images == self.latest(point.group)
         self.note("rollbacks", not right and f"the volumes or their history differ from {point}, {how}")
+
+    def black_out(self) -> int:
+        """All but the primaries forget the last writes. Returns a time after the loss."""
+        hosts = self.victims.hosts
+        states = [host.log.with_suffix("") for host in hosts.values()]
+        with self.lab.load(*hosts.values(), rate="2MB/s", seed=self.rng.randrange(1 << 30)) as load:
+            for host, state in zip(hosts.values(), states):
+                host.pause()
+                disks.copy_over(state, state.with_suffix(".synced"))
+                host.resume()
+            with contextmanager(forget)(self.victims, dying=[*hosts], unseen_by=self.victims.etcd):
+                load.kill()
+                for state in states:
+                    disks.copy_over(state.with_suffix(".synced"), state)
+                return time.time_ns()
+
+    def judge_blackout(self, lost: Point) -> None:
+        """The hosts must find the loss by themselves."""
+        group = lost.group
+        try:
+            wait_until(
+                lambda: attempt_restore(self.lab, lost, False).exit_code == IN_GAP, f"a gap at {lost}", 120, 1
+            )
+            wait_until(lambda: self.latest(group) == self.primaries(group), f"{group} to be repaired", 120, 1)
+            self.note("blackouts", "")
+        except TimeoutError as error:
+            self.note("blackouts", error)
+
+    def latest(self, group: str) -> Images:
+        """Empty if it is refused."""
+        return _read(self.lab.dir / attempt_restore(self.lab, Point(group, "latest", 0, 0), False).images)
 
     def damage_store(self) -> None:
         """Of the packs and timeline objects, some of the newest and some at random are spoiled or lost."""
@@ -128,7 +163,6 @@ class Aftermath:
                 self.note("healed groups", _read(folder) != self.primaries(group) and f"{folder} differs")
             return code == 0
 
-        self.lab.varve("check", group, "--read-data", expect=None, timeout=3600)
         try:
             wait_until(is_healed, f"{group} to be healed", 120, pause=2)
         except TimeoutError as error:

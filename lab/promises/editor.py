@@ -21,7 +21,7 @@ PAGE = 8192
 PAUSE = 0.004
 
 
-def _digest(data: bytes | bytearray, offset: int = 0) -> int:
+def digest_of(data: bytes | bytearray, offset: int = 0) -> int:
     """A sum over pages, so that a write changes it by the pages that it touches."""
     hashes = (
         hashlib.blake2b(data[at : at + PAGE], digest_size=16, salt=(offset + at).to_bytes(8)).digest()
@@ -32,7 +32,7 @@ def _digest(data: bytes | bytearray, offset: int = 0) -> int:
 
 def wrong_state(point: Point, image: Path, edits: list[Edit], clock_error: int) -> str:
     """What is wrong with the image of a point, if anything."""
-    digest = _digest(image.read_bytes())
+    digest = digest_of(image.read_bytes())
     ends = [*(edit.acknowledged for edit in edits[1:]), point.earliest]
     lives = [(edit.sent, end) for edit, end in zip(edits, ends) if edit.digest == digest]
     if not lives:
@@ -50,7 +50,7 @@ class Editor:
         self.rng = random.Random(seed)
         self.client = self.connect()
         self.volume = bytearray(self.client.get_size())
-        self.digest = _digest(self.volume)
+        self.digest = digest_of(self.volume)
         self.earlier: deque[bytes] = deque([bytes(PAGE)], maxlen=2000)  # some outlive their retention
         note(folder, Edit(0, 0, self.digest))
 
@@ -69,7 +69,7 @@ class Editor:
             offset, data = self.next_write()
             old, sent = bytes(self.volume[offset : offset + len(data)]), time.time_ns()
             self.volume[offset : offset + len(data)] = data
-            self.digest += _digest(data, offset) - _digest(old, offset)
+            self.digest += digest_of(data, offset) - digest_of(old, offset)
             saved = self.write(offset, data, old, stopping)
             note(self.folder, Edit(sent, time.time_ns() if saved else 2**63 - 1, self.digest))
 

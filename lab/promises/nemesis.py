@@ -8,7 +8,8 @@ from collections.abc import Iterator
 
 from lab.harness.programs import wait_until
 from lab.promises.events import Fault, note
-from lab.promises.faults import Kind, Victims
+from lab.promises.faults import Kind
+from lab.promises.victims import Victims
 
 PATIENCE = 120
 

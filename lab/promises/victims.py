@@ -1,0 +1,129 @@
+"""The parts of a lab, and the faults that strike one of them. See faults.py for their form."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from lab.harness.estate import Lab
+from lab.harness.exports import NbdServer
+from lab.promises import disks
+from lab.promises.partition import Switch
+
+
+class Victims:
+    """The parts of a lab, by name, and what can be done to each."""
+
+    def __init__(self, lab: Lab, hosts: list[NbdServer], rng: random.Random, partitions: bool) -> None:
+        self.lab = lab
+        self.rng = rng
+        self.hosts = {host.log.stem: host for host in hosts}
+        self.groups = sorted({volume.split("/")[0] for host in hosts for volume in host.volumes})
+        self.nodes, self.etcd, self.store = (lab.names(role) for role in ("node", "etcd", "store"))
+        self.everything = [*self.store, *self.etcd, *self.nodes, *self.hosts]
+        self.switch = Switch(self.everything) if partitions else None
+        if self.switch:
+            self.kill(*self.everything)
+            self.start(*self.everything)
+            for process in lab.processes():
+                self.switch.learn_ports(process["name"], process["pid"])
+
+    def node(self) -> str:
+        """A group's leader, or less often a follower."""
+        group = self.lab.group(self.rng.choice(self.groups))
+        return str(self.rng.choice([group["leader"], *group["journal_nodes"]]))
+
+    def host(self) -> str:
+        return self.rng.choice(list(self.hosts))
+
+    def kill(self, *names: str) -> None:
+        self.lab.kill(*(name for name in names if name not in self.hosts))
+        for name in self.hosts.keys() & names:
+            self.hosts[name].kill()
+
+    def start(self, *names: str) -> None:
+        def start_one(name: str) -> None:
+            group = self.switch.gids[name] if self.switch else None
+            if name in self.hosts:
+                self.hosts[name].options["group"] = group
+                self.hosts[name].start()
+            else:
+                self.lab.start(name, group=group)
+
+        with ThreadPoolExecutor(len(names)) as pool:
+            list(pool.map(start_one, names))
+
+    def down(self, *names: str) -> Iterator[str]:
+        self.kill(*names)
+        yield " ".join(names)
+        self.start(*names)
+
+    def paused(self, *names: str) -> Iterator[str]:
+        self.lab.pause(*names)
+        yield " ".join(names)
+        self.lab.resume(*names)
+
+    def damaged(self, name: str, damage: Callable[[Path], None]) -> Iterator[str]:
+        self.kill(name)
+        yield name
+        damage(self.lab.data_dir(name))
+        self.start(name)
+
+    def rolled_back(self, name: str) -> Iterator[str]:
+        """Comes back with its disk as it was at an earlier crash: the last one of this kind, or just now."""
+        folder, old = self.lab.data_dir(name), self.lab.dir / f"old-disk-of-{name}"
+        if not old.exists() or self.rng.random() < 0.5:
+            self.lab.pause(name)
+            disks.copy_over(folder, old)
+            self.lab.resume(name)
+            time.sleep(self.rng.uniform(0, 2))
+        yield from self.damaged(name, lambda _: disks.copy_over(old, folder))
+
+    def cut(
+        self, side: list[str], others: list[str], sends: bool = True, hears: bool = True
+    ) -> Iterator[str]:
+        assert self.switch
+        pairs = [(one, other) for one in side for other in others if other not in side]
+        with self.switch.cut([*(pairs if sends else ()), *((b, a) for a, b in pairs if hears)]):
+            yield " ".join(side) + ("" if others == self.everything else " from " + " ".join(others))
+
+    def store_with(self, **changed: object) -> Iterator[str]:
+        self.lab.set_store(**changed)
+        yield "store"
+        self.lab.set_store(errors=0.01, bandwidth="400MB/s")
+
+    def host_crash(self, name: str) -> Iterator[str]:
+        """The host's disks forget their last moments, as when its page cache is lost."""
+        host = self.hosts[name]
+        files = [host.log.with_suffix(""), *map(self.lab.primary, host.volumes)]
+        host.pause()
+        for path in files:
+            disks.copy_over(path, path.with_suffix(".synced"))
+        host.resume()
+        time.sleep(self.rng.uniform(0, 1))
+        host.kill()
+        for path in files:
+            disks.copy_over(path.with_suffix(".synced"), path)
+        yield name
+        self.start(name)
+
+    def host_paused(self, name: str) -> Iterator[str]:
+        self.hosts[name].pause()
+        yield name
+        self.hosts[name].resume()
+
+    def node_then_host(self) -> Iterator[str]:
+        """The host that knew how far the log had got dies with the node that led it."""
+        yield from self.down(self.node(), self.host())
+
+    def node_while(self, first: Iterator[str]) -> Iterator[str]:
+        node = self.node()
+        with contextmanager(lambda: first)() as others:
+            while node == others:
+                node = self.rng.choice(self.nodes)
+            time.sleep(self.rng.uniform(0, 1))
+            self.kill(node)
+            yield f"{others}, then {node}"
+        self.start(node)
