@@ -24,11 +24,9 @@ target_link_libraries(varve_core PUBLIC
 include(${PROJECT_SOURCE_DIR}/cmake/console.cmake)
 
 file(GLOB_RECURSE commands CONFIGURE_DEPENDS cli/*.cc)
-list(FILTER commands EXCLUDE REGEX "/cli/allocator.cc")
 add_executable(varve ${commands})
 target_compile_definitions(varve PRIVATE VARVE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(varve PRIVATE varve_core CLI11::CLI11 PkgConfig::systemd)
 if(NOT VARVE_SANITIZE)
-  target_sources(varve PRIVATE cli/allocator.cc)
   target_link_libraries(varve PRIVATE PkgConfig::jemalloc)
 endif()

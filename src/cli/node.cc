@@ -5,6 +5,7 @@
 #include "admin/disk_room.h"
 #include "base/defer.h"
 #include "base/local_disk.h"
+#include "cli/allocator.h"
 #include "cli/command.h"
 #include "etcd/member.h"
 #include "web/site.h"
@@ -16,6 +17,7 @@ Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
   require_node(config);
   invocation.loop().compute_in_spare_time();
+  give_thread_own_arena();
   TlsNetwork& network = invocation.network();
   const Identity self = network.identity();
   if (self.role != Role::kNode) {
