@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/sync.h"
 #include "base/task.h"
 #include "net/address.h"
 
@@ -48,8 +49,9 @@ class Network {
   virtual ~Network() = default;
 
   // Only a node is accepted as the server. Throws kUnavailable, or kDenied if either side rejects the
-  // other's certificate. May wait for ever on a silent peer.
-  virtual Task<std::unique_ptr<Connection>> connect(Address address) = 0;
+  // other's certificate. May wait for ever on a silent peer. `reached` is set once the peer's machine has
+  // answered, which is before its process has.
+  virtual Task<std::unique_ptr<Connection>> connect(Address address, Promise<> reached = {}) = 0;
   virtual std::unique_ptr<Listener> listen(Address address) = 0;
 };
 

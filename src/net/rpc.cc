@@ -17,6 +17,7 @@ constexpr size_t kMaxCallsInProgress = 4096;
 constexpr size_t kMaxUnsentBytes = 128 * kMiB;
 
 constexpr Duration kSuspiciousSilence = 400ms;
+constexpr Duration kTimeToSettleIn = 5s;
 
 // A message is the size of its header in one byte, the header, and the body.
 struct Header {
@@ -80,7 +81,11 @@ class RpcClient::Channel {
   }
 
   // New calls should use another channel. Those that wait here go on waiting.
-  bool retired() const { return retired_; }
+  // A new connection to a machine that answers is given time: if its process is only slow, starting the
+  // handshake again would make it slower still.
+  bool retired() const {
+    return retired_ && (replies_ > 0 || !reached_.settled() || now() - opened_ >= kTimeToSettleIn);
+  }
 
  private:
   struct Call {
@@ -90,7 +95,7 @@ class RpcClient::Channel {
 
   Task<> run(Network& network) {
     try {
-      connection_ = co_await network.connect(to_);
+      connection_ = co_await network.connect(to_, reached_);
       for (auto& [id, call] : waiting_) connection_->send(std::exchange(call.unsent, {}));
       while (true) settle(co_await connection_->receive());
     } catch (const Error&) {
@@ -102,7 +107,7 @@ class RpcClient::Channel {
 
   void settle(const Bytes& message) {
     const auto [header, body] = unframe(message);
-    ++replies_;
+    if (++replies_ == 1) retired_ = false;
     const auto call = waiting_.find(header.call);
     if (call == waiting_.end()) return;
     if (header.error) {
@@ -115,6 +120,8 @@ class RpcClient::Channel {
   Address to_;
   std::unique_ptr<Connection> connection_;
   std::exception_ptr failure_;
+  Instant opened_ = now();
+  Promise<> reached_;
   bool retired_ = false;
   uint64_t calls_ = 0;
   uint64_t replies_ = 0;

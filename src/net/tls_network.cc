@@ -107,7 +107,7 @@ void TlsNetwork::refuse_revoked(std::function<bool(const std::string&)> is_revok
   context_->refuse_revoked(std::move(is_revoked));
 }
 
-Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address) {
+Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address, Promise<> reached) {
   const auto context = context_;
   std::string problem = "no such host";
   for (const tcp::endpoint& endpoint : co_await resolve(address)) {
@@ -118,6 +118,7 @@ Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address) {
       problem = error.message();
       continue;
     }
+    reached.set();
     const std::string what = "the handshake with " + address;
     co_return co_await with_timeout(kHandshakeLimit, what,
                                     secure(std::move(socket), context, false, address));

@@ -32,7 +32,7 @@ class TlsNetwork : public Network {
   // What our own certificate says.
   const Identity& identity() const;
 
-  Task<std::unique_ptr<Connection>> connect(Address address) override;
+  Task<std::unique_ptr<Connection>> connect(Address address, Promise<> reached = {}) override;
 
   // Throws kUsage if the address is malformed, and kFailed if it cannot be bound.
   std::unique_ptr<Listener> listen(Address address) override;

@@ -116,7 +116,7 @@ class SimNetwork::Interface : public Network {
   Interface(std::shared_ptr<Fabric> fabric, Identity who)
       : fabric_(std::move(fabric)), who_(std::move(who)) {}
 
-  Task<std::unique_ptr<Connection>> connect(Address address) override {
+  Task<std::unique_ptr<Connection>> connect(Address address, Promise<> reached) override {
     const std::string machine = address.substr(0, address.rfind(':'));
     co_await sleep_for(2 * fabric_->latency());
     while (fabric_->is_cut(who_.name, machine) || fabric_->is_cut(machine, who_.name)) {
@@ -125,6 +125,7 @@ class SimNetwork::Interface : public Network {
     const auto port = fabric_->ports.find(address);
     if (port == fabric_->ports.end())
       throw Error(ErrorCode::kUnavailable, "{} refused the connection", address);
+    reached.set();
     co_return port->second->admit(who_);
   }
 
