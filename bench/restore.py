@@ -1,25 +1,39 @@
-"""Full restores beside restic's, a rollback, and a volume that has aged.
+"""Full restores beside restic's, rollbacks, a volume that has aged, and real databases.
 
-    /usr/bin/python3 -m bench.restore
+    /usr/bin/python3 -m bench.restore fresh|rollback|aged
+    /usr/bin/python3 -m bench.restore databases --streams FOLDER
 
-The store has its default latency and faults. Every result is compared with the volume. It needs four times
---size of disk.
+The store has its default latency and faults. Every result is compared with the volume. `fresh` needs twice
+--size of disk, and `rollback` three times. FOLDER holds captures: see streams/README.md.
 """
 
-import filecmp
+import hashlib
 import shutil
 import sys
 import time
 import tomllib
 from collections.abc import Callable
+from pathlib import Path
 
 from bench.common import MB, Scorecard, parser_for, scratch_lab
+from bench.streams.__main__ import Stream
+from bench.streams.replay import replay
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
 from lab.harness.points import Point
 from lab.harness.programs import MiB, run
 
 ROUNDS = 3
+
+
+def digest(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def check(path: Path, expected: bytes) -> None:
+    if digest(path) != expected:
+        raise AssertionError(f"{path} is wrong")
 
 
 def measure(lab: Lab, action: Callable[[], object]) -> tuple[int, float]:
@@ -30,21 +44,34 @@ def measure(lab: Lab, action: Callable[[], object]) -> tuple[int, float]:
     return lab.status()["store"]["downloaded_bytes"] - before, seconds
 
 
-def restore(lab: Lab, group: str, from_store: bool = True) -> tuple[int, float]:
+def restore(lab: Lab, expected: bytes, *options: object) -> tuple[int, float]:
+    """Of the group g0, which has one volume."""
     to = lab.fresh_path("restore")
-    result = measure(lab, lambda: lab.try_restore(f"{group}@latest", to, from_store, expect=0))
-    if not filecmp.cmp(to / "v.img", lab.primary(f"{group}/v"), shallow=False):
-        raise AssertionError(f"{to} is wrong")
+    result = measure(lab, lambda: lab.varve("restore", "g0@latest", "--to", to, *options))
+    check(next(to.glob("*.img")), expected)
     shutil.rmtree(to)
     return result
+
+
+def restore_from_store(lab: Lab, primary: Path, *options: object) -> tuple[int, float]:
+    lab.wait("g0", "shipped")
+    return restore(lab, digest(primary), "--from-store", lab.kit, *options)
+
+
+def fill(lab: Lab, size: int, data: str) -> NbdServer:
+    lab.create_group("g0")
+    host = lab.protect("g0/v", size=size)
+    lab.load(host, bytes=size, sizes="1MiB", align=MiB, sequential=1, data=data).wait()
+    lab.wait("g0", "shipped")
+    return host
 
 
 class Restic:
     """A repository in the lab's bucket, which holds one image."""
 
-    def __init__(self, lab: Lab, volume: str) -> None:
+    def __init__(self, lab: Lab, image: Path) -> None:
         store = tomllib.loads(lab.kit.read_text())["store"]
-        self.lab, self.image = lab, lab.primary(volume)
+        self.lab, self.image = lab, image
         self.env = lab.env | {"RESTIC_REPOSITORY": f"s3:{store['url']}/restic", "RESTIC_PASSWORD": "bench"}
         self.env |= {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"]}
         lab.set_store(list_delay="0s")
@@ -55,100 +82,118 @@ class Restic:
         options = ("--no-cache", "-o", "s3.region=us-east-1", "-o", f"s3.connections={connections}")
         run("restic", *options, *arguments, env=self.env, cwd=self.image.parent, timeout=3000)
 
-    def restore(self, connections: int) -> float:
+    def restore(self, expected: bytes, connections: int) -> float:
         """With the sync at the end that Varve makes too."""
         to, start = self.lab.fresh_path("restic"), time.monotonic()
         self.call("restore", "latest", "--no-lock", "--target", to, connections=connections)
         run("sync", to / self.image.name)
         seconds = time.monotonic() - start
-        if not filecmp.cmp(to / self.image.name, self.image, shallow=False):
-            raise AssertionError(f"{to} is wrong")
+        check(to / self.image.name, expected)
         shutil.rmtree(to)
         return seconds
 
 
-def fill(lab: Lab, group: str, size: int, data: str = "rows") -> NbdServer:
-    lab.create_group(group)
-    host = lab.protect(f"{group}/v", size=size)
-    lab.load(host, bytes=size, sizes="1MiB", align=MiB, sequential=1, data=data).wait()
-    lab.wait(group, "shipped")
-    return host
-
-
 def fresh(lab: Lab, score: Scorecard, size: int, link: int, data: str) -> None:
-    fill(lab, "fresh", size, data)
-    restic = Restic(lab, "fresh/v")
+    fill(lab, size, data).stop()
+    primary = lab.primary("g0/v")
+    restic, expected = Restic(lab, primary), digest(primary)
+    primary.unlink()
     lab.set_store(bandwidth=f"{link}MB/s")
     for _ in range(ROUNDS):
-        full, seconds = restore(lab, "fresh")
+        full, seconds = restore(lab, expected, "--from-store", lab.kit)
         score.add("restore from the store alone", size / seconds / MB, "MB/s")
         score.add("  share of the link in use", full / seconds / MB / link * 100, "%", least=85)
-        score.add("  through the cluster", size / restore(lab, "fresh", from_store=False)[1] / MB, "MB/s")
-        score.add("  times as fast as restic", restic.restore(connections=5) / seconds, least=2)
-        score.add("  and as restic with 32 connections", restic.restore(connections=32) / seconds)
+        score.add("  through the cluster", size / restore(lab, expected)[1] / MB, "MB/s")
+        score.add("  times as fast as restic", restic.restore(expected, connections=5) / seconds, least=2)
+        score.add("  and as restic with 32 connections", restic.restore(expected, connections=32) / seconds)
 
 
-
-def rollback(lab: Lab, score: Scorecard, size: int, data: str) -> None:
-    """First while the nodes still hold what they uploaded, and then after they have forgotten it."""
-    host = fill(lab, "back", size, data)
-    full, _ = restore(lab, "back")
-    good = shutil.copy(lab.primary("back/v"), lab.dir / "good.img")
+def roll_back(lab: Lab, score: Scorecard, primary: Path, changes: dict[str, Callable[[], object]]) -> None:
+    """Undoes each change while the nodes hold what they uploaded, and again after they have forgotten it."""
+    full, _ = restore_from_store(lab, primary)
+    expected = digest(primary)
     for held in ("held by a node", "only in the store"):
-        for shape, sizes in (("runs of 1 MiB", "1MiB"), ("scattered 8 KiB", "8KiB")):
-            point = Point.at("back", time.time_ns())
-            lab.load(host, bytes=size // 100, data=data, sizes=sizes).wait()
-            lab.wait("back", "shipped")
+        for name, change in changes.items():
+            point = Point.at("g0", time.time_ns())
+            change()
+            lab.wait("g0", "shipped")
             moved, seconds = measure(lab, lambda: lab.varve("rollback", point))
-            if not filecmp.cmp(good, lab.primary("back/v"), shallow=False):
-                raise AssertionError("the rollback is wrong")
-            score.add(f"rollback of 1% in {shape}, {held}", seconds, "s")
+            check(primary, expected)
+            score.add(f"rollback of {name}, {held}", seconds, "s")
             score.add("  downloaded, of a full restore", moved / full * 100, "%", most=5)
-            lab.wait("back", "shipped")
+            lab.wait("g0", "shipped")
         for node in lab.names("node"):
             lab.kill(node)
             lab.start(node)
-        lab.wait("back", "protected")
+        lab.wait("g0", "protected")
 
 
-def aged(lab: Lab, score: Scorecard, size: int, turnovers: int) -> None:
-    host = fill(lab, "aged", size)
-    live, _ = restore(lab, "aged")
-    total = 0
+def rollback(lab: Lab, score: Scorecard, size: int, data: str) -> None:
+    host = fill(lab, size, data)
+
+    def in_writes_of(length: str) -> Callable[[], object]:
+        return lambda: lab.load(host, bytes=size // 100, data=data, sizes=length).wait()
+
+    changes = {f"1% in pieces of {length}": in_writes_of(length) for length in ("1MiB", "8KiB")}
+    roll_back(lab, score, lab.primary("g0/v"), changes)
+
+
+def aged(lab: Lab, score: Scorecard, size: int, turnovers: int, data: str) -> None:
+    host, primary = fill(lab, size, data), lab.primary("g0/v")
+    live, _ = restore_from_store(lab, primary)
+    first = last = lab.status()["store"]["uploaded_bytes"]
     for turn in range(1, turnovers + 1):
-        before = lab.status()["store"]["uploaded_bytes"]
-        lab.load(host, bytes=size, sizes="8KiB", align="8192", rate="50MB/s").wait()
-        lab.wait("aged", "shipped")
-        uploaded = lab.status()["store"]["uploaded_bytes"] - before
-        score.add(f"overwritten {turn} times: uploaded, of the live size", uploaded / live, "times")
-        fetched, seconds = restore(lab, "aged")
+        lab.load(host, bytes=size, sizes="8KiB", align="8192", rate="50MB/s", data=data).wait()
+        fetched, seconds = restore_from_store(lab, primary)
+        before, last = last, lab.status()["store"]["uploaded_bytes"]
+        score.add(f"overwritten {turn} times: uploaded, of the live size", (last - before) / live, "times")
         score.add("  fetched by a restore", fetched / live, "times", most=3)
         score.add("  which took", seconds, "s")
-        total += uploaded
-    score.add("more uplink in all", (total / live / turnovers - 1) * 100, "%", most=10)
+    score.add("more uplink in all", ((last - first) / live / turnovers - 1) * 100, "%", most=10)
+
+
+def database(lab: Lab, score: Scorecard, stream: Stream) -> None:
+    """A small cache stands for a database that is sixteen times as large."""
+    lab.create_group("g0")
+    stream.write_images(stream.base, lab.primary)
+    (volume,) = stream.sizes
+    primary, uris = lab.primary(volume), {volume: lab.protect(volume).uri(volume)}
+    cut = len(stream.writes) * 99 // 100
+    replay(stream.writes[:cut], uris, 150 * MB)
+    for cache in ("2GiB", "128MiB"):
+        fetched, seconds = restore_from_store(lab, primary, "--cache", cache)
+        score.add(f"restore with a cache of {cache}", seconds, "s")
+        score.add("  downloaded", fetched / MB, "MB")
+    roll_back(lab, score, primary, {"the last 1%": lambda: replay(stream.writes[cut:], uris, 150 * MB)})
 
 
 def main() -> int:
     parser = parser_for(__doc__)
-    parser.add_argument("part", nargs="?", choices=("fresh", "rollback", "aged"), help="(all)")
-    parser.add_argument("--size", type=int, default=8192, help="of the first two volumes, in MiB (8192)")
+    parser.add_argument("part", choices=("fresh", "rollback", "aged", "databases"))
+    parser.add_argument("--size", type=int, help="MiB (fresh 12288, rollback 4096, aged 1024)")
     parser.add_argument("--link", type=int, default=400, help="MB/s (400)")
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
-    parser.add_argument("--aged-size", type=int, default=1024, help="MiB (1024)")
     parser.add_argument("--turnovers", type=int, default=8, help="(8)")
-    parser.add_argument("--no-refresh", action="store_true")
+    parser.add_argument("--streams", type=Path, default=Path("streams"))
     args = parser.parse_args()
     score = Scorecard()
-    if args.part in (None, "fresh"):
-        with scratch_lab(args.scratch, journal_size="512MiB") as lab:
-            fresh(lab, score, args.size * MiB, args.link, args.data)
-    if args.part in (None, "rollback"):
-        with scratch_lab(args.scratch, journal_size=f"{args.size // 3}MiB") as lab:
-            rollback(lab, score, args.size * MiB, args.data)
-    if args.part in (None, "aged"):
-        settings = {"set": "node.refresh_every=0"} if args.no_refresh else {}
-        with scratch_lab(args.scratch, journal_size="512MiB", **settings) as lab:
-            aged(lab, score, args.aged_size * MiB, args.turnovers)
+    if args.part == "databases":
+        for name in ("pg", "pgtext", "maria"):
+            print(name, flush=True)
+            with scratch_lab(args.scratch) as lab:
+                database(lab, score, Stream(args.streams, name, 1))
+        return int(score.missed)
+
+    size = (args.size or {"fresh": 12288, "rollback": 4096, "aged": 1024}[args.part]) * MiB
+    # A node keeps as much of its uploads as its journal holds.
+    journal = size // MiB // 3 if args.part == "rollback" else 512
+    with scratch_lab(args.scratch, journal_size=f"{journal}MiB") as lab:
+        if args.part == "fresh":
+            fresh(lab, score, size, args.link, args.data)
+        elif args.part == "rollback":
+            rollback(lab, score, size, args.data)
+        else:
+            aged(lab, score, size, args.turnovers, args.data)
     return int(score.missed)
 
 

@@ -5,7 +5,8 @@
 namespace varve {
 namespace {
 
-constexpr size_t kMostPasses = 6;
+constexpr size_t kMostPasses = 24;
+constexpr uint64_t kGatheredByAll = 384 * kMiB;
 constexpr Duration kPassLifetime = 20s;
 constexpr size_t kArchiveMemory = 256 * kMiB;
 
@@ -39,7 +40,11 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
     throw Error(ErrorCode::kUnavailable, "the log of {} has not reached that position", request.group);
   const auto turn = co_await volume_reads_.acquire();
   const auto reader = reader_for(log.group.id, request);
-  co_return co_await reader->read(std::move(request));
+  const uint64_t share = passes_.size() < kMostPasses ? kGatheredByAll / passes_.size() : 0;
+  VolumeRuns reply = co_await reader->read(request, std::min(share, VolumeReader::kUsuallyGathered));
+  if (reply.next >= reply.size && !request.ranges_only)
+    std::erase_if(passes_, [&](const Pass& pass) { return pass.reader == reader; });
+  co_return reply;
 }
 
 Task<std::optional<Bytes>> HistoryService::relay(ReadObjectRequest request) {
@@ -65,7 +70,8 @@ std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const Re
       if (!shelf_.folder.empty()) archive->packs.shelf().emplace(shelf_.folder).leave_room(shelf_.promised);
     }
     passes_.push_front({group, request, std::make_shared<VolumeReader>(archive, request.group, cluster_)});
-    if (passes_.size() > kMostPasses) passes_.pop_back();
+    // Passes take turns, so if the one that has waited longest made room, each would begin anew every time.
+    if (passes_.size() > kMostPasses) passes_.erase(std::next(passes_.begin()));
   }
   passes_.front().used = now();
   return passes_.front().reader;

@@ -10,7 +10,6 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kBytesInReply = 8 * kMiB;
-constexpr uint64_t kBytesGathered = 64 * kMiB;
 constexpr size_t kRangesInReply = 16 * kKiB;
 constexpr uint64_t kLongestRun = kMiB;
 
@@ -45,8 +44,9 @@ std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> part
 
 }  // namespace
 
-Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request) {
+Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request, uint64_t most_gathered) {
   const auto turn = co_await turn_.acquire();
+  most_gathered_ = std::max(most_gathered, kBytesInReply);
   const auto form = [](const ReadVolumeRequest& of) {
     return std::tie(of.offset, of.end, of.checksums_only, of.ranges_only);
   };
@@ -124,7 +124,7 @@ Task<Extents> VolumeReader::next_data(const Extents& ranges, VolumeRuns& reply) 
   uint64_t bytes = 0;
   for (const Extent& range : ranges) {
     for (SpotRange rest = range.range(); !rest.empty();) {
-      if (bytes >= kBytesGathered) {
+      if (bytes >= most_gathered_) {
         reply.next = rest.from.offset;
         co_return data;
       }

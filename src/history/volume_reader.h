@@ -13,7 +13,10 @@ class VolumeReader {
   VolumeReader(std::shared_ptr<Archive> archive, std::string group, ClusterClient& cluster)
       : archive_(std::move(archive)), source_(*archive_, std::move(group), &cluster) {}
 
-  Task<VolumeRuns> read(ReadVolumeRequest request);
+  static constexpr uint64_t kUsuallyGathered = 64 * kMiB;
+
+  // It may fetch and keep `most_gathered` for the calls that follow.
+  Task<VolumeRuns> read(ReadVolumeRequest request, uint64_t most_gathered = kUsuallyGathered);
 
  private:
   Task<VolumeRuns> gather(const ReadVolumeRequest& request);
@@ -29,6 +32,7 @@ class VolumeReader {
   // Neighbours in a volume lie in many frames, so much more is fetched at once than a reply holds.
   std::optional<ReadVolumeRequest> gathered_for_;
   VolumeRuns gathered_;
+  uint64_t most_gathered_ = 0;
 };
 
 }  // namespace varve
