@@ -8,6 +8,7 @@ import shutil
 import sys
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from lab.harness.cluster import Cluster
@@ -16,7 +17,7 @@ from lab.harness.points import SECOND
 from lab.harness.programs import MiB, run
 from lab.promises import nemesis
 from lab.promises.aftermath import Aftermath
-from lab.promises.faults import KINDS, OVERLOAD
+from lab.promises.faults import KINDS, OVERLOAD, UNTIL_UNDONE
 from lab.promises.verdict import Verdict
 from lab.promises.victims import Victims
 from lab.promises.witness import EDITED, Witness
@@ -45,8 +46,9 @@ def run_here(args: argparse.Namespace) -> int:
     else:
         print("No partitions: they need the right to make a network namespace.", file=sys.stderr)
     kinds = [k for k in KINDS if (partitions or not k.partition) and (not args.only or k.name in args.only)]
-    if args.overload:
-        kinds, args.journal_size, args.slack = [*kinds, OVERLOAD], "64MiB", math.inf
+    if args.overload:  # hosts then wait, rightly, for any fault that holds up shipping
+        kinds = [*(replace(kind, max_wait=UNTIL_UNDONE) for kind in kinds), OVERLOAD]
+        args.journal_size, args.slack = "64MiB", math.inf
 
     folder = Path(tempfile.mkdtemp(prefix="varve-promises-", dir=args.scratch))
     print(f"Seed {args.seed}. Files and logs stay in {folder} unless every promise holds.", file=sys.stderr)
