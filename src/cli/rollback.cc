@@ -18,6 +18,9 @@ std::vector<std::string> volumes_to_roll(const Moment& moment, const GroupState&
   std::vector<std::string> names;
   for (const auto& [id, volume] : live.volumes) {
     if (moment.volumes().contains(id)) {
+      if (!volume.attached)
+        throw Error(ErrorCode::kUnavailable, "nothing was changed: start the splitter of {} on {} first",
+                    volume.name, volume.host);
       names.push_back(volume.name);
     } else {
       spdlog::warn("{} was added after that point, and stays as it is", volume.name);

@@ -28,7 +28,14 @@ Task<OrderStatus> give_order(ClusterClient& cluster, std::string group, std::str
   order.id = runtime().random();
   const OrderRequest request{.volume = volume, .order = std::move(order)};
   while (true) {
-    const OrderStatus status = co_await cluster.call_leader(group, request, patience);
+    OrderStatus status;
+    try {
+      status = co_await cluster.call_leader(group, request, patience);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+      throw Error(error.code(), "no answer from the splitter of {}/{}: see `varve volume list {}` ({})",
+                  group, volume, group, error.what());
+    }
     if (status.error) throw Error(*status.error, "{}/{}: {}", group, volume, status.message);
     if (on_progress) on_progress(status);
     if (status.done) co_return status;

@@ -103,6 +103,13 @@ def test_the_kit_alone_lists_groups_points_and_bookmarks(lab):
     lab.varve("restore", f"kept@{group['shipped_until']}", "--to", lab.fresh_path("back"), *kit)
 
 
+def test_a_stopped_splitter_is_named_as_the_obstacle(shared_lab):
+    shared_lab.create_group("idle")
+    shared_lab.protect("idle/v").stop()
+    assert "start the splitter of v" in shared_lab.varve("rollback", "idle@latest", expect=3).stderr
+    assert shared_lab.json("bookmark", "list", "idle") == []
+
+
 def test_nodes_are_added_drained_and_removed_while_hosts_write(lab):
     lab.create_group("g")
     load = lab.load(lab.protect("g/v"), rate="1MB/s", duration="10m")

@@ -1,4 +1,4 @@
-// Login, routing and refreshing. A page is {element, refresh()}.
+// Login, routing and refreshing. A page is {element, refresh()}, and may have its own period.
 import { groupPage } from "./group.js";
 import { overviewPage } from "./overview.js";
 import { call, card, html, listCard, moment } from "./ui.js";
@@ -12,7 +12,7 @@ function auditPage() {
   const cells = (entry) => [moment(entry.time), `${entry.name} (${entry.role})`, entry.action, entry.detail];
   const { element, show } = listCard("Audit log", ["Time", "Who", "Action", "Detail"], cells, (entry) => cells(entry).join(" "));
   element.classList.add("tall");
-  return { element, refresh: async () => show((await call(["audit"])).reverse()) };
+  return { element, period: 30000, refresh: async () => show((await call(["audit"])).reverse()) };
 }
 
 function complain(text) {
@@ -51,7 +51,7 @@ async function keepFresh(shown) {
       if (error.status === 401) return showLogin();
       complain(error.status ? error.message : "This node does not answer, so what is shown is out of date.");
     }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    await new Promise((resolve) => setTimeout(resolve, shown.period ?? REFRESH_MS));
   }
 }
 
