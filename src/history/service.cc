@@ -24,7 +24,7 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
                                   [this](Identity, BucketKeyRequest) -> Task<Key> { co_return bucket_.key; });
   server.handle<ReadObjectRequest>(
       restorers, [this](const Identity&, ReadObjectRequest request) { return relay(std::move(request)); });
-  server.handle<ReadVolumeRequest>({Role::kAdmin, Role::kOperator, Role::kHost},
+  server.handle<ReadVolumeRequest>({Role::kNode, Role::kAdmin, Role::kOperator, Role::kHost},
                                    [this](Identity caller, ReadVolumeRequest request) {
                                      return read_volume(std::move(caller), std::move(request));
                                    });

@@ -6,9 +6,9 @@
 #include "access/messages.h"
 #include "base/units.h"
 #include "history/activity_json.h"
+#include "history/messages.h"
 #include "history/moment.h"
 #include "history/point.h"
-#include "history/volume_reader.h"
 
 namespace varve {
 namespace {
@@ -16,6 +16,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kArchiveMemory = 256 * kMiB;
+constexpr Duration kReadPatience = 2min;
 
 Point point_of(const WebRequest& request) {
   if (!request.query.contains("at")) throw Error(ErrorCode::kUsage, "name the point with ?at=");
@@ -39,7 +40,6 @@ struct HistoryApi::Reading {
   std::shared_ptr<Archive> archive;
   std::optional<Source> source;
   std::unique_ptr<Moment> moment;
-  std::optional<VolumeReader> reader;
   ReadVolumeRequest rest;      // Of an image.
   std::deque<VolumeRun> runs;  // Read and not yet sent.
 
@@ -49,10 +49,10 @@ struct HistoryApi::Reading {
     moment = co_await Moment::open(*source, {time});
   }
 
-  Task<Bytes> next_piece() {
+  Task<Bytes> next_piece(ClusterClient& cluster) {
     static const Bytes kZeros(std::string(kMiB, '\0'));
     while (runs.empty()) {
-      const VolumeRuns reply = co_await reader->read(rest);
+      const VolumeRuns reply = co_await cluster.call_any(rest, kReadPatience, Lane::kBulk);
       runs.assign(reply.runs.begin(), reply.runs.end());
       rest.offset = reply.next;
     }
@@ -135,14 +135,13 @@ Task<WebResponse> HistoryApi::image(std::string group, std::string volume, const
   }
   co_await audit_once(who, fmt::format("download {}/{}@{}", group, volume, time));
   const Range wanted = range.value_or(Range{0, size});
-  reading->reader.emplace(reading->archive, group, cluster_);
   reading->rest = {.group = group,
                    .volume = found->first,
                    .at = reading->moment->position(),
                    .offset = wanted.offset,
                    .end = wanted.end()};
   response.length = wanted.length;
-  response.next_piece = [reading] { return reading->next_piece(); };
+  response.next_piece = [this, reading] { return reading->next_piece(cluster_); };
   co_return response;
 }
 
