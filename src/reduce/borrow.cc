@@ -24,6 +24,9 @@ constexpr size_t kUsualFrame = 4 * kMiB;
 constexpr size_t kMaxFetchedPerShared = 8;
 constexpr size_t kMaxFetchedIntoRoom = 64;
 
+// Enough to be fetched while there is room, and not after.
+constexpr size_t kBesideOneHit = kBytesPerSampledHook / 4;
+
 OldFrame open_old(const Key& key, FrameId id, const FrameEntry& entry, ByteView stored) {
   return OldFrame(std::make_shared<CachedFrame>(
       CachedFrame{.name = {id, entry.content}, .frame = open_frame(key, entry, stored)}));
@@ -77,10 +80,9 @@ Evidence weigh(std::span<const Hit> hits) {
     if (hit.bytes > kBytesPerHook) of_old_frames[hit.frame] += hit.bytes;
   }
   for (const auto& [id, shared] : of_old_frames) {
-    if (shared < 2 * size_t{kBytesPerSampledHook}) continue;
+    const size_t share = shared >= 2 * size_t{kBytesPerSampledHook} ? kBytesPerSampledHook : kBesideOneHit;
     for (const int next : {id.frame - 1, id.frame + 1}) {
-      if (std::in_range<uint8_t>(next))
-        evidence[{id.pack, static_cast<uint8_t>(next)}] += kBytesPerSampledHook;
+      if (std::in_range<uint8_t>(next)) evidence[{id.pack, static_cast<uint8_t>(next)}] += share;
     }
   }
   return evidence;

@@ -17,12 +17,12 @@ constexpr size_t kLeastMeanParcel = 128 * kKiB;
 constexpr size_t kFewParcels = 4096;
 
 // The journal shares the disk, and its syncs should not queue behind much.
-constexpr size_t kParallelReads = 8;
+constexpr size_t kParallelReads = 12;
 constexpr size_t kMaxRead = 256 * kKiB;
 constexpr size_t kMaxSkipped = 16 * kKiB;
 
-constexpr size_t kParallelJobs = 4;
-constexpr size_t kReadsInJob = 256;
+constexpr size_t kParallelLookups = 4;
+constexpr size_t kReadsInJob = 32;
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kRestAfterFailure = 10s;
@@ -139,32 +139,41 @@ std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameC
   return slices;
 }
 
-// Gives what arrives in time. Slices that lie close together share a read.
-Task<std::vector<std::pair<DiskCache::Span, Bytes>>> DiskCache::read(const std::vector<Span>& slices) {
-  std::vector<std::span<const Span>> reads;
+// Slices that lie close together share a read.
+std::vector<DiskCache::Spans> DiskCache::plan_reads(Spans slices) const {
+  std::vector<Spans> reads;
   for (auto first = slices.begin(), last = first; first != slices.end(); first = last) {
-    for (++last; last != slices.end() && last->begin <= last[-1].end + kMaxSkipped &&
-                 last->end <= first->begin + kMaxRead &&
-                 last->begin / capacity_ == first->begin / capacity_;) {
-      ++last;
-    }
+    const auto goes_along = [&](const Span& next) {
+      return next.begin <= last[-1].end + kMaxSkipped && next.end <= first->begin + kMaxRead &&
+             next.begin / capacity_ == first->begin / capacity_;
+    };
+    for (++last; last != slices.end() && goes_along(*last);) ++last;
     reads.emplace_back(first, last);
   }
-  std::vector<std::pair<Span, Bytes>> arrived;
-  const auto read_one = [&](size_t index) -> Task<> {
-    const uint64_t begin = reads[index].front().begin;
-    try {
-      const Bytes stored = co_await file_->read(begin % capacity_, reads[index].back().end - begin);
-      for (const Span& slice : reads[index]) {
-        if (slice.end - begin <= stored.size())
-          arrived.emplace_back(slice, stored.slice(slice.begin - begin, slice.end - slice.begin));
-      }
-    } catch (const Error& error) {
-      spdlog::debug("reading the disk cache: {}", error.what());
+  return reads;
+}
+
+Task<> DiskCache::load(std::span<const Spans> reads, uint64_t seed, std::vector<OldFrame>& found) {
+  std::vector<Bytes> arrived;
+  try {
+    for (const Spans slices : reads) {
+      const uint64_t begin = slices.front().begin;
+      arrived.push_back(co_await file_->read(begin % capacity_, slices.back().end - begin));
     }
-  };
-  co_await race(parallel_for(reads.size(), kParallelReads, read_one), sleep_for(kPatience));
-  co_return arrived;
+  } catch (const Error& error) {
+    spdlog::debug("reading the disk cache: {}", error.what());
+  }
+  co_await offload(Pool::kCompute, [&] {
+    for (size_t i = 0; i < arrived.size(); ++i) {
+      const Bytes stored = std::exchange(arrived[i], {});
+      const uint64_t begin = reads[i].front().begin;
+      for (const Span& span : reads[i]) {
+        if (span.end - begin > stored.size()) continue;
+        if (auto slice = open_slice(stored.view().subspan(span.begin - begin, span.end - span.begin), seed))
+          found.emplace_back(*std::move(slice)).frame->position = span.begin;
+      }
+    }
+  });
 }
 
 Task<> DiskCache::drop_unusable(std::vector<OldFrame>& slices) {
@@ -187,7 +196,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& me
   std::vector<Span> slices;
   {
     const auto turn = co_await using_tables_.acquire();
-    co_await parallel_for(batch.shares(), kParallelJobs, [&](size_t share) -> Task<> {
+    co_await parallel_for(batch.shares(), kParallelLookups, [&](size_t share) -> Task<> {
       const auto some = co_await offload(Pool::kCompute, [&] { return look_up(batch, share); });
       slices.insert(slices.end(), some.begin(), some.end());
     });
@@ -196,22 +205,16 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& me
   if (slices.empty()) co_return found;
 
   const uint64_t seed = seed_;
-  auto arrived = co_await read(slices);
-  std::vector<std::optional<OldFrame>> opened(arrived.size());
-  co_await parallel_for(arrived.size() / kReadsInJob + 1, kParallelJobs, [&](size_t job) {
-    return offload(Pool::kCompute, [&, job] {
-      for (size_t i = job * kReadsInJob; i < std::min((job + 1) * kReadsInJob, arrived.size()); ++i) {
-        opened[i] = open_slice(std::exchange(arrived[i].second, {}), seed);
-        if (opened[i]) opened[i]->frame->position = arrived[i].first.begin;
-      }
-    });
-  });
+  const std::vector<Spans> reads = plan_reads(slices);
+  std::vector<std::vector<OldFrame>> by_job((reads.size() + kReadsInJob - 1) / kReadsInJob);
+  const auto run_job = [&](size_t job) {
+    const auto rest = std::span(reads).subspan(job * kReadsInJob);
+    return load(rest.first(std::min(rest.size(), kReadsInJob)), seed, by_job[job]);
+  };
+  co_await race(parallel_for(by_job.size(), kParallelReads, run_job), sleep_for(kPatience));
+  // Oldest first, so that the anchors of a newer version take the place of an older one's.
   co_await offload(Pool::kCompute, [&] {
-    for (std::optional<OldFrame>& slice : opened) {
-      if (slice) found.push_back(*std::move(slice));
-    }
-    // The anchors of a newer version take the place of an older one's.
-    std::ranges::sort(found, {}, [](const OldFrame& old) { return old.frame->position; });
+    for (auto& some : by_job) std::ranges::move(some, std::back_inserter(found));
   });
   co_await drop_unusable(found);
   if (seed != seed_) found.clear();

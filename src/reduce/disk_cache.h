@@ -42,6 +42,7 @@ class DiskCache {
     uint64_t end = 0;
     auto operator<=>(const Span&) const = default;
   };
+  using Spans = std::span<const Span>;
   struct Written {
     Span span;
     FrameId frame;
@@ -52,7 +53,8 @@ class DiskCache {
   Task<> grow_to(uint64_t size);
   std::vector<Span> look_up(const Batch& batch, size_t share) const;
   std::vector<Span> lacking(std::vector<Span> slices, FrameCache& memory, size_t budget) const;
-  Task<std::vector<std::pair<Span, Bytes>>> read(const std::vector<Span>& slices);
+  std::vector<Spans> plan_reads(Spans slices) const;
+  Task<> load(std::span<const Spans> reads, uint64_t seed, std::vector<OldFrame>& found);
   Task<> drop_unusable(std::vector<OldFrame>& slices);
 
   Disk& disk_;

@@ -106,7 +106,7 @@ class Reducer::Pipeline {
       return cache_.holds(entry.first) || (uses_disk() && disk_->holds(entry.first)) ||
              options_.is_condemned(entry.first.pack);
     });
-    const size_t budget = std::min(2 * batch.size() + 8 * kMiB, options_.cache_size / 4);
+    const size_t budget = std::min(3 * batch.size() + 8 * kMiB, options_.cache_size / 4);
     co_return co_await borrow_frames(bucket_, std::move(evidence), budget,
                                      uses_disk() ? disk_->room() : cache_.room());
   }
