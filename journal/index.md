@@ -17,10 +17,21 @@ Figures are geometric means at effort 4.
 | None | 16.65 | 14.23 | | |
 | Dense: a hook for each 38 KiB | 18.73 | 20.94 | 21 GB, by scaling | none |
 | Sampled: one for each 304 KiB | 18.23 | 20.47 | 2.7 GB | none |
-| Dense on disk (not built) | as dense | as dense | 2.5 GB of Bloom filter | one for each hit, and compaction |
 
 Sampling costs 2.7% and 2.3%. Its worst stream is `pgtext` with the small cache, at 15% more bytes. We keep both by age: the
 dense table is 32 MB, and finds duplicates of a few tens of KiB between nodes while they are recent.
+
+A dense index on disk (`508614b`, removed in `546981b`) was a hash table of 4 KiB pages behind a Bloom filter. On a later capture,
+with the cache emptied:
+
+| Index | Mean | Memory for 78 TB | Disk | Reads for 100 chunks of 8 KB |
+| --- | --- | --- | --- | --- |
+| Dense, on disk | 24.16 | 2.5 GB of filter, by scaling | 80 GB, by scaling | 7.7, and a read and a write for each of 6.8 new hooks |
+| Sampled, in memory | 23.27 | 2.8 GB | 2.3 GB | none |
+
+It saves no memory, and reads far more than one in 100. But sampling now cost 3.8%, since the rest had improved. Fetching the
+neighbours of a single hit too, while there is room, took the database streams from 5.8% to 2.6%. The [disk cache](disk-cache.md) is
+the dense index that does pay: it covers hours instead of a month, and a hit reads the page itself.
 
 Each generation is an open hash table with a log of its additions. Nothing is ever merged or rewritten, a restart replays the
 logs, and the limit on memory drops a whole generation. A lookup probes every generation, but only for one hook in eight.

@@ -28,10 +28,6 @@ We built chunks first (`e98ec01`: about 4 KiB, cut by content, in frames of 256 
 Comparing bytes needs the old bytes, which seemed the price. It turned out to remove the fingerprints, their tables, and all
 trust in the index. The price is downlink, when the old bytes are not in the cache.
 
-**Where the base comes from.** The first row of deltas is what an old block from the splitter could give while the cache is
-warm, so we did not build that source. It would also read the primary before each write, and double what crosses the LAN. It
-would help where the cache is cold, which we have not measured.
-
 **The cache decides.** Half of these ratios come from the first copy still being in memory. That is true of a hot database
 and not of a cold one:
 
@@ -43,8 +39,7 @@ and not of a cold one:
 | 256 MiB, no index | 16.7 |
 | 256 MiB, with the index | 18.7 |
 
-All six streams at once on one node give 10.1 with 768 MiB and 17.9 with 4 GiB, in total bytes. Keeping cached literals in
-LZ4 might double the cache's reach, and a cache on disk would compete with the journal's syncs; both are only reasoned.
+That led to [a cache on disk](disk-cache.md), where the splitter's old block is weighed too.
 
 ## What went wrong on the way
 
@@ -74,7 +69,20 @@ source frames cost under 0.1%; a cap of 4 cost 3.4%.
 
 Small frames do not rescue a volume that random overwrites have aged. By our arithmetic a restore fetches about ln(blocks in a
 frame) + 0.6 times the live bytes, so under 3 needs frames of 32 KiB and tens of thousands of requests for each GB. Storing the
-stragglers again does it instead. Dictionaries were not tried: a frame of 4 MiB is its own.
+stragglers again does it instead.
+
+**Dictionaries** (`508614b`, removed in `546981b`) were trained on each pack, at 110 KiB. These are the literals' stored bytes
+beside frames of 4 MiB without one, as the range of `pg`, `maria`, `tree` and `batch`:
+
+| Frames | 16 KiB | 64 KiB | 256 KiB | 4 MiB |
+| --- | --- | --- | --- | --- |
+| No dictionary | 1.09–1.27 | 1.05–1.16 | 1.02–1.10 | 1 |
+| The pack's own, counted | 1.04–1.09 | 1.02–1.06 | 1.01–1.05 | 1.01–1.06 |
+| An earlier pack's, free | 1.04–1.10 | 1.02–1.06 | 1.01–1.05 | 1.01–1.04 |
+
+A frame of 4 MiB is its own dictionary. Many groups don't shrink frames, since they share them. With batches of 2 MiB an earlier
+pack's dictionary saved 4%, but a node so quiet has uplink to spare. Dictionaries would make frames of 16 KiB affordable, at 4 to
+10% of the headline, should cheap random reads ever be worth that.
 
 | zstd level | 1 | 3 | 7 | 9 | 12 | 16 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -84,3 +92,17 @@ stragglers again does it instead. Dictionaries were not tried: a frame of 4 MiB 
 So the dial rests at level 6, and goes to 16 only while the uplink has a backlog. Resting there doubled a node's CPU on the
 lab's synthetic rows, from 17 to 32 s/GB, for 0.5%: on them level 6 is twenty times slower than level 1 and no smaller. Each frame now tries both on a sample of
 128 KiB. That brought the node back to 15 s/GB, and left the real streams at 26.3.
+
+## A cheaper lowest effort
+
+Effort 1 missed 400 MB for each CPU second on `batch`. Its profile showed page faults first: each frame had a mapping of its own, under
+2 MiB when data compresses badly and so in small pages, and was copied once more before encryption. One run each, on a quiet
+machine, with `batch`'s files sent without a file system:
+
+| | `batch`: ratio, MB/CPU s | Half noise, half zeros |
+| --- | --- | --- |
+| Before | 4.42, 276 | 637 |
+| Recycled slabs, one copy fewer, and the benchmark's store no longer counted | 4.42, 471 | 852 |
+| **And one anchor in 4** | **4.37, 663** | **1,317** |
+| One anchor in 16 | 4.13, 571 | 1,380 |
+| One in 4, and zstd level -10 or -30 instead of -5 | 4.03, 551 or 3.19, 722 | 1,283 or 1,236 |

@@ -55,7 +55,6 @@ struct CachedFrame {
   // A slice has these instead of a name.
   std::vector<Run> runs;
   std::vector<FrameName> names;
-  uint64_t position = 0;  // In the disk cache.
 
   // The cache's own.
   Base self;

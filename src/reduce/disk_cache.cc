@@ -12,9 +12,9 @@ constexpr uint64_t kGrowth = 64 * kMiB;
 constexpr size_t kMaxWaitingParcels = 256;
 constexpr size_t kMaxForgotten = 4096;
 
-// Bounds the memory for a long row of small parcels.
-constexpr size_t kLeastMeanParcel = 128 * kKiB;
-constexpr size_t kFewParcels = 4096;
+// Bounds the memory for a long row of small frames.
+constexpr size_t kLeastMeanFrame = 256 * kKiB;
+constexpr size_t kFewFrames = 4096;
 
 // The journal shares the disk, and its syncs should not queue behind much.
 constexpr size_t kParallelReads = 12;
@@ -22,10 +22,18 @@ constexpr size_t kMaxRead = 256 * kKiB;
 constexpr size_t kMaxSkipped = 16 * kKiB;
 
 constexpr size_t kParallelLookups = 4;
+constexpr int kRounds = 4;
 constexpr size_t kReadsInJob = 32;
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kRestAfterFailure = 10s;
+
+template <class Item>
+std::vector<Item> joined(std::vector<std::vector<Item>>& parts) {
+  std::vector<Item> all;
+  for (std::vector<Item>& part : std::exchange(parts, {})) std::ranges::move(part, std::back_inserter(all));
+  return all;
+}
 
 }  // namespace
 
@@ -88,14 +96,13 @@ Task<> DiskCache::write(const Parcel& parcel) {
   const uint64_t begin = size <= left ? end_ : end_ + left;
   co_await file_->write_synced(begin % capacity_, {parcel.stored});
 
-  const auto turn = co_await using_tables_.acquire();
+  const auto turn = co_await using_marks_.acquire();
   end_ = begin + size;
-  written_.push_back({{begin, end_}, parcel.frame});
-  ++parcels_of_[parcel.frame];
-  while (written_.front().span.begin + capacity_ < end_ ||
-         written_.size() > kFewParcels + capacity_ / kLeastMeanParcel) {
-    if (--parcels_of_[written_.front().frame] == 0) parcels_of_.erase(written_.front().frame);
-    written_.pop_front();
+  if (frames_.emplace(parcel.frame).second) by_age_.emplace_back(begin, parcel.frame);
+  while (!by_age_.empty() && (by_age_.front().first + capacity_ < end_ ||
+                              by_age_.size() > kFewFrames + capacity_ / kLeastMeanFrame)) {
+    frames_.erase(by_age_.front().second);
+    by_age_.pop_front();
   }
   co_await offload(Pool::kCompute, [&] {
     for (const Mark& mark : parcel.marks) marks_.prefetch(mark.key);
@@ -104,8 +111,8 @@ Task<> DiskCache::write(const Parcel& parcel) {
   });
 }
 
-std::vector<DiskCache::Span> DiskCache::look_up(const Batch& batch, size_t share) const {
-  std::vector<Span> slices;
+std::vector<DiskCache::Clue> DiskCache::look_up(const Batch& batch, size_t share) const {
+  std::vector<Clue> clues;
   batch.for_each_block(share, [&](const Block& block) {
     if (!block.may_copy) return;
     for (const Anchor& anchor : block.anchors) marks_.prefetch(anchor.key);
@@ -114,29 +121,30 @@ std::vector<DiskCache::Span> DiskCache::look_up(const Batch& batch, size_t share
       if (entry == nullptr) continue;
       const uint64_t age =
           (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
-      if (age > end_ - written_.front().span.begin) continue;
-      const Span slice{end_ - age, end_ - age + entry->size * kSliceAlignment};
-      if (slices.empty() || slices.back() != slice) slices.push_back(slice);
+      if (age > std::min(end_, capacity_)) continue;
+      clues.push_back({{end_ - age, end_ - age + entry->size * kSliceAlignment},
+                       anchor.key,
+                       &block.content[anchor.offset]});
     }
   });
-  return slices;
+  return clues;
 }
 
-std::vector<DiskCache::Span> DiskCache::lacking(std::vector<Span> slices, FrameCache& memory,
-                                                size_t budget) const {
-  std::ranges::sort(slices);
-  slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
-  std::map<FrameId, bool> in_memory;
+// Room is made first, since what leaves memory during the batch must be read as well, and that takes more
+// room.
+std::vector<DiskCache::Span> DiskCache::choose(std::vector<Clue> clues, FrameCache& memory, size_t growth,
+                                               size_t budget) {
+  std::set<Span> chosen;
   size_t bytes = 0;
-  std::erase_if(slices, [&](const Span& slice) {
-    const auto parcel =
-        std::ranges::upper_bound(written_, slice.begin, {}, [](const Written& one) { return one.span.end; });
-    if (parcel == written_.end()) return true;
-    const auto [frame, is_new] = in_memory.try_emplace(parcel->frame);
-    if (is_new) frame->second = memory.is_intact(parcel->frame);
-    return frame->second || memory.keep_slice(slice.begin) || (bytes += slice.end - slice.begin) > budget;
-  });
-  return slices;
+  for (int round = 0; round < kRounds && (memory.make_room(growth + bytes) || round == 0); ++round) {
+    std::erase_if(clues, [&](const Clue& clue) {
+      if (bytes >= budget || memory.finds(clue.key, {clue.content, kAnchorSpan})) return false;
+      if (chosen.insert(clue.slice).second)
+        bytes += clue.slice.end - clue.slice.begin + FrameCache::kEntryOverhead;
+      return true;
+    });
+  }
+  return {chosen.begin(), chosen.end()};
 }
 
 // Slices that lie close together share a read.
@@ -170,7 +178,7 @@ Task<> DiskCache::load(std::span<const Spans> reads, uint64_t seed, std::vector<
       for (const Span& span : reads[i]) {
         if (span.end - begin > stored.size()) continue;
         if (auto slice = open_slice(stored.view().subspan(span.begin - begin, span.end - span.begin), seed))
-          found.emplace_back(*std::move(slice)).frame->position = span.begin;
+          found.push_back(*std::move(slice));
       }
     }
   });
@@ -190,18 +198,19 @@ Task<> DiskCache::drop_unusable(std::vector<OldFrame>& slices) {
   });
 }
 
-Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& memory, size_t budget) {
+Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& memory, size_t growth,
+                                              size_t budget) {
   std::vector<OldFrame> found;
-  if (written_.empty() || now() < resting_until_) co_return found;
-  std::vector<Span> slices;
+  if (end_ == 0 || now() < resting_until_) co_return found;
+  std::vector<std::vector<Clue>> by_share(batch.shares());
   {
-    const auto turn = co_await using_tables_.acquire();
-    co_await parallel_for(batch.shares(), kParallelLookups, [&](size_t share) -> Task<> {
-      const auto some = co_await offload(Pool::kCompute, [&] { return look_up(batch, share); });
-      slices.insert(slices.end(), some.begin(), some.end());
+    const auto turn = co_await using_marks_.acquire();
+    co_await parallel_for(by_share.size(), kParallelLookups, [&](size_t share) {
+      return offload(Pool::kCompute, [&, share] { by_share[share] = look_up(batch, share); });
     });
-    slices = co_await offload(Pool::kCompute, [&] { return lacking(std::move(slices), memory, budget); });
   }
+  const std::vector<Span> slices =
+      co_await offload(Pool::kCompute, [&] { return choose(joined(by_share), memory, growth, budget); });
   if (slices.empty()) co_return found;
 
   const uint64_t seed = seed_;
@@ -213,9 +222,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& me
   };
   co_await race(parallel_for(by_job.size(), kParallelReads, run_job), sleep_for(kPatience));
   // Oldest first, so that the anchors of a newer version take the place of an older one's.
-  co_await offload(Pool::kCompute, [&] {
-    for (auto& some : by_job) std::ranges::move(some, std::back_inserter(found));
-  });
+  found = co_await offload(Pool::kCompute, [&] { return joined(by_job); });
   co_await drop_unusable(found);
   if (seed != seed_) found.clear();
   co_return found;

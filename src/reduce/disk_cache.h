@@ -25,15 +25,15 @@ class DiskCache {
   // Writes in the background.
   void keep(std::vector<Parcel> parcels);
 
-  bool holds(FrameId id) const { return parcels_of_.contains(id); }
+  bool holds(FrameId id) const { return frames_.contains(id); }
   void forget(PackId pack);
 
   // What it can take before it drops anything.
   uint64_t room() const { return capacity_ - std::min(end_, capacity_); }
 
   // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
-  // Those that it has are kept there. Nobody else may use `memory` meanwhile.
-  Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t budget);
+  // Makes room there for them, and for `growth` more. Nobody else may use `memory` meanwhile.
+  Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t growth, size_t budget);
 
  private:
   // Positions count all the bytes that were ever written.
@@ -43,16 +43,19 @@ class DiskCache {
     auto operator<=>(const Span&) const = default;
   };
   using Spans = std::span<const Span>;
-  struct Written {
-    Span span;
-    FrameId frame;
+
+  // An anchor of the batch that is a mark of this slice.
+  struct Clue {
+    Span slice;
+    uint64_t key = 0;
+    const uint8_t* content = nullptr;
   };
 
   Task<> write_waiting();
   Task<> write(const Parcel& parcel);
   Task<> grow_to(uint64_t size);
-  std::vector<Span> look_up(const Batch& batch, size_t share) const;
-  std::vector<Span> lacking(std::vector<Span> slices, FrameCache& memory, size_t budget) const;
+  std::vector<Clue> look_up(const Batch& batch, size_t share) const;
+  static std::vector<Span> choose(std::vector<Clue> clues, FrameCache& memory, size_t growth, size_t budget);
   std::vector<Spans> plan_reads(Spans slices) const;
   Task<> load(std::span<const Spans> reads, uint64_t seed, std::vector<OldFrame>& found);
   Task<> drop_unusable(std::vector<OldFrame>& slices);
@@ -68,11 +71,12 @@ class DiskCache {
   std::deque<Parcel> waiting_;
   Signal has_work_;
 
-  Semaphore using_tables_{1};  // For the next three, which other threads read.
+  Semaphore using_marks_{1};  // For the next two, which other threads read.
   uint64_t end_ = 0;
-  std::deque<Written> written_;  // Oldest first.
   MarkTable marks_;
-  std::map<FrameId, size_t> parcels_of_;
+
+  std::set<FrameId> frames_;
+  std::deque<std::pair<uint64_t, FrameId>> by_age_;  // With the position of its first slice.
   Scope tasks_;
 };
 

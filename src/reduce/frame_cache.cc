@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMemoryPerSlot = 4 * kKiB;
 constexpr size_t kAnchorShare = 12;
 constexpr size_t kAddressShare = 48;
-constexpr size_t kEntryOverhead = 512;
 constexpr size_t kMaxForgotten = 4096;  // Past it every slice goes.
 constexpr size_t kMaxSlots = 1 << 20;
 
@@ -38,15 +37,22 @@ FrameCache::FrameCache(size_t memory)
       capacity_(memory - memory / kAnchorShare - memory / kAddressShare),
       slots_(std::clamp<size_t>(memory / kMemoryPerSlot, 16, kMaxSlots)) {}
 
+bool FrameCache::make_room(size_t bytes) {
+  const size_t before = by_age_.size();
+  while (!by_age_.empty() && used_ + bytes > capacity_) remove(*by_age_.front());
+  return by_age_.size() < before;
+}
+
 void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
-  while (used_ > capacity_ || by_age_.size() == slots_.size()) remove(*by_age_.front());
+  make_room(0);
+  if (by_age_.size() == slots_.size()) remove(*by_age_.front());
   // Slots are taken in turn, so that the tables' stale entries seldom name a live frame.
   while (slots_[++serial_ % slots_.size()] != nullptr) {
   }
   frame->self = {serial_ % slots_.size(), serial_};
   frame->age = by_age_.insert(by_age_.end(), frame);
   slots_[frame->self.slot] = frame.get();
-  (frame->is_slice() ? by_position_[frame->position] : by_id_[frame->name.id]) = frame.get();
+  if (!frame->is_slice()) by_id_[frame->name.id] = frame.get();
 }
 
 void FrameCache::charge(CachedFrame& frame) {
@@ -56,30 +62,24 @@ void FrameCache::charge(CachedFrame& frame) {
 }
 
 void FrameCache::adopt(const OldFrame& old) {
-  if (old.frame->is_slice() ? by_position_.contains(old.frame->position) : holds(old.frame->name.id)) return;
+  if (!old.frame->is_slice() && holds(old.frame->name.id)) return;
   add(old.frame);
   charge(*old.frame);
   for (const Anchor& anchor : old.anchors) anchors_.prefetch(anchor.key);
   for (const Anchor& anchor : old.anchors) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
 }
 
-bool FrameCache::is_intact(FrameId id) const {
-  const auto found = by_id_.find(id);
-  return found != by_id_.end() && std::ranges::all_of(found->second->bases, [&](CachedFrame::Base base) {
-           return find(base) != nullptr;
-         });
-}
-
-bool FrameCache::keep_slice(uint64_t position) {
-  const auto found = by_position_.find(position);
-  if (found != by_position_.end()) by_age_.splice(by_age_.end(), by_age_, found->second->age);
-  return found != by_position_.end();
+bool FrameCache::finds(uint64_t key, ByteView content) const {
+  const auto [frame, offset] = find(anchors_, key);
+  if (frame == nullptr || offset + kAnchorSpan > frame->frame.length()) return false;
+  std::array<uint8_t, kAnchorSpan> scratch{};
+  return std::memcmp(read(*frame, offset, content, scratch.data()), content.data(), kAnchorSpan) == 0;
 }
 
 void FrameCache::remove(CachedFrame& frame) {
   used_ -= frame.charged;
   slots_[frame.self.slot] = nullptr;
-  frame.is_slice() ? by_position_.erase(frame.position) : by_id_.erase(frame.name.id);
+  if (!frame.is_slice()) by_id_.erase(frame.name.id);
   by_age_.erase(frame.age);
 }
 
@@ -92,9 +92,9 @@ void FrameCache::forget(PackId pack) {
 
 void FrameCache::begin_batch() {
   ++batches_;
-  for (auto next = by_position_.begin(); next != by_position_.end() && !forgotten_.empty();) {
-    CachedFrame& slice = *(next++)->second;
-    if (forgotten_.size() == kMaxForgotten || slice.names_any(forgotten_)) remove(slice);
+  for (auto next = by_age_.begin(); next != by_age_.end() && !forgotten_.empty();) {
+    CachedFrame& one = **next++;
+    if (one.is_slice() && (forgotten_.size() == kMaxForgotten || one.names_any(forgotten_))) remove(one);
   }
   forgotten_.clear();
 }

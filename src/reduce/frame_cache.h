@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "reduce/cached_frame.h"
 #include "reduce/slabs.h"
@@ -42,7 +41,12 @@ class PlaceTable {
 
 class FrameCache {
  public:
+  static constexpr size_t kEntryOverhead = 512;
+
   explicit FrameCache(size_t memory);
+
+  // True if anything had to leave.
+  bool make_room(size_t bytes);
 
   // Makes room, and adds a frame, which may still grow. Call charge() when it is whole.
   void add(const std::shared_ptr<CachedFrame>& frame);
@@ -50,11 +54,8 @@ class FrameCache {
   void adopt(const OldFrame& old);
   bool holds(FrameId id) const { return by_id_.contains(id); }
 
-  // It is here with all its bases.
-  bool is_intact(FrameId id) const;
-
-  // True if the slice is here, and then it counts as new.
-  bool keep_slice(uint64_t position);
+  // The anchor leads to these kAnchorSpan bytes.
+  bool finds(uint64_t key, ByteView content) const;
 
   // Slices that name the pack stay until begin_batch().
   void forget(PackId pack);
@@ -91,7 +92,6 @@ class FrameCache {
   std::vector<CachedFrame*> slots_;
   std::list<std::shared_ptr<CachedFrame>> by_age_;
   std::map<FrameId, CachedFrame*> by_id_;
-  std::unordered_map<uint64_t, CachedFrame*> by_position_;
   std::set<PackId> forgotten_;
   uint64_t batches_ = 0;
 };

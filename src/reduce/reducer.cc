@@ -121,7 +121,11 @@ class Reducer::Pipeline {
     const FramePlan plan{frame_size_, admission_, uses_disk() ? disk_->seed() : std::nullopt};
     co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
     std::vector<OldFrame> recalled;
-    if (uses_disk()) recalled = co_await disk_->recall(batch, cache_, options_.cache_size / 2);
+    if (uses_disk()) {
+      size_t growth = std::min(batch.size() / 2, options_.cache_size / 8);
+      for (const OldFrame& old : borrowed) growth += old.frame->frame.memory();
+      recalled = co_await disk_->recall(batch, cache_, growth, options_.cache_size / 2);
+    }
     std::vector<Parcel> parcels;
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {

@@ -1,0 +1,64 @@
+# Where a cold page's base comes from
+
+## The problem
+
+The [first design](reduction.md) compared new data with 768 MiB of frames in memory. The customer has 15 TB behind each node,
+and at 50 MB/s that memory lasts about a minute, while a database rewrites a page at a checkpoint, minutes apart. So the
+warm benchmark was the exception. Two stand-ins showed the loss: all six streams on one node gave about 10 where unlimited memory
+gave 16.7, and the three large database streams with 128 MiB gave 12.0 where it gave 42.6.
+
+Borrowing through the index hides this on volumes of 1 GB, since it soon fetches all of them. It cannot on large ones: it
+downloads a frame of 1.25 MiB for a page of 8 KiB.
+
+## Options
+
+The reducer alone, with 128 MiB of memory and batches of 16 MiB, so that nearly every page is cold. Reads and writes are of
+the node's disk, on `pgtext`, for each GB of host writes.
+
+| Base | pg | pgtext | maria | Reads | Written, GB |
+| --- | --- | --- | --- | --- | --- |
+| Memory, and borrowing | 21.2 | 9.4 | 8.7 | | |
+| The block's old content, as a splitter would read it (`508614b`) | 23.0 | 10.3 | 18.8 | | |
+| Frames' literals on disk, found by anchors (`672f011`, with two later fixes) | 33.6 | 31.8 | 16.1 | 58,000 | 0.09 |
+| Whole pages on disk, memory keeping what was used last (`2ca6b12`) | 36.2 | 32.4 | 29.3 | 107,000 | 0.76 |
+| **Whole pages on disk, memory first in, first out** | **37.6** | **35.7** | **37.2** | 97,000 | 0.44 |
+| Unlimited memory | 42.6 | 42.9 | 42.3 | | |
+
+The chosen row gave 16.2 on all six at once, with the default memory.
+
+**The splitter's old block** loses because a database writes a cold page somewhere else first. PostgreSQL logs its image long
+before it goes home, and at that address the old content is an older log. The page is paid for in full there, and by the time
+the splitter could help, the log's copy is the better base. MariaDB gains, since its doublewrite copy shares a batch with the page.
+
+We built the node's half of it: a local store played the splitter, and gave each write the last version of its address and
+that version's place in the store. That flatters it. A real one also needs a read of the primary before each write, twice the
+bytes on the LAN and in the journal, and each volume's extent map, with depths, at hand on the node. Those costs are reasoned.
+
+It has one real merit: it works on a page that the node has never seen. With nothing cached after the first copy, the four
+database streams gave 25.6 with it and 18.2 without; with borrowing too, 38.7 and 38.3. That is a gain on a page's first
+visit only, against a cost on every write. **Fetching the last version by address from the store** has the same ratios at
+best, and downloads a frame for each page.
+
+**Literals alone** are a tenth of the size, and were our first choice. But they lose a page that was stored as copies, and
+the changes since a page was first stored, which each later visit then stores again. A slice of whole pages carries the
+places of its runs instead, flattened to two requests' depth, so that any later frame may copy from them.
+
+**A compressed memory cache** was only reasoned: twice the reach, where the disk gives a thousand times.
+
+## What went wrong on the way
+
+- Asking the disk only about anchors that memory did not know gave 15.0 on `pgtext`, against 24.3 for asking about all. Memory
+  often knows the anchor, in a frame whose base has left.
+- Keeping whatever a new frame leans on filled memory with old frames of 4 MiB, each for a few pages. Without the disk, first
+  in, first out is no worse (23.9 against 24.0 at 256 MiB), and it lets literals lie end to end in recycled huge pages.
+- Reading only the newest slice for each 4 KiB saved 40% of the reads, and gave 29.0 against 37.6: the newest slice with an
+  anchor is often another page's. One mark for each 4 KiB instead of 2 gave 34.6.
+- Writing a page once it has drifted by a 32nd gave 37.6 and wrote 0.74; by a sixteenth, 36.8 and 0.44. We took the reach.
+- The first slices named their own frame before its length was known, and what copied from them could not be read. The
+  benchmark's comparison caught it. The builder now asserts that each copy lies inside its base.
+
+## The journal's disk
+
+The cache shares it. In three pairs of 40 s runs of `bench.sustained`, p99 was 13 to 14 ms with the cache and 15 to 33 ms without, and CPU
+was 20 to 21 s/GB either way: no cost that this noise could show. The cache does not outlive the process. That would need proof
+that each pack it names was ever stored, and restarts are rare.
