@@ -23,7 +23,9 @@ SHIFT = 4096
 
 def uploaded_for(patch: memoryview, count: int, args: Namespace) -> int:
     offsets = {f"g{index}": index * SHIFT for index in range(count)}
-    with scratch_lab(args.scratch, nodes=args.nodes, journal_size="2GiB") as lab, ThreadPoolExecutor(16) as pool:
+    with scratch_lab(args.scratch, nodes=args.nodes, journal_size="2GiB") as lab, ThreadPoolExecutor(
+        16
+    ) as pool:
         list(pool.map(lab.create_group, offsets))
         host = lab.protect(*(f"{group}/os" for group in offsets), size=len(patch) + 16 * MiB)
         list(pool.map(lambda group: lab.wait(group, "shipped"), offsets))

@@ -134,6 +134,8 @@ std::vector<DiskCache::Clue> DiskCache::look_up(const Batch& batch, size_t share
 // room.
 std::vector<DiskCache::Span> DiskCache::choose(std::vector<Clue> clues, FrameCache& memory, size_t growth,
                                                size_t budget) {
+  // If the budget is short, a page's newest slice is worth more than another page's old one.
+  std::ranges::stable_sort(clues, std::greater{}, &Clue::slice);
   std::set<Span> chosen;
   size_t bytes = 0;
   for (int round = 0; round < kRounds && (memory.make_room(growth + bytes) || round == 0); ++round) {
