@@ -52,6 +52,8 @@ They do until the segment is reused. A piece names a place in the pack's content
 made again as plain frames without touching a timeline or a delta. That is all or nothing: half a pack would replace one whose
 sound frames can still be read. Keeping released segments until their room is needed would stretch this from the last segment or so
 to hours. It was not built, as journal files would then always grow to their full size, and restarts would read more.
+The nodes' cache of recent uploads, made for quick rollbacks, gives that reach for 20 lines and covers timeline objects too, so it is
+asked first.
 
 ## Found by reading, then shown by tests
 

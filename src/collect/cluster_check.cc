@@ -100,6 +100,7 @@ class ClusterCheck {
     std::map<std::string, SpoiledPoints> mended;
     for (auto& [object, damage] : checker_.lost_timeline_objects()) {
       spdlog::error("{}", damage.what);
+      if (co_await cure(object, damage, known)) continue;
       SpoiledPoints& spoiled = damage.spoils.front();
       if (!spoiled.until) {
         const auto [outcome, is_first] = mended.try_emplace(spoiled.group, spoiled);
@@ -109,17 +110,9 @@ class ClusterCheck {
       }
       co_await save(object, damage);
     }
-    size_t rebuilds = 0;
     for (auto& [pack, damage] : checker_.damaged_packs()) {
       spdlog::error("{}", damage.what);
-      const bool is_new = !known.contains(pack) || !known.at(pack).is_checked;
-      if (pack != kLostPack && is_new && ++rebuilds <= kMaxRebuilds &&
-          co_await rebuild_from_journals(parts_, pack)) {
-        damage.cure = "It was stored again from the journals, so no point is spoiled.";
-        damage.spoils.clear();
-        co_await clear_damage(parts_.kv, pack);
-        continue;
-      }
+      if (co_await cure(pack, damage, known)) continue;
       for (SpoiledPoints& spoiled : damage.spoils) co_await heal_pack(cluster_, checker_, pack, spoiled);
       co_await save(pack, damage);
     }
@@ -135,12 +128,29 @@ class ClusterCheck {
     }
   }
 
+  // Stores the object again, if the cluster still has what that takes. Time only makes that less likely.
+  Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
+    if (id == kLostPack || (known.contains(id) && known.at(id).is_checked)) co_return false;
+    if (co_await put_back_from_nodes(parts_, id, damage.key)) {
+      damage.cure = "It was stored again from a node's copy, so no point is spoiled.";
+    } else if (damage.key == pack_key(id) && ++rebuilds_ <= kMaxRebuilds &&
+               co_await rebuild_from_journals(parts_, id)) {
+      damage.cure = "It was stored again from the journals, so no point is spoiled.";
+    } else {
+      co_return false;
+    }
+    damage.spoils.clear();
+    co_await clear_damage(parts_.kv, id);
+    co_return true;
+  }
+
   const Collector::Parts& parts_;
   ClusterClient& cluster_;
   std::string& doing_;
   Checker checker_;
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
+  size_t rebuilds_ = 0;
   std::vector<PinId> pins_;
   Scope renewals_;
 };

@@ -1,5 +1,5 @@
 // A check on a running cluster, which also acts on what it finds. A damaged pack is condemned, so that no new
-// point leans on it. What etcd or the journals still have is stored again, and otherwise the present is
+// point leans on it. What the cluster still has is stored again, and otherwise the present is
 // healed.
 #pragma once
 

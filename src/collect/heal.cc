@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/units.h"
+#include "collect/hollow.h"
+#include "history/messages.h"
 #include "hosts/orders.h"
 #include "ship/messages.h"
 
@@ -72,6 +74,25 @@ Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId p
 }
 
 }  // namespace
+
+Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::string key) {
+  std::vector<Address> nodes;
+  for (const auto& [name, node] : parts.directory.nodes().all()) nodes.push_back(node.address);
+  const ReadRecentRequest request{{.key = key}};
+  std::optional<Bytes> kept;
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      if (auto found = co_await parts.rpc.call(nodes[index], request, 5s, Lane::kBulk))
+        kept = std::move(found);
+    } catch (const Error& error) {
+      spdlog::debug("asking {} for {}: {}", nodes[index], key, error.what());
+    }
+  });
+  // A pack's first version would be swept in favour of a later one, which is the damaged one.
+  if (!kept || co_await parts.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
+  co_await parts.bucket.store.put(key, {*kept}, Urgency::kData);
+  co_return true;
+}
 
 Task<> heal_timeline(ClusterClient& cluster, SpoiledPoints& spoiled) {
   return describe(spoiled, "the timeline was mended, so points from now on are whole",

@@ -2,11 +2,15 @@
 #pragma once
 
 #include "collect/checker.h"
+#include "collect/collector.h"
 #include "log/cluster_client.h"
 
 namespace varve {
 
-// Each fills in what it did, or why it could not.
+// Stores a lost object again, exactly as it was, if the node that uploaded it has it still.
+Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::string key);
+
+// The other two fill in what they did, or why they could not.
 
 // The leader replaces the list of points or makes a fresh checkpoint, and the primaries send what that lacks.
 Task<> heal_timeline(ClusterClient& cluster, SpoiledPoints& spoiled);

@@ -9,6 +9,7 @@ from lab.harness.points import Point
 from lab.harness.programs import MiB, wait_until
 
 FAST_STORE = {"store_latency": "2ms-10ms"}
+NO_UPLOAD_CACHE = {"set": "node.upload_cache=0"}
 
 
 def objects(lab, folder, pattern="*"):
@@ -115,8 +116,9 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
 
 
 @pytest.mark.parametrize("harm", [Path.unlink, flip_a_bit])
-def test_a_pack_whose_writes_the_journals_still_have_is_stored_again(make_lab, harm):
-    lab = make_lab(**FAST_STORE)
+@pytest.mark.parametrize("source", ["journals", "uploads"])
+def test_what_the_journals_or_the_nodes_still_have_is_stored_again(make_lab, harm, source):
+    lab = make_lab(**FAST_STORE, **(NO_UPLOAD_CACHE if source == "journals" else {}))
     for group in "gh":
         lab.create_group(group)
     host = lab.protect("g/v", "h/v", size=4 * MiB)
@@ -127,12 +129,12 @@ def test_a_pack_whose_writes_the_journals_still_have_is_stored_again(make_lab, h
         for group in "gh":
             lab.wait(group, "shipped")
     host.kill()
-    packs = objects(lab, "packs")
-    for pack in packs:
-        harm(pack)
-
-    damage = lab.json("check", "--read-data", expect=6)["damage"]
-    assert [each["stored_again"] for each in damage] == [True] * len(packs)
+    for folder in ["packs"] if source == "journals" else ["packs", "timelines"]:
+        victims = objects(lab, folder)
+        for victim in victims:
+            harm(victim)
+        damage = lab.json("check", "--read-data", expect=6)["damage"]
+        assert [each["stored_again"] for each in damage] == [True] * len(victims)
     lab.varve("gc")
     lab.varve("check", "--read-data")
     for point in points:
@@ -140,7 +142,7 @@ def test_a_pack_whose_writes_the_journals_still_have_is_stored_again(make_lab, h
 
 
 def test_a_lost_timeline_object_is_named_and_healed_and_can_be_put_back(make_lab):
-    lab = make_lab(**FAST_STORE)
+    lab = make_lab(**FAST_STORE, **NO_UPLOAD_CACHE)
     lab.create_group("g")
     host = lab.protect("g/v", size=8 * MiB)
     early = lab.bookmark("g", "early")
