@@ -93,8 +93,8 @@ def compare(lab: Lab, stream: Stream, bookmark: str, writes: list[VolumeWrite]) 
 
 
 def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
-    settings = {"set": ["node.disk_cache=32GiB", *args.set]}  # what the default journal would give
-    with scratch_lab(args.scratch, journal_size="2GiB", **settings) as lab:
+    settings = ["node.disk_cache=32GiB", *args.set]  # what the default journal would give
+    with scratch_lab(args.scratch, journal_size="2GiB", set=settings) as lab:
         nodes = [process["pid"] for process in lab.processes("node")]
         confine(nodes)
         for_each(stream.groups, lab.create_group)

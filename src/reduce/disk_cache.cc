@@ -105,8 +105,8 @@ Task<> DiskCache::write(const Parcel& parcel) {
     by_age_.pop_front();
   }
   co_await offload(Pool::kCompute, [&] {
-    for (const Mark& mark : parcel.marks) marks_.prefetch(mark.key);
-    for (const Mark& mark : parcel.marks)
+    for (const SliceMark& mark : parcel.marks) marks_.prefetch(mark.key);
+    for (const SliceMark& mark : parcel.marks)
       marks_.put(mark.key, (begin + mark.offset) / kSliceAlignment, mark.size / kSliceAlignment);
   });
 }

@@ -18,7 +18,7 @@ constexpr size_t kMaxParcelSize = 512 * kKiB;
 constexpr size_t kBytesPerMark = 2 * kKiB;
 
 // An anchor by which a slice is found.
-struct Mark {
+struct SliceMark {
   uint64_t key = 0;
   uint32_t offset = 0;  // Of the slice, in its parcel.
   uint32_t size = 0;
@@ -28,7 +28,7 @@ struct Mark {
 struct Parcel {
   FrameId frame;
   Bytes stored;
-  std::vector<Mark> marks;
+  std::vector<SliceMark> marks;
 };
 
 struct SliceDraft {
