@@ -77,6 +77,11 @@ the site. Only the last option was built:
 | Treat slight doubt as strong | A gap and a full copy of the estate after every power cut |
 | Sync the tally with each flush and every 200 ms, and compare everything in the background | Chosen. A flush has a second, parallel sync: the median of one 4 KiB FUA write at a time went from 1,003, 1,182 and 1,173 µs to 1,161, 1,356 and 1,222 µs, in alternating runs with one disk under everything. After a power cut of the site the estate is read once, slowly |
 
+The unsynced tally used to lag by up to 5 ms. We had accepted that, until a unit test that kills at once met it after an
+unrelated change of timing: the roll forward put older bytes over saved ones. It is now written on the loop, once for each
+batch, before the acknowledgement; such a write takes 0.7 µs of CPU by itself. Another thread would cost a hop for each batch, and a mapped page would turn a failing
+state directory into a crash.
+
 The comparison's gap must reach back to the loss. A first draft let the lapse name that time, which would have let any
 host withdraw its group's whole past. The log now notes the time itself, while the splitter says that it is comparing.
 

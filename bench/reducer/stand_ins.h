@@ -87,6 +87,7 @@ class CountingDisk : public Disk {
       counts_.written += static_cast<double>(size_of(content));
       return file_->write_synced(offset, std::move(content));
     }
+    void write_now(uint64_t offset, Bytes content) override { file_->write_now(offset, std::move(content)); }
     Task<> sync() override { return file_->sync(); }
     Task<> resize(uint64_t size) override { return file_->resize(size); }
 

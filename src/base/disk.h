@@ -24,6 +24,9 @@ class File {
   virtual Task<Bytes> read(uint64_t offset, size_t length) = 0;
   virtual Task<> write(uint64_t offset, Chain content) = 0;
 
+  // For a few bytes that must outlast a kill at once. It blocks the loop, usually for a microsecond or two.
+  virtual void write_now(uint64_t offset, Bytes content) = 0;
+
   // Covers the writes that ended before it began. After one failure, every later sync fails.
   virtual Task<> sync() = 0;
 

@@ -36,6 +36,11 @@ Task<> LocalFile::write(uint64_t offset, Chain content) {
   return write_cached(offset, std::move(content), false);
 }
 
+void LocalFile::write_now(uint64_t offset, Bytes content) {
+  file_->write(offset, {content});
+  size_ = std::max(size_, offset + content.size());
+}
+
 Task<> LocalFile::write_synced(uint64_t offset, Chain content) {
   const size_t size = size_of(content);
   if ((offset | size) % kDirectAlignment == 0 && offset + size <= size_ && open_direct()) {

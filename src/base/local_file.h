@@ -19,6 +19,7 @@ class LocalFile : public File {
   uint64_t size() const override { return size_; }
   Task<Bytes> read(uint64_t offset, size_t length) override;
   Task<> write(uint64_t offset, Chain content) override;
+  void write_now(uint64_t offset, Bytes content) override;
   Task<> write_synced(uint64_t offset, Chain content) override;
   Task<> sync() override;
   Task<> resize(uint64_t size) override;

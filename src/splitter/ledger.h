@@ -22,7 +22,7 @@ class Ledger {
   Note& note() { return note_; }
   Task<> save();
 
-  // Of the newest session. It is in the note after the next load(), unless that comes very soon.
+  // Of the newest session. It is in the note after the next load(), unless the power fails very soon.
   void tally(WriteId acknowledged) { tally_.record({note_.sessions.back(), acknowledged, note_.flushed}); }
 
   // Makes the note's `acknowledged` and `flushed` outlast a power cut, at less cost than save().

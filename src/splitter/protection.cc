@@ -256,6 +256,8 @@ void Protection::note_acknowledged() {
 
 void Protection::leave() {
   note_acknowledged();
+  if (log_)
+    replica_.ledger.tally(note_.acknowledged);  // Saved changes may still be on their way to the primary.
   replica_.path.unlink();
   resending_.cancel();
   log_.reset();

@@ -8,13 +8,13 @@ namespace varve::splitter {
 namespace {
 
 constexpr uint64_t kVersion = 1;
-constexpr Duration kBetweenWrites = 5ms;
 constexpr Duration kBetweenSyncs = 200ms;
 
-// A page each, so that a slow sync does not hold the writes up.
-constexpr uint64_t kWrittenSlot = 0;
-constexpr uint64_t kSyncedSlot = 4 * kKiB;
-constexpr size_t kSlotSize = 64;
+// A state directory that holds the loop up is spared all but the syncs for a while.
+constexpr Duration kHeldUp = 1ms;
+constexpr int kRestPerHoldUp = 200;
+
+constexpr size_t kFileSize = 64;
 
 struct Stored {
   Tally::Count count;
@@ -26,10 +26,10 @@ Bytes seal(const Tally::Count& count) {
   return Bytes(std::string(1, static_cast<char>(body.size())).append(body.text()));
 }
 
-Tally::Count unseal(const Bytes& slot) {
+Tally::Count unseal(const Bytes& file) {
   try {
-    if (slot.empty() || slot.data()[0] >= slot.size()) return {};
-    const auto stored = decode<Stored>(slot.slice(1, slot.data()[0]));
+    if (file.empty() || file.data()[0] >= file.size()) return {};
+    const auto stored = decode<Stored>(file.slice(1, file.data()[0]));
     if (stored.checksum == checksum(encode(stored.count), kVersion)) return stored.count;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a power cut may leave anything.
   }
@@ -39,21 +39,27 @@ Tally::Count unseal(const Bytes& slot) {
 }  // namespace
 
 Task<Tally::Count> Tally::open(Disk& disk, std::string name, Session session) {
-  file_ = co_await disk.open(std::move(name));
+  written_ = co_await disk.open(name);
+  synced_ = co_await disk.open(name + "-synced");
   Count last;
-  for (const uint64_t slot : {kWrittenSlot, kSyncedSlot}) {
-    const Count count = unseal(co_await file_->read(slot, kSlotSize));
+  for (File* file : {written_.get(), synced_.get()}) {
+    const Count count = unseal(co_await file->read(0, kFileSize));
     if (count.session != session) continue;
     last = {session, std::max(last.acknowledged, count.acknowledged), std::max(last.flushed, count.flushed)};
   }
-  writers_.spawn(repeat("noting the last write", 1s, [this] { return keep_writing(); }));
-  writers_.spawn(keep_syncing());
+  syncer_.spawn(keep_syncing());
   co_return last;
 }
 
 void Tally::record(const Count& count) {
-  newest_ = count;
   changed_.notify();
+  const Instant began = now();
+  if (std::exchange(newest_, count) == count || began < resting_until_) return;
+  try {
+    written_->write_now(0, seal(count));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next sync reports it.
+  }
+  if (const Duration took = now() - began; took > kHeldUp) resting_until_ = began + (kRestPerHoldUp * took);
 }
 
 Task<> Tally::record_flush(Count count) {
@@ -65,14 +71,6 @@ Task<> Tally::record_flush(Count count) {
   for (const uint64_t wanted = flushes_; flushes_synced_ < wanted;) co_await sync_ended_.wait();
 }
 
-Task<> Tally::keep_writing() {
-  for (Count written;; co_await sleep_for(kBetweenWrites)) {
-    while (written == newest_) co_await changed_.wait();
-    written = newest_;
-    co_await file_->write(kWrittenSlot, {seal(written)});
-  }
-}
-
 // A failure here must not fail the application's flush, which its primary has carried out.
 Task<> Tally::keep_syncing() {
   bool has_failed = false;
@@ -82,7 +80,7 @@ Task<> Tally::keep_syncing() {
     const uint64_t covered = flushes_;
     synced = newest_;
     try {
-      co_await file_->write_synced(kSyncedSlot, {seal(synced)});
+      co_await synced_->write_synced(0, {seal(synced)});
     } catch (const Error& error) {
       if (!std::exchange(has_failed, true)) spdlog::warn("cannot sync the state directory: {}", error.what());
     }

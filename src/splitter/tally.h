@@ -1,7 +1,8 @@
 // The last write that a splitter acknowledged, kept far fresher than its note, so that the next start can
 // tell when nodes have come back on old disks. It may lag, and never leads.
 //
-// It is written within 5 ms, which outlasts a kill, and synced within 200 ms and with every flush.
+// One file gets it before the application does, which outlasts a kill. Another is synced within 200 ms, and
+// with every flush.
 #pragma once
 
 #include "base/disk.h"
@@ -22,17 +23,17 @@ class Tally {
   // Returns what was last recorded for `session`, or zeros.
   Task<Count> open(Disk& disk, std::string name, Session session);
 
-  // Does not wait.
   void record(const Count& count);
 
   // Returns once it is durable, or the disk has refused it.
   Task<> record_flush(Count count);
 
  private:
-  Task<> keep_writing();
   Task<> keep_syncing();
 
-  std::unique_ptr<File> file_;
+  std::unique_ptr<File> written_;
+  std::unique_ptr<File> synced_;  // Apart, so that no write waits for a page that is being synced.
+  Instant resting_until_;
   Count newest_;
   Count last_flush_;
   uint64_t flushes_ = 0;
@@ -40,7 +41,7 @@ class Tally {
   Signal changed_;
   Signal flush_waits_;
   Signal sync_ended_;
-  Scope writers_;
+  Scope syncer_;
 };
 
 }  // namespace varve::splitter

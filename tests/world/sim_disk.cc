@@ -52,6 +52,13 @@ class SimDisk::Handle : public File {
     co_await change(offset, flatten(content), offset + size_of(content));
   }
 
+  void write_now(uint64_t offset, Bytes content) override {
+    check_power();
+    disk_.claim_space(size(), offset + content.size());
+    sim::apply(inode_->cached, offset, content);
+    inode_->unsynced.push_back({offset, std::move(content), now()});
+  }
+
   Task<> resize(uint64_t size) override { co_await change(size, std::nullopt, size); }
 
   Task<> sync() override {

@@ -189,6 +189,20 @@ TEST(Blackout, WithTheLogsEndLostAKilledSplitterKeepsItsNewerBytes) {
   });
 }
 
+TEST(Blackout, ASplitterThatIsKilledAtOnceRemembersItsLastWrite) {
+  at_site([](Site& site) -> Task<> {
+    co_await site.write(kFirst);
+    site.copy_disks();
+    const Bytes newer = co_await site.write(kFirst);
+    const Timestamp lost = runtime().wall_time();
+    site.host.kill();
+    co_await site.restart_nodes();
+    co_await site.host.start();
+    EXPECT_TRUE(site.holds(kFirst, newer));
+    co_await site.expect_gap_at(lost);
+  });
+}
+
 TEST(Blackout, WithTheLogsEndLostAnotherPrimarysWritesAreNotSalvaged) {
   at_site([](Site& site) -> Task<> {
     co_await site.write(kFirst);
