@@ -79,6 +79,12 @@ range that is not copied yet exists only on the primary. No restorable point has
 (power lost, retention of seconds, a write in flight that was sent before the volume was protected) the judge goes byte by
 byte: each must be the last saved one, or one sent since.
 
+With the stricter judge, seed 42407 alone of 50,000 failed at `c061f19`: a moment that had been restored was later inside
+a gap. A host was down through two recoveries. The first left slight doubt, which expired. The second, with a wiped copy,
+made it strong, and the gap reached back to the first. We kept that: the splitter then copies everything, so it can never
+say whether the first recovery lost writes, and a refusal is the safe answer. The judge now lets a point be withdrawn if
+one of its group's hosts was down at that moment, and may have come back to strong doubt.
+
 ## Cost
 
 A seed first took 0.44 CPU s, with a flat profile: no function had over 6%. Drawing the storm's length evenly by order of

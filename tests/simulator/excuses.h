@@ -15,9 +15,12 @@ struct Excuses {
   bool may_doubt_a_log() const { return !harmed_nodes.empty() && stopped_nodes.size() >= 2; }
 
   bool allows_gap(const std::string& group, Window gap) const {
-    const auto found = lapses.find(group);
-    return (lost_until && gap.from <= *lost_until) ||
-           (found != lapses.end() && !intersect(found->second, {gap}).empty());
+    return (lost_until && gap.from <= *lost_until) || meets(lapses, group, gap);
+  }
+
+  static bool meets(const std::map<std::string, Windows>& by_group, const std::string& group, Window window) {
+    const auto found = by_group.find(group);
+    return found != by_group.end() && !intersect(found->second, {window}).empty();
   }
 
   std::set<std::string> harmed_nodes;   // They may have lost what they had synced.
@@ -32,6 +35,10 @@ struct Excuses {
 
   std::set<std::string> gap_groups;       // At any time.
   std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.
+
+  // By group: when a splitter was down that may have come back to strong doubt. Nobody vouched for that time.
+  std::map<std::string, Windows> unvouched;
+
   bool etcd_upset = false;
 };
 
