@@ -2,7 +2,8 @@
 
 usage: python3 -m bench.features [--sizes small,large] [--only PATTERN]
 
-The store has the lab's default latency and faults. A step that can be repeated gives the median of three runs.
+The store has the lab's default latency and faults. A step that can be repeated gives the median
+of up to three runs.
 """
 
 import argparse

@@ -31,3 +31,18 @@ meanwhile: each concurrent call opened its own TLS connection to etcd. With at m
 A restore needs a disk to write to, and the node's is the journal's. So the console checks the moment, streams a volume
 to the browser, and gives the commands for the rest. No request changes the cluster, which leaves nothing for a forged
 one to do.
+
+## Downloading a scattered volume
+
+A download must be in order, and a volume that has had a million scattered 4 KiB writes is not: every few megabytes of it touch
+most of its frames. For 1 GiB, which `varve restore` brings back in 7 s:
+
+| Design | Time |
+| --- | --- |
+| Read the moment 8 MiB at a time | Stopped after 4 minutes |
+| A volume reader of its own, which gathers 64 MiB in pack order | Stopped after 10 minutes |
+| Ask the node's history service, as a splitter does | 11 s |
+
+The second was a wrong guess: `varve verify` used the same reader and took 20 s, so the reader seemed to be the difference. What
+verify also had was the nodes' own copies of recent packs, and by the third run the service could shelve the bases of deltas on
+disk. We did not separate those two. A volume whose packs are only in the store is still fetched about once for each 64 MiB.

@@ -40,3 +40,20 @@ return at once, so the thread spun, granting a few bytes each time. The rate was
   that runs before each sending now aborts the second one.
 - A commit that was sent to a paused member cannot be taken back or raced against another member. So a commit follows
   a read, which can be raced. That costs one round trip, and spares most commits a 4 s wait.
+
+## Read against the specifications
+
+The tests had passed on the lab's store and on MinIO, so the clients were read against etcd's maintenance guide, bug reports
+about other stores, and what S3 is known to ask. None of the S3 cases was tried on the real service: each has a test against
+a scripted server.
+
+| Found | What it would have done | Now |
+| --- | --- | --- |
+| Google Cloud Storage has no `DeleteObjects` | No garbage would ever go | Single deletes, after the first refusal |
+| Object Lock wants `Content-MD5` on a PUT | Nothing would ship | Sent after the first refusal. Sending it always was rejected, as it hashes every uploaded byte once more |
+| A listing of versions has pages too | An empty first page left the versions billed | One pager for both listings |
+| etcd compacts by revision only every five minutes, and its quota is 2 GiB | By arithmetic, 400 groups with 65 KB catalogues and a commit every 5 s pass it | Compaction every 30 s, and 8 GB |
+| A full etcd stays read-only after space is freed, until its alarm is cleared | No shipping and no failover, for good, with nothing in the manual | A node compacts, defragments and clears it; tested on a 16 MiB quota |
+
+The quota's deeper cause stays: each commit rewrites the group's whole catalogue, with its bookmarks. Keeping them out of
+etcd's copy was considered and left, because that copy is what mends a lost catalogue byte for byte.

@@ -40,6 +40,6 @@ def open_browser(profile: Path) -> webdriver.Chrome:
         *("host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "window-size=1300,1100"),
         *(f"user-data-dir={profile}", *["no-sandbox"] * (os.geteuid() == 0)),
     ):
-        options.add_argument(f"--{flag}")
+        options.add_argument(f"--{flag}")  # type: ignore[no-untyped-call]
     options.ignore_local_proxy_environment_variables()
     return webdriver.Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)

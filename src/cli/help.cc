@@ -34,7 +34,7 @@ class PlainHelp : public CLI::Formatter {
 
   std::string make_group(std::string group, bool is_positional,
                          std::vector<const CLI::Option*> options) const override {
-    const std::string text = Formatter::make_group(std::move(group), is_positional, std::move(options));
+    std::string text = Formatter::make_group(std::move(group), is_positional, std::move(options));
     if (is_positional || !is_inner_) return text;
     return text +
            fmt::format("  {:<28}As for every command: see `varve --help`\n", "--config, --set, --json");
