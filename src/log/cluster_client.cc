@@ -151,7 +151,10 @@ Task<> ClusterClient::try_leaders(std::string group, Duration patience,
   const Instant deadline = now() + patience;
   const auto superseded = [&](Location at) -> Task<> {
     co_await sleep_for(kSuspicious);
-    co_await await_successor(std::move(at));
+    // One search serves all the calls that wait for this group, which may be a thousand.
+    const auto turn = co_await searches_.try_emplace(group, 1).first->second.acquire();
+    if (!locations_[group].leads || locations_[group].leader == at.leader)
+      co_await await_successor(std::move(at));
     throw Error(ErrorCode::kNotLeader, "the leader of {} has moved", group);
   };
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {

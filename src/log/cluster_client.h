@@ -65,6 +65,7 @@ class ClusterClient {
   std::vector<Address> nodes_;
   Address last_live_;
   std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.
+  std::map<std::string, Semaphore> searches_;
 };
 
 }  // namespace varve

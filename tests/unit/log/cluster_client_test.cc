@@ -1,0 +1,53 @@
+#include "log/cluster_client.h"
+
+#include <gtest/gtest.h>
+
+#include "world/sim_network.h"
+
+namespace varve {
+namespace {
+
+TEST(ClusterClient, ManySlowCallsShareOneSearchAndAllFollowTheNewLeader) {
+  constexpr size_t kCalls = 200;
+  sim::World world;
+  world.run([&]() -> Task<> {
+    sim::SimNetwork network(world);
+    const std::vector<Address> nodes = {"old:1", "new:1"};
+    Address leader = nodes[0];
+    size_t questions = 0;
+    std::vector<std::unique_ptr<Network>> links;
+    std::list<RpcServer> servers;
+    for (const Address& node : nodes) {
+      RpcServer& server = servers.emplace_back();
+      server.handle<LocateRequest>(kEveryone, [&](Identity, LocateRequest) -> Task<Location> {
+        ++questions;
+        co_return Location{
+            .group = {.name = "g"}, .leader = leader, .copies = nodes, .leads = node == leader};
+      });
+      server.handle<LogStatusRequest>(kEveryone, [&](Identity, LogStatusRequest) -> Task<LogStatus> {
+        if (node == nodes[0]) co_await sleep_for(1h);
+        co_return LogStatus{};
+      });
+      server.start(links.emplace_back(network.attach({Role::kNode, node.substr(0, 3)}))->listen(node));
+    }
+    const auto link = network.attach({Role::kAdmin, "admin"});
+    RpcClient rpc(*link);
+    ClusterClient client(rpc, nodes);
+    co_await client.locate("g", 10s);
+
+    Scope failover;
+    failover.spawn([&]() -> Task<> {
+      co_await sleep_for(5s);
+      leader = nodes[1];
+    });
+    const Instant began = now();
+    co_await parallel_for(kCalls, kCalls, [&](size_t) -> Task<> {
+      co_await client.call_leader("g", LogStatusRequest{}, 1min);
+    });
+    EXPECT_LT(now() - began, 6s);
+    EXPECT_LT(questions, 5 * kCalls);  // A search of its own would take each call a hundred.
+  });
+}
+
+}  // namespace
+}  // namespace varve
