@@ -134,7 +134,9 @@ class Aftermath:
         for group in self.victims.groups:
             self.lab.wait(group, "shipped")
         store = self.lab.data_dir(self.victims.store[0])
-        self.victims.kill(*self.victims.store)
+        # Nodes that keep running can put their last uploads back. Otherwise the primaries must heal them.
+        stopped = [*self.victims.store, *self.rng.choice([[], self.victims.nodes])]
+        self.victims.kill(*stopped)
         for kind in ("packs", "timelines"):
             objects = sorted(
                 store.glob(f"objects/*/{kind}/*+object"), key=lambda path: path.stat().st_mtime_ns
@@ -144,7 +146,7 @@ class Aftermath:
                     path.unlink()
                 else:
                     disks.flip_bits([path], self.rng, 3)
-        self.victims.start(*self.victims.store)
+        self.victims.start(*stopped)
 
     def judge_spoiled(self, point: Point, images: Images) -> None:
         restore = attempt_restore(self.lab, point, from_store=self.rng.random() < 0.5)
