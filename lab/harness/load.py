@@ -1,6 +1,7 @@
 """Simulated hosts: `varve-lab load`, and its record."""
 
 import json
+import os
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -32,6 +33,14 @@ def read_record(path: Path, prefix: str = "") -> Writes:
         writes = np.frombuffer(file.read(), WRITE)[:-1]
     wanted = [index for index, volume in enumerate(volumes) if volume["name"].startswith(prefix)]
     return writes[np.isin(writes["volume"], wanted)]
+
+
+def copy_record(path: Path, prefix: str, to: Path) -> None:
+    """Keeps only the writes that `read_record` would, so that it is quicker to judge."""
+    with path.open("rb") as file:
+        header = file.readline()
+        file.seek(-WRITE.itemsize, os.SEEK_END)
+        to.write_bytes(header + read_record(path, prefix).tobytes() + file.read())
 
 
 class Load(Background):

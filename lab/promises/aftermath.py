@@ -135,7 +135,7 @@ class Aftermath:
             self.lab.wait(group, "shipped")
         store = self.lab.data_dir(self.victims.store[0])
         # Nodes that keep running can put their last uploads back. Otherwise the primaries must heal them.
-        stopped = [*self.victims.store, *self.rng.choice([[], self.victims.nodes])]
+        stopped = self.victims.store + (self.victims.nodes if self.rng.random() < 0.5 else [])
         self.victims.kill(*stopped)
         for kind in ("packs", "timelines"):
             objects = sorted(

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from lab.harness.cluster import Cluster
-from lab.harness.load import ACKNOWLEDGED, REFUSED, read_record
+from lab.harness.load import ACKNOWLEDGED, REFUSED, copy_record, read_record
 from lab.harness.points import SECOND, Point, format_time, parse_time, violations
 from lab.promises.editor import wrong_state
 from lab.promises.events import Breach, Edit, Fault, Restore, Sighting, recall
@@ -33,6 +33,8 @@ class Verdict:
         with self.record.open("rb") as file:
             self.groups = sorted({v["name"].split("/")[0] for v in json.loads(file.readline())["volumes"]})
         self.writes = read_record(self.record)
+        for group in self.groups:
+            copy_record(self.record, f"{group}/", cluster.dir / f"{group}.record")
         self.edits = recall(cluster.dir, Edit)
         self.groups += [EDITED] if self.edits else []
         self.policies = {group: cluster.group(group)["policy"] for group in self.groups}
@@ -179,7 +181,9 @@ class Verdict:
         if point.group == EDITED:
             (image,) = images.iterdir()
             return wrong_state(point, image, self.edits, self.clock_error)
-        found = violations(point, images, [self.record], clock_error=self.clock_error)
+        found = violations(
+            point, images, [self.cluster.dir / f"{point.group}.record"], clock_error=self.clock_error
+        )
         return str(found[0]) if found else ""
 
     def judge_primaries(self, folder: Path) -> None:
