@@ -1,4 +1,6 @@
 // varve node list, add, drain and remove.
+#include <spdlog/spdlog.h>
+
 #include "admin/report_json.h"
 #include "base/names.h"
 #include "base/units.h"
@@ -56,17 +58,34 @@ Task<> add(Invocation& invocation, const Options& options) {
                   file.string(), host_of(options.address)));
 }
 
+// A node keeps a log's old records until they are shipped, and an idle group of a large cluster seldom ships.
+Task<> hurry_all_groups(ClusterClient& cluster) {
+  constexpr size_t kGroupsAtOnce = 64;
+  const Inventory inventory = co_await cluster.call_any(InventoryRequest{}, kPatience);
+  co_await parallel_for(inventory.groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    try {
+      co_await cluster.call_leader(inventory.groups[index].name, WaitShippedRequest{.patience = 2s}, 2s);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  });
+}
+
 Task<> hand_over(Invocation& invocation, const Options& options) {
   co_await change(invocation, options.node, NodeChange::kDrain);
   const Instant deadline = now() + options.timeout;
   Progress progress("Draining " + options.node);
   uint64_t most = 0;
+  Scope hurrying;
   // It must look empty twice, as a log may have been on its way to it when the drain began.
   for (int times_empty = 0; times_empty < 2; co_await sleep_for(500ms)) {
     const auto health = (co_await look_up(invocation, options.node)).health;
     times_empty = health && health->streams_held + health->groups_led + health->groups_followed == 0
                       ? times_empty + 1
                       : 0;
+    if (health && health->groups_led + health->groups_followed == 0 && hurrying.size() == 0)
+      hurrying.spawn(
+          repeat("asking the groups to ship", 1min, [&] { return hurry_all_groups(invocation.cluster()); }));
     if (health) {
       most = std::max(most, health->journal_used);
       progress.update(most - health->journal_used, most);

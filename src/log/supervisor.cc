@@ -259,6 +259,7 @@ Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> co
 }
 
 void Supervisor::stop_leading(Group& group) {
+  placements_changed_ = true;  // It may have been a concern only because it was led here.
   group.repairing.cancel();
   if (group.led.leader) group.led.leader->depose();
   group.led = {};

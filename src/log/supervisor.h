@@ -55,7 +55,7 @@ class Supervisor {
   Task<> lead_next(GroupId id, EpochChange change);
   Task<> pass_on(const Leader& leader, std::vector<NodeName> copies);
   Task<> hand_over(std::shared_ptr<Leader> leader);
-  static void stop_leading(Group& group);
+  void stop_leading(Group& group);
 
   LogContext& context_;
   Mirror<Placement> placements_;

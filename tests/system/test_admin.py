@@ -1,9 +1,11 @@
 """The administrator's commands: groups, bookmarks, nodes, the uplink's cap and the doctor."""
 
 import os
+import secrets
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lab.harness.programs import VARVE, wait_until
 
@@ -133,6 +135,18 @@ def test_nodes_are_added_drained_and_removed_while_hosts_write(lab):
     load.finish()
     lab.assert_exact(point)
     assert lab.group("g")["gaps"] == []
+
+
+def test_a_drain_does_not_wait_for_idle_groups_to_ship_by_themselves(lab):
+    """So many bookmarks in so many groups make g0 move its stored time on only about every two minutes."""
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lab.create_group, (f"g{number}" for number in range(100))))
+        lab.protect("g0/v")
+        list(pool.map(lambda _: lab.bookmark("g0", secrets.token_hex(32)), range(100)))
+    lab.wait("g0", "shipped")
+    holder = lab.group("g0")["leader"]
+    lab.varve("node", "drain", holder, "--timeout=90s")
+    assert all(holder not in group["journal_nodes"] for group in lab.json("group", "list"))
 
 
 def test_uploads_stay_under_the_clusters_cap(make_lab):
