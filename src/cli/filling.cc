@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/sealed.h"
 #include "base/units.h"
 #include "history/fill.h"
 
@@ -11,8 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr SealedKind kPlanKind{"varve fill", 1};
+
 struct FillPlan {
-  uint32_t version = 1;
   GroupId group;
   Timestamp time;
   std::map<std::string, std::string> paths;
@@ -27,7 +29,7 @@ Task<> Filling::open(bool yes) {
   FillPlan plan{.group = (co_await moment_.source().catalogue())->group.id, .time = moment_.mark().time};
   for (const auto& [name, path] : paths_) plan.paths[name] = fs::absolute(path).lexically_normal();
   if (const auto stored = co_await state_.load("plan")) {
-    const auto earlier = decode<FillPlan>(*stored);
+    const auto earlier = decode<FillPlan>(kPlanKind.open(*stored));
     if (earlier != plan) {
       throw Error(
           ErrorCode::kExists,
@@ -50,7 +52,7 @@ Task<> Filling::open(bool yes) {
     }
     co_await state_.save(log_name(name), {});
   }
-  co_await state_.save("plan", encode(plan));
+  co_await state_.save("plan", kPlanKind.seal(encode(plan)));
 }
 
 std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {

@@ -1,7 +1,8 @@
 """Each release's stored data opens in this one.
 
 A fixture is a whole small estate as a power cut left it: the bucket, the nodes' journals and indexes,
-etcd's keys, and a splitter's state. Never change one. To add this release's:
+etcd's keys, the recovery kit, and the state of a splitter and of a fill.
+Never change one. To add this release's:
 
     /usr/bin/python3 -m tests.system.test_stored_formats tests/fixtures/VERSION.tar.xz
 """
@@ -18,13 +19,15 @@ import tarfile
 import tempfile
 import time
 import tomllib
+from datetime import datetime
 from pathlib import Path
 
 import nbd
 import pytest
 
 from lab.harness.estate import Lab
-from lab.harness.programs import KiB, MiB
+from lab.harness.exports import NbdServer
+from lab.harness.programs import VARVE, KiB, MiB
 
 FIXTURES = sorted((Path(__file__).parents[1] / "fixtures").glob("*.tar.xz"))
 DISKS = ("store", "node1", "node2", "node3")
@@ -33,7 +36,7 @@ VOLUME_SIZE = 2 * MiB
 
 
 class Etcd:
-    """Varve's keys, but for those that name one lab's ports and certificates."""
+    """Varve's keys, but for those that name one lab's ports."""
 
     def __init__(self, lab):
         settings = tomllib.loads(Path(lab.process("node1")["config"]).read_text())["etcd"]
@@ -50,7 +53,7 @@ class Etcd:
 
     def dump(self):
         reply = self.call("range", key="AA==", range_end="AA==")
-        local = (b"varve/nodes/", b"varve/credentials/")
+        local = b"varve/nodes/"
         keys = [each for each in reply["kvs"] if not base64.b64decode(each["key"]).startswith(local)]
         values = {each["key"]: each.get("value", "") for each in keys}
         return {"revision": int(reply["header"]["revision"]), "values": values}
@@ -91,6 +94,7 @@ def write_history(lab, host):
         for _ in range(5):
             client.pwrite(b"%d" % chance.getrandbits(30), chance.randrange(VOLUME_SIZE - 16))
         lab.wait("g", "shipped")
+    client.flush()
     mark("checkpointed")
     lab.wait("g", "shipped")
     lab.varve("drill", "g", "--", "true")
@@ -117,12 +121,40 @@ def write_garbage(lab):
     return expected
 
 
+def write_gap(lab):
+    """Returns a time inside it."""
+    lab.create_group("lapsed", keep_all="36500d")
+    host = lab.protect("lapsed/v", size=VOLUME_SIZE)
+    host.stop()
+    lab.primary("lapsed/v").write_bytes(b"written behind its back".ljust(VOLUME_SIZE, b"\0"))
+    host.start()
+    lab.wait("lapsed", "protected")
+    lab.wait("lapsed", "shipped")
+    host.stop()
+    began, ended = (datetime.fromisoformat(lab.group("lapsed")["gaps"][0][end]) for end in ("from", "to"))
+    return (began + (ended - began) / 2).isoformat()
+
+
+def start_fill(lab, folder):
+    """Its plan holds the image's absolute path, so that goes through the working folder."""
+    options = ("--fill=v=/proc/self/cwd/v.img", "--state=state", f"--listen=unix:{lab.sockets}/fill")
+    command = (VARVE, "serve", "g@first", *options, "--from-store", lab.kit)
+    return NbdServer(
+        *command, address=lab.sockets / "fill", volumes=[], log=lab.dir / "fill.log", cwd=folder, env=lab.env
+    )
+
+
 def capture(archive, folder):
     with Lab(folder, **OPTIONS) as lab, tarfile.open(archive, "x:xz") as tar:
         thinned = write_garbage(lab)
+        in_gap = write_gap(lab)
+        lab.varve("credentials", "revoke", lab.json("token")["id"], "--yes")
         lab.create_group("g", keep_all="36500d")
         host = lab.protect("g/v", size=VOLUME_SIZE)
         client, digests, mark = write_history(lab, host)
+        (folder / "fill").mkdir()
+        with start_fill(lab, folder / "fill") as fill:
+            fill.client("g/v").pwrite(b"flushed", 100, nbd.CMD_FLAG_FUA)
         lab.set_store(errors=1)
         client.pwrite(b"only in the journals", 777)
         client.pwrite(b"large enough to be compressed there " * 8000, 512 * KiB)
@@ -132,10 +164,12 @@ def capture(archive, folder):
         facts = {
             "key": tomllib.loads(lab.kit.read_text())["store"]["encryption_key"],
             "points": {f"g@{name}": value for name, value in digests.items()} | {"thinned@kept": thinned},
+            "in_gap": in_gap,
             "etcd": Etcd(lab).dump(),
         }
         (folder / "facts.json").write_text(json.dumps(facts))
         parts = {name: lab.data_dir(name) for name in DISKS} | {"facts.json": folder / "facts.json"}
+        parts |= {"fill": folder / "fill", "kit.toml": lab.kit}
         for name, path in (
             parts | {"splitter": host.log.with_suffix(""), "v.img": lab.primary("g/v")}
         ).items():
@@ -160,7 +194,25 @@ def test_an_earlier_estate_carries_on(archive, make_lab, folder):
 
     lab.start("store")
     assert_points(facts["points"].keys() - {"g@unshipped"}, from_store=True)
+    store = tomllib.loads(lab.kit.read_text())["store"]
+    moved = [f"--set=store.{name}={store[name]}" for name in ("url", "access_key", "secret_key")]
+    lab.varve(
+        "restore",
+        f"lapsed@{facts['in_gap']}",
+        "--to",
+        folder / "none",
+        "--from-store",
+        old / "kit.toml",
+        *moved,
+        expect=4,
+    )
+    with start_fill(lab, old / "fill") as fill:
+        assert (
+            fill.client("g/v").pread(11, 96)
+            == (lab.restore("g@first", True) / "v.img").read_bytes()[96:100] + b"flushed"
+        )
     lab.lab("up")
+    assert any(each["revoked"] for each in lab.json("credentials", "list"))
     assert_points(facts["points"], from_store=False)
     assert "create-group" in lab.varve("audit").stdout and lab.json("status")["drills"]["g"]["passed"]
 
