@@ -51,5 +51,19 @@ the store was paused, and the other three had writes that waited 1.3 to 3 s, som
 reasoned and not measured, is that every sync is padded to 4 KiB, so 3,500 small writes a second fill a journal three times as
 fast as their payload, and the hosts were rightly slowed. With 1 GiB, and the same limits, rate and seeds, those waits were gone.
 
-No fault here destroys more than the copies cover. So the check missed a wrong restore that a review found by hand: both copies
-of a log came back with old disks while the splitter was killed too. That case now has its own system test.
+At first no fault destroyed more than the copies cover. So the check missed a wrong restore that a review found by hand: both
+copies of a log came back with old disks while the splitter was killed too. Such faults are now dealt like any other. Each
+first waits until all is shipped, so a gap that starts before the fault is still a failure.
+
+## What a passing run did not show
+
+A second reading of the check against the promises found that it could pass with whole features broken. History was kept for
+72 hours, so collection removed only orphans. Each write had new bytes, so no delta or duplicate was stored. The nodes' caches
+were never read, since a restore does not use them. Nothing counted failovers.
+
+Teaching the load to edit pages would have made each write's bytes depend on the order of earlier ones, which is what the
+judge has to deduce. So a separate host edits with one write in flight. Its volume then has one known series of states, and a
+sum of page hashes names each for the price of the pages written. Its group keeps every write for 30 s, so it also tests collection.
+
+The one false alarm was ours. With 64 MiB journals, the run demanded that writes go on while the store was dead and the journals
+93% full. In that mode hosts may now wait until a fault is undone.
