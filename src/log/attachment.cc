@@ -20,10 +20,7 @@ constexpr size_t kMaxCalls = 128;
 
 // A smaller batch goes at once: its time is in round trips, not in bytes.
 constexpr size_t kWorthCompressing = 16 * kKiB;
-constexpr size_t kWorthAnotherThread = 48 * kKiB;
-
-// A larger batch waits for no more writes.
-constexpr size_t kWorthSending = 192 * kKiB;
+constexpr size_t kWorthAnotherThread = 128 * kKiB;
 
 // After this long without an answer, it looks whether the leader has moved.
 constexpr Duration kSuspicious = 200ms;
@@ -50,7 +47,6 @@ WriteId Attachment::append(Record record) {
   record.write = last_appended() + 1;
   unsaved_bytes_ += record.footprint();
   unsaved_.push_back(std::move(record));
-  gatherer_.arrived();
   appended_.notify();
   return unsaved_.back().write;
 }
@@ -109,12 +105,6 @@ Task<Location> Attachment::stream_to(Location at) {
         continue;
       }
       std::vector<Record> batch = batch_from(unsaved_, sent - progress_.saved);
-      const bool is_small = batch.back().write == last_appended() && footprint_of(batch) < kWorthSending;
-      if (const Duration hold = is_small ? gatherer_.hold(unsaved_.size()) : Duration{}; hold > Duration{}) {
-        co_await appended_.wait_for(hold);
-        continue;
-      }
-      gatherer_.sent();
       sent = batch.back().write;
       calls.spawn(call(std::move(batch)));
     }
@@ -166,7 +156,6 @@ void Attachment::accept(const WriteReply& reply) {
   if (reply.saved - progress_.saved > unsaved_.size()) {
     throw Error(ErrorCode::kFenced, "the log holds writes of this session that it never made");
   }
-  gatherer_.answered(reply.saved - progress_.saved);
   for (; !unsaved_.empty() && unsaved_.front().write <= reply.saved; unsaved_.pop_front()) {
     unsaved_bytes_ -= unsaved_.front().footprint();
   }

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "log/cluster_client.h"
-#include "log/gatherer.h"
 #include "log/haste.h"
 
 namespace varve {
@@ -58,7 +57,6 @@ class Attachment {
   size_t unsaved_bytes_ = 0;
   Position began_;
   size_t calls_ = 0;
-  Gatherer gatherer_;
   HasteMeter haste_;
   Instant quiet_since_;  // The last answer, or the first call after it.
   std::optional<Error> failure_;
