@@ -45,7 +45,6 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
 WriteId Attachment::append(Record record) {
   record.volume = volume_;
   record.write = last_appended() + 1;
-  unsaved_bytes_ += record.footprint();
   unsaved_.push_back(std::move(record));
   appended_.notify();
   return unsaved_.back().write;
@@ -156,9 +155,7 @@ void Attachment::accept(const WriteReply& reply) {
   if (reply.saved - progress_.saved > unsaved_.size()) {
     throw Error(ErrorCode::kFenced, "the log holds writes of this session that it never made");
   }
-  for (; !unsaved_.empty() && unsaved_.front().write <= reply.saved; unsaved_.pop_front()) {
-    unsaved_bytes_ -= unsaved_.front().footprint();
-  }
+  while (!unsaved_.empty() && unsaved_.front().write <= reply.saved) unsaved_.pop_front();
   progress_ = reply;
   changed_.notify();
 }

@@ -14,14 +14,13 @@ class Attachment {
   // `attached` is the reply to an AttachRequest.
   Attachment(ClusterClient& cluster, const VolumeView& attached);
 
-  // Queues the record, and fills in its volume and write id. The caller bounds unsaved_bytes().
+  // Queues the record, and fills in its volume and write id. The caller bounds how much is unsaved.
   WriteId append(Record record);
   WriteId last_appended() const { return progress_.saved + unsaved_.size(); }
 
   // The newest answer: which records are saved, the log's time, and the group's policy. It is refreshed
   // twice a second even without writes. When `doubted` is set, append a kVouch.
   const WriteReply& progress() const { return progress_; }
-  size_t unsaved_bytes() const { return unsaved_bytes_; }
 
   // Notified when progress() or failure() changes.
   Signal& changed() { return changed_; }
@@ -54,7 +53,6 @@ class Attachment {
   Session session_;
   WriteReply progress_;
   std::deque<Record> unsaved_;
-  size_t unsaved_bytes_ = 0;
   Position began_;
   size_t calls_ = 0;
   HasteMeter haste_;

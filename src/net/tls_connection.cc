@@ -20,6 +20,10 @@ constexpr size_t kOffLoopSize = 768 * kKiB;
 // What is sent in one go. The other direction waits that long.
 constexpr size_t kPortionSize = 512 * kKiB;
 
+// Less waits for the end of the turn, to share a system call. If more did, the next process would idle while
+// this one prepares other messages, and all writes would travel in one convoy.
+constexpr size_t kWorthSendingNow = 12 * kKiB;
+
 // In TLS 1.3 a client ends its handshake before the server has judged it. This byte says that it passed.
 constexpr uint8_t kWelcome = 1;
 
@@ -71,6 +75,7 @@ class TlsConnection : public Connection {
     const auto prefix = static_cast<uint32_t>(size);
     queue(Bytes::copy_of({reinterpret_cast<const uint8_t*>(&prefix), sizeof prefix}));
     for (Bytes& piece : message) queue(std::move(piece));
+    if (unsent_bytes_ >= kWorthSendingNow && portion_bytes_ == 0 && !lent_) send_now();
   }
 
   // What has arrived stays in members, so a cancelled call loses nothing.
@@ -134,22 +139,36 @@ class TlsConnection : public Connection {
     }
   }
 
+  void fill_portion() {
+    for (; !unsent_.empty() && portion_bytes_ < kPortionSize; unsent_.pop_front())
+      portion_bytes_ += portion_.emplace_back(std::move(unsent_.front())).size();
+  }
+
+  void end_portion() { unsent_bytes_ -= std::exchange(portion_bytes_, 0); }
+
+  // send_queued() has been woken, and finishes what this leaves.
+  void send_now() {
+    fill_portion();
+    try {
+      if (portion_bytes_ < kOffLoopSize && session_.write(portion_) == Need::kNothing) end_portion();
+    } catch (const Error& error) {
+      note_failure(error.code(), error.what());
+    }
+  }
+
   Task<> send_queued() {
-    std::deque<Bytes> portion;
     try {
       while (true) {
-        size_t size = 0;
-        for (; !unsent_.empty() && size < kPortionSize; unsent_.pop_front()) {
-          size += portion.emplace_back(std::move(unsent_.front())).size();
-        }
-        co_await finish(size, [&] { return session_.write(portion); });
-        unsent_bytes_ -= size;
+        fill_portion();
+        co_await finish(portion_bytes_, [&] { return session_.write(portion_); });
+        end_portion();
         sender_idle_ = unsent_.empty();
         sender_wake_ = {};
         co_await (sender_idle_ ? sender_wake_.get() : yield());
       }
     } catch (const Error&) {
       unsent_.clear();
+      portion_.clear();
       unsent_bytes_ = 0;
     }
   }
@@ -181,7 +200,9 @@ class TlsConnection : public Connection {
   TlsSession::Filling message_filling_;
 
   std::deque<Bytes> unsent_;
-  size_t unsent_bytes_ = 0;
+  std::deque<Bytes> portion_;  // Taken from its front, and being sent.
+  size_t portion_bytes_ = 0;
+  size_t unsent_bytes_ = 0;  // Of both.
   bool sender_idle_ = false;
   Promise<> sender_wake_;
   Scope tasks_;

@@ -65,6 +65,7 @@ TEST_F(Tls, EachSideLearnsWhoTheOtherIs) {
 
 TEST_F(Tls, CarriesMessagesOfEverySizeInOrderBothWaysAtOnce) {
   std::vector<size_t> sizes{0, 1, 16379, 16380, 16384, 16385, 0, 33 * kMiB, 5, 300 * kKiB};
+  sizes.insert(sizes.begin(), 1000, 20 * kKiB);  // Each is sent at once, until the socket is full.
   for (size_t i = 0; i < 3000; ++i) sizes.push_back(i * 7 % 9000);
   loop.run([&]() -> Task<> {
     co_await link();
