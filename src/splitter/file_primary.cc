@@ -52,9 +52,7 @@ class FilePrimary : public Primary {
     is_device_ = S_ISBLK(facts.stx_mode);
     if (!is_device_ && !S_ISREG(facts.stx_mode))
       throw Error(ErrorCode::kUsage, "{} is neither a file nor a block device", path_);
-    struct flock whole{.l_type = F_WRLCK};  // The kind of lock that QEMU takes and heeds.
-    if (::fcntl(file_.number(), F_OFD_SETLK, &whole) != 0)
-      throw Error(ErrorCode::kExists, "{} is in use: it is named twice, or another program has it", path_);
+    file_.lock();
     const Timestamp born = (facts.stx_mask & STATX_BTIME) != 0 ? to_time(facts.stx_btime) : Timestamp();
     identity_ = is_device_ ? device_identity(facts)
                            : fmt::format("file {} {}", facts.stx_ino, born.time_since_epoch().count());
@@ -137,7 +135,7 @@ class FilePrimary : public Primary {
       throw Error(ErrorCode::kUsage, "{} is a block device of {} bytes: resize it first, then give that size",
                   path_, real);
     }
-    co_await offload(Pool::kBlocking, [&] { zero(Range::between(size_, size), true); });
+    co_await offload(Pool::kBlocking, [&] { file_.zero(Range::between(size_, size), true); });
     co_await sync(true);
   }
 
@@ -157,34 +155,11 @@ class FilePrimary : public Primary {
     if (record.kind == RecordKind::kWrite) {
       file_.write(record.offset, {record.payload});
     } else if (record.kind == RecordKind::kZero) {
-      zero({record.offset, record.length}, edit.keep_allocated);
+      file_.zero({record.offset, record.length}, edit.keep_allocated);
     } else {
       if (!is_device_) file_.resize(record.length);
       size_ = record.length;
     }
-  }
-
-  // Devices zero whole sectors only, and some file systems and devices not at all.
-  void zero(Range range, bool keep_allocated) {
-    const uint64_t unit = is_device_ ? kPage : 1;
-    const Range whole = Range::between((range.offset + unit - 1) / unit * unit, range.end() / unit * unit);
-    const auto allocate = [&](int mode) {
-      return ::fallocate(file_.number(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(whole.offset),
-                         static_cast<off_t>(whole.length)) == 0;
-    };
-    if (!whole.empty() &&
-        ((!keep_allocated && allocate(FALLOC_FL_PUNCH_HOLE)) || allocate(FALLOC_FL_ZERO_RANGE))) {
-      write_zeros(Range::between(range.offset, whole.offset));
-      write_zeros(Range::between(whole.end(), range.end()));
-    } else {
-      write_zeros(range);
-    }
-  }
-
-  void write_zeros(Range range) {
-    const Bytes zeros(std::vector<uint8_t>(std::min(range.length, kMiB)));
-    for (uint64_t at = range.offset; at < range.end(); at += zeros.size())
-      file_.write(at, {zeros.slice(0, std::min(zeros.size(), range.end() - at))});
   }
 
   Bytes read_now(Range range) const {
