@@ -6,7 +6,7 @@ At `baseline` Varve was slower than QEMU's tuned splitter on two of the three fi
 alternatives below behind switches (`T_NAME` in the environment). Trials ran on a quiet 8-core machine unless noted. Runs
 of one setting differed by up to a factor of two, so only differences that repeated were acted on.
 
-## Where it ended
+## The first round
 
 `baseline` and 6127f02 in turn, three runs each, on 32 cores, by `bench.peers`:
 
@@ -46,7 +46,7 @@ io_uring first looked useless (864 against 823 on 32 cores, and 481 against 453)
 and on the 8 KiB job it used less CPU in every pair (17.0, 12.9 and 15.4 s/GB against 18.3, 16.8 and 19.9). Its writes can
 outlive a killed process, so a restart waits for them on the file's lock. Sockets stay on epoll; io_uring was not tried there.
 
-Spinning is the one thing that would have met the goal for this job. A write crosses six sockets here and four in QEMU.
+A write crosses six sockets here and four in QEMU. Spinning came back later, under a condition: see haste, below.
 
 `fdatasync` with one batch in flight gave 137 MB/s on the 8 KiB job on 32 cores, and direct writes 180. On 8 cores the two
 could not be told apart. Nor could one batch in flight from four: that was kept on the strength of the bare disk, which
@@ -61,7 +61,7 @@ synced 4,063 writes a second at depth 1 and 11,211 at depth 4.
 | With TLS on the loop | 512, 391, 610 |
 
 LZ4 also halves what this data takes of the LAN and the journals. TLS off the loop gained no throughput. It was kept because
-it took the leader's loop from 61% of a core to 40%, and small writes wait for that loop.
+it took the leader's loop from 61% of a core to 40%, and small writes wait for that loop. That was reversed later.
 
 Choosing XXH3's vector code at run time gave 62 GB/s instead of 14. xxHash 0.8.1 then leaves the wide registers dirty, which
 cut SSE code after it from 17 GB/s to 4, so `checksum()` clears them.
@@ -73,7 +73,85 @@ cut SSE code after it from 17 GB/s to 4, so `checksum()` clears them.
 - **Allocators.** glibc, mimalloc and jemalloc gave 185, 159 and 172 MB/s in one run each on 32 cores. Huge pages, and
   returning memory later, changed nothing that repeated.
 
-## Not built
+## The second round
 
-The splitter sending to both copies. The follower still needs the leader's order before it can sync, so by reasoning a small
-write keeps all its hops, and a host's link carries every byte twice. Striping one group over nodes was not tried either.
+Commit 346efdb has these alternatives behind switches that a running process reads from a shared file, so that settings
+took turns in one warm lab, for about a second each. "8 cores" and "32 cores" are quiet machines. Two switches shared a slot
+by mistake: `EAGER=12` also allowed only 12 small calls in flight, of the 16 that the job can make.
+
+### Where the time goes
+
+The 32-core machine is slow for a reason that no profile names. A cache line takes 170 to 415 ns to pass between two of its
+cores, and every hop on loopback passes many. With all loops polling, one hop of a 4 KiB write took 14 µs on 8 cores and 50 to
+75 µs on 32. QEMU slows by the same factor: 183 against 120 MB/s on the 8 KiB job.
+
+- **8 KiB:** the splitter's loop is 90 to 97% busy, and the busiest node's 80%. No function takes more than 14% of either: the
+  primary's `pwrite`, sending, receiving, waking fio, LZ4. CBOR is under 2%.
+- **256 KiB:** no loop is over 70% busy. The time is spread over the whole way. Means on 32 cores, of 4.9 ms: fio and its
+  socket 1.4, LZ4 0.44, to the leader 0.5, to the follower 0.47, its sync 0.85, two replies 0.54, the primary 0.63. Twice QEMU
+  would need 2.3 ms.
+- A wrong guess: the leader's loop seemed 80% busy on large writes. The HTTP client's thread had the same name.
+
+### What was kept
+
+**Haste.** Polling always costs a core in each process at any load. So the splitter asks for it only while a host sends each
+write within 300 µs of the last answer, eight times running. 4 KiB, p50 in µs:
+
+| | 8 cores | 32 cores |
+| --- | --- | --- |
+| Sleeping | 510, 432, 403 | 807, 766 |
+| The nodes poll | 350, 395, 350 | 561, 545 |
+| The splitter too | 285, 285, 245 | 506, 684 |
+
+It doubles or trebles the CPU of that job, which is the price. A loop stops polling when another thread keeps its core for
+0.5 ms. At first it then stopped for 250 ms, the likely cause of the 684. Now the pause starts short, and grows.
+
+**Fewer hops.** TLS and the journal's copy of a 256 KiB write are back on the loop: 436 and 423 MB/s against 372 and 356 on 32
+cores, and 709, 835 and 795 against 661, 683 and 752 on 8.
+
+**LZ4 on the loop from 16 KiB.** It halves what the 8 KiB job writes to the disk. With one splitter it changed little (242 and
+236 MB/s against 240 and 245 on 32 cores). With a splitter for each volume it gave 298 and 316 against 240 and 249.
+
+**Sending 12 KiB or more at once**, not at the end of the loop's turn. Four volumes of one group gave only 142 to 210 MB/s with
+no loop saturated: all 64 writes moved as one convoy. Sending at once gave 233, 230 and 215 against 210, 207 and 160. With
+four groups it gave 281, 252 and 264 against 233, 242 and 262. On 8 cores it changed nothing.
+
+**An allocator arena for a node's loop**, because it was seen waiting for a lock that compression held. It gave no throughput.
+In the splitter it raised peak memory from 100 MB to 144 MB, so the splitter has none.
+
+### What lost
+
+| | With | Without | |
+| --- | --- | --- | --- |
+| Holding a deep queue's writes until all have come (afdeb3d); 8 KiB, 32 cores | 207, 217, 177 | 218, 260, 249 | CPU 16.4, 15.7, 20.2 s/GB against 22.7, 17.4, 18.3. The stages no longer overlap. Holding only 60 KiB gained nothing |
+| One call in flight for each volume; 8 KiB, 8 cores | 298, 304, 255 | 347, 357, 393 | Two calls, or a pause of 150 µs between them, made no clear difference |
+| Fresh records in memory for the shipper, with the loop's own arena; 256 KiB, 8 cores | 494, 701, 681 | 678, 781, 774 | It removes all reads of the disk. Probably each message then lands in memory that no cache holds |
+| Polling under any load; 8 KiB, 32 cores | 214, 226 | 240, 245 | Busy loops hardly sleep anyway |
+| Huge pages for all memory; 256 KiB, 8 cores | 846, 833, 888 | 678, 781, 774 | No gain on 32 cores, and the 8 KiB job's p99 rose from about 3.5 to 5.3 ms |
+| CUBIC instead of the machine's BBR; 256 KiB, 32 cores | 401, 429 | 416, 430 | |
+
+### The three questions of the design
+
+All on one machine. None was measured on separate machines.
+
+| | 8 KiB, MB/s | 256 KiB, MB/s | 4 KiB p50, µs |
+| --- | --- | --- | --- |
+| Through the leader, on epoll; 32 cores | 231, 265 | 416, 430 | 477, 502 |
+| The splitter sends to both copies; 32 cores | 222 | 410 | 545, 461 |
+| Sockets on io_uring; 32 cores | 188, 218 | 350, 407 | 643, 578 |
+| Through the leader; 8 cores | 367, 402, 405 | 669, 632, 709 | 317, 313, 313 |
+| The splitter sends to both copies; 8 cores | 345, 338, 265 | 737, 756, 715 | 338, 264, 305 |
+
+**Sending to both** (`BOTH=1`): the follower keeps payloads in memory, and joins them with the leader's order. It moves
+encryption from the leader to the splitter, which is the busiest loop, and doubles a host's traffic. The prototype has no
+failover: a second run of each large job on 32 cores stalled, most likely as the switch changed under it, and is left out.
+
+**io_uring for sockets** is Asio's own (`-DBOOST_ASIO_HAS_IO_URING -DBOOST_ASIO_DISABLE_EPOLL`). OpenSSL still makes its own
+reads and writes, so each wait costs a request and saves none. A TLS layer built for completions was only reasoned about.
+
+**Striping one group** was not built. Its ceiling was measured instead: the same four volumes in four groups spread their
+payloads over all nodes, with no shared order to pay for. That gave 252 to 281 MB/s against 215 to 233 in one group, so at
+most a fifth, and the splitter is the limit in both.
+
+**Several loops in one splitter** were measured as one splitter for each volume, and not built: a host that needs that can
+run several.

@@ -60,7 +60,9 @@ def span(values: tuple[float, ...]) -> str:
 
 def main() -> None:
     parser = parser_for(__doc__)
-    parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=["varve", "qemu", "ceph", "nbdkit"])
+    parser.add_argument(
+        "--subjects", nargs="+", choices=SUBJECTS, default=["varve", "qemu", "ceph", "nbdkit"]
+    )
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=4, help="the longest that a run takes")
