@@ -5,8 +5,8 @@ import shutil
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -17,11 +17,20 @@ from lab.harness.estate import Lab
 MB = 1_000_000
 T = TypeVar("T")
 
+# What is on other machines in a real estate, and so takes no time of the nodes' disks.
+ELSEWHERE = ("lab/data/store", "primary")
+
 
 def parser_for(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scratch", type=Path, help="where the lab keeps its files (default: TMPDIR)")
     return parser
+
+
+def add_one_disk_option(parser: argparse.ArgumentParser) -> None:
+    """Sets `in_memory`, for `scratch_lab`."""
+    why = "put the store and the hosts' primaries on the nodes' disk, and not in memory"
+    parser.add_argument("--one-disk", dest="in_memory", action="store_const", const=(), default=ELSEWHERE, help=why)
 
 
 @contextmanager
@@ -33,16 +42,17 @@ def folder_in_memory(link: Path) -> Iterator[None]:
 
 
 @contextmanager
-def scratch_lab(parent: Path | None, store_in_memory: bool = False, **options: object) -> Iterator[Lab]:
+def scratch_lab(parent: Path | None, in_memory: Iterable[str] = (), **options: object) -> Iterator[Lab]:
     """A lab whose files are deleted, unless something fails.
 
-    A real store is remote. In memory, the lab's takes no time of the journals' disk either.
+    `in_memory` names folders of it that go to /dev/shm, such as those of ELSEWHERE.
     """
     folder = Path(tempfile.mkdtemp(prefix="varve-bench-", dir=parent))
     try:
-        store = folder_in_memory(folder / "lab/data/store") if store_in_memory else nullcontext()
-        with store, Lab(folder, None, **options) as lab:
-            yield lab
+        with ExitStack() as stack:
+            for name in in_memory:
+                stack.enter_context(folder_in_memory(folder / name))
+            yield stack.enter_context(Lab(folder, None, **options))
     except BaseException as error:
         error.add_note(f"The lab's files and logs are in {folder}")
         raise

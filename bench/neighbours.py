@@ -9,7 +9,7 @@ Two nodes hold both groups, so the groups share each connection, loop and journa
 import sys
 import time
 
-from bench.common import MB, Scorecard, parser_for, scratch_lab
+from bench.common import MB, Scorecard, add_one_disk_option, parser_for, scratch_lab
 from lab.harness.programs import MiB
 
 LOUD_LOADS = {"8KiB": 64, "256KiB": 8, "1MiB": 16, "32MiB": 2}  # the size of a write, and the depth
@@ -18,9 +18,10 @@ LOUD_LOADS = {"8KiB": 64, "256KiB": 8, "1MiB": 16, "32MiB": 2}  # the size of a 
 def main() -> int:
     parser = parser_for(__doc__)
     parser.add_argument("--seconds", type=int, default=8, help="for each loud load (8)")
+    add_one_disk_option(parser)
     args = parser.parse_args()
     score = Scorecard()
-    with scratch_lab(args.scratch, store_in_memory=True, nodes=2, journal_size="6GiB") as lab:
+    with scratch_lab(args.scratch, args.in_memory, nodes=2, journal_size="6GiB") as lab:
         for group in ("quiet", "loud"):
             lab.create_group(group)
         quiet, loud = (lab.protect(f"{group}/v", size=256 * MiB) for group in ("quiet", "loud"))

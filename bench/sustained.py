@@ -13,7 +13,7 @@ import shutil
 import sys
 import time
 
-from bench.common import MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.common import MB, Sampler, Scorecard, add_one_disk_option, cpu_seconds, parser_for, peak_memory, scratch_lab
 from lab.harness.estate import Lab
 from lab.harness.points import Point, violations
 from lab.harness.programs import MiB
@@ -41,9 +41,10 @@ def main() -> int:
     parser.add_argument("--volume-size", type=int, default=256, help="MiB (256)")
     parser.add_argument("--journal-size", default="2GiB", help="(2GiB)")
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
+    add_one_disk_option(parser)
     args = parser.parse_args()
 
-    with scratch_lab(args.scratch, nodes=args.nodes, journal_size=args.journal_size) as lab:
+    with scratch_lab(args.scratch, args.in_memory, nodes=args.nodes, journal_size=args.journal_size) as lab:
         groups = [f"g{index}" for index in range(args.groups)]
         for group in groups:
             lab.create_group(group)
