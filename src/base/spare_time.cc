@@ -10,6 +10,7 @@
 
 #include "base/defer.h"
 
+#include "base/trial.h"
 namespace varve {
 namespace {
 
@@ -121,7 +122,7 @@ void SpareTime::run(const std::function<void()>& job) {
   thread_local const bool is_able = alarm.exists() && may_leave_idle_class();
   Stint stint(alarm);
   std::unique_lock lock(mutex_);
-  if (!is_able || Instant::clock::now() < crowded_until_) {
+  if (!TRIAL(SPARE, 1) || !is_able || Instant::clock::now() < crowded_until_) {
     lock.unlock();
     return job();
   }

@@ -5,6 +5,7 @@
 #include "admin/disk_room.h"
 #include "base/defer.h"
 #include "base/local_disk.h"
+#include "base/paced_disk.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
 #include "etcd/member.h"
@@ -25,7 +26,8 @@ Task<> serve(Invocation& invocation) {
                 "the certificate of {} is not a node's: `varve node add` makes a node's config", self.name);
   }
   LocalDisk journal_disk(config.node.data_dir / "journal");
-  LocalDisk index_disk(config.node.data_dir / "index");
+  LocalDisk index_files(config.node.data_dir / "index");
+  PacedDisk index_disk(index_files);
   Etcd etcd(etcd_options(config.etcd));
   Scope upkeep;
   upkeep.spawn(repeat("watching etcd's quota", 30s, [&]() -> Task<> {
