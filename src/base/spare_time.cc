@@ -15,8 +15,8 @@ namespace varve {
 namespace {
 
 constexpr Duration kOfferEvery = 500us;
-constexpr Duration kStarved = 20ms;
-constexpr Duration kCrowdedFor = 200ms;
+#define kStarved (TRIAL(STARVED, 20) * 1ms)
+#define kCrowdedFor (TRIAL(CROWDED, 200) * 1ms)
 
 thread_local std::atomic<uint64_t> offers = 0;
 
