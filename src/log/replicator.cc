@@ -1,7 +1,9 @@
 #include "log/replicator.h"
 
+#include "base/defer.h"
 #include "log/batch.h"
 
+#include "base/trial.h"
 namespace varve {
 namespace {
 
@@ -60,7 +62,7 @@ Task<> Replicator::feed(Link& link) {
     }
     link.sent = std::max(link.sent, link.synced);
     std::vector<Record> batch = batch_from(uncommitted_, link.sent - committed_);
-    if (batch.empty()) {
+    if (batch.empty() || link.in_flight >= size_t(TRIAL(WINDOW, 999999)) * kKiB) {
       co_await work_.wait();
     } else {
       link.sent = batch.back().position;
@@ -73,6 +75,12 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   const Position last = batch.empty() ? link.synced : batch.back().position;
   const uint64_t round = link.round;
   link.told_committed = committed_;
+  const size_t bytes = footprint_of(batch);
+  link.in_flight += bytes;
+  const Defer landed([&] {
+    if (link.in_flight >= size_t(TRIAL(WINDOW, 999999)) * kKiB) work_.notify();
+    link.in_flight -= bytes;
+  });
   try {
     const AppendReply reply = co_await context_.ask(
         link.node, AppendRequest{stream_, committed_, std::move(batch), rate_, now() < hasty_until_},
