@@ -1,0 +1,64 @@
+# The slowest 1% of writes
+
+## The problem
+
+The goal is a p99 of 5 ms for writes up to 64 KiB, in an open loop. At 200 MB/s on 8 cores it was 18 ms, and nobody had
+looked why. Unless noted, the trials below have that load: three nodes, four splitters, etcd, the store and the hosts on one
+virtual machine. Figures are p99 in ms. Most come from one run in which a shared file switched the settings every 1.5 s, in
+random order, because runs differed more than settings did.
+
+## Finding the causes
+
+The first guess was the one disk. Moving the store into memory gave 9.6 instead of 11.0, and moving every file there gave 9.0.
+So it was not the disk, at first.
+
+`perf record -a` took every wake-up, switch and block request, with stacks. For each slow write, a script named the longest
+stall that overlapped it: a thread that was runnable and not running, blocked, or running for long. Each cause hid the next.
+
+| In order | Seen as | Cure |
+| --- | --- | --- |
+| The shipper's reads | 4 MiB in flight for each group, checked and expanded at the loop's priority | `ReadPace`, `Pool::kBrief` |
+| Compression | Loops were runnable for 4 to 8 ms behind it, while other cores were idle | `SpareTime` |
+| Checkpoints of primaries | 5.8% of writes waited for a flush behind their write-back | `WriteBack` |
+
+## Getting a core
+
+Niceness gives a share of a core, and promises nothing about when. The kernel (EEVDF, 250 ticks a second) may prefer a
+background thread to a loop that has just run, and it looks again only at its next tick. Store and primaries were in memory:
+
+| Compute threads | Two runs |
+| --- | --- |
+| Niceness 10, as before | 7.3, 8.6 |
+| The idle class | 6.3, 6.6 |
+| Niceness 10, batch class, slices of 0.3 ms, yielding every 0.25 ms | 6.3, 5.8 |
+| The same at niceness 19 | 5.8, 5.4 |
+| The idle class, yielding every 0.25 ms | 4.2, 4.0 |
+| **The idle class, yielding every 0.5 ms** | **3.9, 4.1** |
+
+A timer's signal does the yielding, since the long jobs are inside zstd. Every 1 ms gave 3.6 beside 3.5 in a later run, where
+the old way gave 8.1.
+
+What failed:
+
+- **Real-time priority for the loops**: 56. They starved the kernel's workers, which finish the journals' writes.
+- **Short slices for the loops**: 7.4, beside 7.1 and 7.5 without.
+- **One scheduling group for the whole lab**, so that priorities would count between its processes: the second column above.
+- Keeping cores apart for the loop was only reasoned about. A burst needs those cores for compression.
+
+The idle class gets almost nothing beside a busy process. So a job that has not run for 20 ms gets its priority back. Waiting
+500 ms instead raised p99.9 from 6 to 46 ms, probably through locks that starved threads held. With two cores held by two busy
+loops in the nodes' own group, all was shipped 3.6 s after the last write, twice; without the idle class, after 3.5 and 3.6 s.
+
+## Sharing the disk
+
+| Journal reads in flight on a node | p99 |
+| --- | --- |
+| No bound | 8.8 |
+| 512 KiB | 5.6 |
+| 256 KiB | 4.1 |
+
+A fixed 256 KiB would, by reasoning, starve shipping on a slow or saturated disk. So reads may also match the bytes being written.
+
+Checkpoints already wrote in steps of 1 ms, but back to back, for all volumes at once, and under the lock that a host's FLUSH
+needs. Now steps take 0.3 ms with as long a rest, at a random phase, before the lock is taken. The median request of the
+write-back went from 0.73 to 0.15 ms. Rests three times as long gave 4.9 beside 5.6, within the noise.
