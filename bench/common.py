@@ -30,7 +30,9 @@ def parser_for(description: str | None) -> argparse.ArgumentParser:
 def add_one_disk_option(parser: argparse.ArgumentParser) -> None:
     """Sets `in_memory`, for `scratch_lab`."""
     why = "put the store and the hosts' primaries on the nodes' disk, and not in memory"
-    parser.add_argument("--one-disk", dest="in_memory", action="store_const", const=(), default=ELSEWHERE, help=why)
+    parser.add_argument(
+        "--one-disk", dest="in_memory", action="store_const", const=(), default=ELSEWHERE, help=why
+    )
 
 
 @contextmanager

@@ -13,7 +13,16 @@ import shutil
 import sys
 import time
 
-from bench.common import MB, Sampler, Scorecard, add_one_disk_option, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.common import (
+    MB,
+    Sampler,
+    Scorecard,
+    add_one_disk_option,
+    cpu_seconds,
+    parser_for,
+    peak_memory,
+    scratch_lab,
+)
 from lab.harness.estate import Lab
 from lab.harness.points import Point, violations
 from lab.harness.programs import MiB

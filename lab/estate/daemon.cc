@@ -21,7 +21,7 @@ constexpr struct flock kWholeFile = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 // Runs in the child. Returns only on failure, with errno set.
 void become(std::vector<std::string> command, const char* lock_file, const char* log_file,
             const std::vector<int>& inherited) {
-  getenv("T_GROUP") ? setpgid(0, 0) : setsid();
+  setsid();
   // A caller that waits for the end of a pipe must not wait for the daemon.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   for (const int descriptor : inherited) fcntl(descriptor, F_SETFD, 0);

@@ -11,12 +11,10 @@
 #include <map>
 
 #include "base/defer.h"
-#include "base/inbox.h"
 #include "base/scope.h"
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
 
-#include "base/trial.h"
 namespace varve {
 namespace {
 
@@ -144,7 +142,6 @@ struct EventLoop::State {
 
   asio::io_context context{1};
   TimerQueue timers{context};
-  Inbox inbox{context};
   std::vector<Callback> ready;
   std::vector<Callback> closing;
   std::vector<Callback> running;
@@ -232,7 +229,6 @@ uint64_t EventLoop::random() {
 }
 
 void EventLoop::post(Callback callback) {
-  if (this_threads_loop != this && TRIAL(INBOX, 1)) return state_->inbox.post(std::move(callback));
   if (this_threads_loop != this) return asio::post(state_->context, std::move(callback));
   state_->ready.push_back(std::move(callback));
   state_->schedule_turn();

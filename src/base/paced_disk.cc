@@ -1,12 +1,11 @@
 #include "base/paced_disk.h"
 
 #include "base/runtime.h"
-#include "base/trial.h"
 
 namespace varve {
 namespace {
 
-#define kPiece size_t(TRIAL(PIECE, 256) * kKiB)
+constexpr size_t kPiece = 256 * kKiB;
 
 class PacedFile : public File {
  public:
@@ -15,18 +14,18 @@ class PacedFile : public File {
   uint64_t size() const override { return file_->size(); }
   Task<Bytes> read(uint64_t offset, size_t length) override { return file_->read(offset, length); }
   Task<> write(uint64_t offset, Chain content) override { return file_->write(offset, std::move(content)); }
+  void write_now(uint64_t offset, Bytes content) override { file_->write_now(offset, std::move(content)); }
   Task<> sync() override { return file_->sync(); }
   Task<> resize(uint64_t size) override { return file_->resize(size); }
 
   Task<> write_synced(uint64_t offset, Chain content) override {
-    if (!TRIAL(PACE, 1)) co_return co_await file_->write_synced(offset, std::move(content));
     for (Bytes rest : content) {
       while (!rest.empty()) {
         const Bytes piece = rest.slice(0, std::min(rest.size(), kPiece));
         const auto turn = co_await writing_.acquire();
         const Instant began = now();
         co_await file_->write_synced(offset, {piece});
-        co_await sleep_for((now() - began) * TRIAL(PREST, 2) / 2);
+        co_await sleep_for(now() - began);
         offset += piece.size();
         rest = rest.slice(piece.size());
       }

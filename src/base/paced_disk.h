@@ -15,7 +15,9 @@ class PacedDisk : public Disk {
   Task<std::unique_ptr<File>> open(std::string name) override;
   Task<std::vector<std::string>> list() override { return disk_.list(); }
   Task<> remove(std::string name) override { return disk_.remove(std::move(name)); }
-  Task<> save(std::string name, Bytes content) override { return disk_.save(std::move(name), std::move(content)); }
+  Task<> save(std::string name, Bytes content) override {
+    return disk_.save(std::move(name), std::move(content));
+  }
   Task<std::optional<Bytes>> load(std::string name) override { return disk_.load(std::move(name)); }
 
  private:

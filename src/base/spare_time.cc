@@ -10,13 +10,12 @@
 
 #include "base/defer.h"
 
-#include "base/trial.h"
 namespace varve {
 namespace {
 
 constexpr Duration kOfferEvery = 500us;
-#define kStarved (TRIAL(STARVED, 20) * 1ms)
-#define kCrowdedFor (TRIAL(CROWDED, 200) * 1ms)
+constexpr Duration kStarved = 20ms;
+constexpr Duration kCrowdedFor = 200ms;
 
 thread_local std::atomic<uint64_t> offers = 0;
 
@@ -122,7 +121,7 @@ void SpareTime::run(const std::function<void()>& job) {
   thread_local const bool is_able = alarm.exists() && may_leave_idle_class();
   Stint stint(alarm);
   std::unique_lock lock(mutex_);
-  if (!TRIAL(SPARE, 1) || !is_able || Instant::clock::now() < crowded_until_) {
+  if (!is_able || Instant::clock::now() < crowded_until_) {
     lock.unlock();
     return job();
   }

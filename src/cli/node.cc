@@ -19,7 +19,6 @@ Task<> serve(Invocation& invocation) {
   require_node(config);
   invocation.loop().compute_in_spare_time();
   give_thread_own_arena();
-  if (!getenv("T_SHORT")) keep_freed_memory_longer();
   TlsNetwork& network = invocation.network();
   const Identity self = network.identity();
   if (self.role != Role::kNode) {

@@ -1,15 +1,16 @@
 #include "log/replicator.h"
 
-#include "base/defer.h"
 #include "log/batch.h"
 
-#include "base/trial.h"
 namespace varve {
 namespace {
 
 constexpr Duration kAppendTimeout = 5s;
 constexpr Duration kRetryPause = 10ms;
 constexpr int kFailuresToBeLate = 3;
+
+// Groups share each connection and journal. What a loud one has beyond this waits in its own queue.
+constexpr size_t kWindow = kMiB;
 
 // Measured against the other copies, so a stall that all of them share moves nothing.
 constexpr Duration kLate = 1200ms;
@@ -61,8 +62,9 @@ Task<> Replicator::feed(Link& link) {
       link.sent = link.synced;
     }
     link.sent = std::max(link.sent, link.synced);
-    std::vector<Record> batch = batch_from(uncommitted_, link.sent - committed_);
-    if (batch.empty() || link.in_flight >= size_t(TRIAL(WINDOW, 999999)) * kKiB) {
+    std::vector<Record> batch;
+    if (link.in_flight < kWindow) batch = batch_from(uncommitted_, link.sent - committed_);
+    if (batch.empty()) {
       co_await work_.wait();
     } else {
       link.sent = batch.back().position;
@@ -77,10 +79,6 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
   link.told_committed = committed_;
   const size_t bytes = footprint_of(batch);
   link.in_flight += bytes;
-  const Defer landed([&] {
-    if (link.in_flight >= size_t(TRIAL(WINDOW, 999999)) * kKiB) work_.notify();
-    link.in_flight -= bytes;
-  });
   try {
     const AppendReply reply = co_await context_.ask(
         link.node, AppendRequest{stream_, committed_, std::move(batch), rate_, now() < hasty_until_},
@@ -92,10 +90,12 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
     if (round == link.round) {
       ++link.round;
       ++link.failures;
+      link.in_flight = 0;
       work_.notify();
     }
     co_return;
   }
+  if (round == link.round && std::exchange(link.in_flight, link.in_flight - bytes) >= kWindow) work_.notify();
   link.failures = 0;
   if (last > link.synced) {
     link.synced = last;

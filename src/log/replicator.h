@@ -39,7 +39,7 @@ class Replicator {
     Position told_committed;
     std::optional<Instant> behind_since;  // Without progress, while another copy has synced more.
     int failures = 0;                     // In a row.
-    size_t in_flight = 0;
+    size_t in_flight = 0;                 // Bytes, of this round.
     uint64_t round = 0;                   // Raised by each failure, so that the calls behind it are ignored.
     bool gone = false;
     RateMeter sluggish{3s};  // Nanoseconds in each second.
