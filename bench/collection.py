@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.common import MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.common import ELSEWHERE, MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
 from lab.harness.estate import Lab
 from lab.harness.load import Writes
 from lab.harness.points import SECOND
@@ -59,7 +59,7 @@ def steady(score: Scorecard, scratch: Path | None) -> None:
 def latency(score: Scorecard, scratch: Path | None) -> None:
     p99s: dict[str, list[float]] = {"10s": [], "72h": []}
     for keep_all in 3 * list(p99s):
-        with scratch_lab(scratch) as lab:
+        with scratch_lab(scratch, ELSEWHERE) as lab:
             for group in "abc":
                 lab.create_group(group, keep_all=keep_all, keep="none")
             host = lab.protect(*(f"{group}/v" for group in "abc"), size=256 * MiB)

@@ -4,7 +4,7 @@
 
 Hosts write new data in an open loop, unevenly over their volumes. The store has its default latency,
 bandwidth and faults. Afterwards every group is restored both ways and judged.
-The defaults need 25 GB of disk.
+The defaults need 15 GB of disk, and 7 GB in /dev/shm.
 """
 
 import math
@@ -17,6 +17,7 @@ from bench.common import (
     MB,
     Sampler,
     Scorecard,
+    parser.add_argument("--threads", type=int, default=4, help="of the hosts' writer (4)")
     add_one_disk_option,
     cpu_seconds,
     parser_for,
@@ -43,7 +44,7 @@ def timed_restore(lab: Lab, point: Point, from_store: bool) -> tuple[int, float]
 def main() -> int:
     parser = parser_for(__doc__)
     parser.add_argument("--rate", type=int, default=200, help="MB/s (200)")
-    parser.add_argument("--seconds", type=int, default=300, help="(300)")
+    parser.add_argument("--seconds", type=int, default=60, help="(60)")
     parser.add_argument("--nodes", type=int, default=3, help="(3)")
     parser.add_argument("--groups", type=int, default=6, help="each has two volumes, on different hosts (6)")
     parser.add_argument("--hosts", type=int, default=4, help="(4)")
@@ -75,7 +76,7 @@ def main() -> int:
         start = time.time_ns()
         with Sampler(lag, period=2) as lags:
             shape = {"data": args.data, "volume_skew": 0.7, "skew": 0.3, "sequential": 0.3, "dependent": 0.2}
-            load = lab.load(*hosts, rate=f"{args.rate}MB/s", duration=f"{args.seconds}s", **shape)
+            load = lab.load(*hosts, rate=f"{args.rate}MB/s", duration=f"{args.seconds}s", threads=args.threads, **shape)
             written = load.wait(timeout=args.seconds + 120)
             end = time.time_ns()
             for group in groups:
@@ -88,6 +89,7 @@ def main() -> int:
         score.add("host bytes per uploaded byte", written["bytes"] / uploaded)
         score.add("write latency up to 64 KiB, p50", written["latency_up_to_64k_ms"]["p50"], "ms")
         score.add("write latency up to 64 KiB, p99", written["latency_up_to_64k_ms"]["p99"], "ms", most=5)
+        score.add("write latency up to 64 KiB, p99.9", written["latency_up_to_64k_ms"]["p999"], "ms")
         score.add("longest wait of a write", written["longest_wait_ms"], "ms")
         score.add("CPU", sum(cpu.values()) / written["bytes"] * 1e9, "s/GB")
         for role, seconds in cpu.items():
