@@ -315,9 +315,12 @@ def test_a_write_that_only_the_primary_remembers_is_found_and_is_a_gap(lab):
     for folder in folders:
         run("cp", "-a", "--sparse=always", folder, folder.with_suffix(".old"))
     lab.resume(*nodes)
+    before = lab.primary("g/v").stat()
     write(host, "g/v", b"forgotten", 3 * MiB)
     lost = Point.at("g", time.time_ns())
     host.kill()
+    # As on a block device, no time gives the write away.
+    os.utime(lab.primary("g/v"), ns=(before.st_atime_ns, before.st_mtime_ns))
     lab.kill(*nodes)
     for folder in folders:
         shutil.rmtree(folder)

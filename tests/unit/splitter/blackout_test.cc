@@ -144,6 +144,23 @@ TEST(Blackout, AWriteThatOnlyThePrimaryRemembersIsFoundAndIsAGap) {
   }
 }
 
+TEST(Blackout, AWriteThatOnlyTheFilesTimeGivesAwayIsAGapFromThatWrite) {
+  at_site([](Site& site) -> Task<> {
+    co_await sleep_for(20s);
+    site.copy_disks();
+    const sim::SimDisk::Image state = site.host.state.take_copy();
+    const Bytes written_back = co_await site.write(kSecond);
+    const Timestamp lost = runtime().wall_time();
+    co_await site.host.primary->sync(true);
+    site.host.kill();
+    site.host.state.put_back(state);
+    co_await site.black_out();
+    EXPECT_TRUE((co_await site.estate.state()).gaps.at(0).contains(lost));
+    EXPECT_TRUE(site.holds(kSecond, written_back));
+    co_await site.expect_gap_at(lost);
+  });
+}
+
 TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
   at_site([](Site& site) -> Task<> {
     site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
