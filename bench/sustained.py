@@ -17,7 +17,6 @@ from bench.common import (
     MB,
     Sampler,
     Scorecard,
-    parser.add_argument("--threads", type=int, default=4, help="of the hosts' writer (4)")
     add_one_disk_option,
     cpu_seconds,
     parser_for,
@@ -51,6 +50,7 @@ def main() -> int:
     parser.add_argument("--volume-size", type=int, default=256, help="MiB (256)")
     parser.add_argument("--journal-size", default="2GiB", help="(2GiB)")
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
+    parser.add_argument("--threads", type=int, default=4, help="that write for the hosts (4)")
     add_one_disk_option(parser)
     args = parser.parse_args()
 
@@ -76,7 +76,9 @@ def main() -> int:
         start = time.time_ns()
         with Sampler(lag, period=2) as lags:
             shape = {"data": args.data, "volume_skew": 0.7, "skew": 0.3, "sequential": 0.3, "dependent": 0.2}
-            load = lab.load(*hosts, rate=f"{args.rate}MB/s", duration=f"{args.seconds}s", threads=args.threads, **shape)
+            load = lab.load(
+                *hosts, rate=f"{args.rate}MB/s", duration=f"{args.seconds}s", threads=args.threads, **shape
+            )
             written = load.wait(timeout=args.seconds + 120)
             end = time.time_ns()
             for group in groups:
