@@ -62,3 +62,41 @@ A fixed 256 KiB would, by reasoning, starve shipping on a slow or saturated disk
 Checkpoints already wrote in steps of 1 ms, but back to back, for all volumes at once, and under the lock that a host's FLUSH
 needs. Now steps take 0.3 ms with as long a rest, at a random phase, before the lock is taken. The median request of the
 write-back went from 0.73 to 0.15 ms. Rests three times as long gave 4.9 beside 5.6, within the noise.
+
+The two caches on the node's disk came later, and wrote in bursts. Writing them 256 KiB at a time, with rests, against at once:
+5.1 and 6.4 on 8 cores, and 8.3 and 8.8 at 300 MB/s on 32, where half as many writes took over 5 ms. On a machine that was losing
+time to its neighbours it won once (8.5, 11.8) and lost twice (26, 15; 9.9, 9.1). It was kept on the strength of the quieter runs.
+
+## A loud neighbour
+
+Beside a group that wrote 1 MiB at depth 16, a quiet one's p99 was 45. The cures above made that 7 to 14. What is left is the queue
+that a loud group builds in the connection and the journal that both use. A window on each group's link (58ce569) moves it to the
+loud group's own memory. The quiet group's p99, and the loud one's MB/s, in runs of 2 s on two machines:
+
+| Loud writes | No window | **1 MiB** | 400 KiB |
+| --- | --- | --- | --- |
+| 1 MiB at depth 16 | 13.4, 13.9, 10.6; 947, 1,239, 1,106 | 11.0, 10.0, 8.8; 1,164, 1,354, 1,002 | 6.2, 7.1, 7.8; 786, 1,237, 885 |
+| 256 KiB at depth 8 | 6.5, 6.9; 689, 530 | 4.0, 4.5; 803, 567 | 4.5, 5.4; 860, 588 |
+| 128 KiB at depth 128 | 27.6, 8.0; 1,030, 884 | 20.9, 7.4; 918, 646 | 14.0, 5.7; 601, 710 |
+
+The smaller window is better for the quiet group, but it costs more throughput, and by reasoning more still on a longer link.
+Splitting a large write was not tried: its parts would have to commit as one.
+
+## Seen in the traces, and not worth curing
+
+Both were built (dcb1031, 3d4b7c2) and removed (8d5988e).
+
+- **Posting to a loop without a lock.** Loops were seen waiting up to 14 ms for Asio's mutex, but too rarely to matter: 5.1,
+  8.3 and 9.9 without the lock, and 5.1, 9.5 and 8.7 with it.
+- **Keeping freed memory for 10 s instead of 1.5 s.** jemalloc's `madvise` was the commonest thing that a loop waited behind. Yet
+  three pairs gave 8.1, 5.8 and 4.8 against 9.8, 5.4 and 5.5, for 50 to 280 MB more.
+
+## What is left
+
+No single cause: on 8 cores the machine is two thirds busy, and the loops of seven processes wait for each other. A virtual
+machine that loses a quarter of a core to its neighbours doubles or triples the figure, whatever the code.
+
+At 600 MB/s on 32 cores, p99 was 22 to 24 with six nodes, and 43 with twelve whose files were all in memory. In one trace, with eight, three
+quarters of all writes were slow while a loop ran without a pause, much of it waking threads and receiving. The one disk also read
+600 MB/s, because groups lie interleaved in a journal and the shipper reads across the others' records. Cheaper writes, and a
+shipper that reads each segment once for all groups, are the next things to try.
