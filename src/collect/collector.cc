@@ -19,7 +19,7 @@ constexpr std::string_view kStatusKey = "collection/status";
 
 // Collections come several times within the shortest `keep_all`.
 constexpr Duration kLeastPause = 3s;
-constexpr Duration kLongestPause = 1h;
+constexpr Duration kLongestPeriod = 1h;
 constexpr int kCollectionsInRetention = 10;
 
 constexpr Duration kScrubCycle = 30 * 24h;
@@ -116,25 +116,32 @@ class NodeCollector : public Collector {
     co_await parts_.kv.commit({.changes = {{std::string(kStatusKey), encode(status)}}});
   }
 
-  Duration usual_pause() {
-    Duration pause = kLongestPause;
+  Duration period() {
+    Duration period = kLongestPeriod;
     for (const auto& [name, group] : parts_.directory.groups().all())
-      pause = std::min(pause, group.policy.keep_all / kCollectionsInRetention);
-    return std::max(pause, kLeastPause);
+      period = std::min(period, group.policy.keep_all / kCollectionsInRetention);
+    return period;
   }
+
+  // Garbage piles up while a collection runs too, so its time counts toward the period.
+  Duration pause_after(Duration took) { return std::max({period() - took, took / 4, kLeastPause}); }
 
   // Each node counts from when it saw the last collection end, so no clocks are compared.
   Task<> collect_when_due() {
-    if (now() < last_seen_ + usual_pause()) co_return;
-    const auto last = co_await load_status();
-    const bool is_news = std::exchange(last_revision_, last.revision) != last.revision;
-    if (is_news) last_seen_ = now();
-    if (is_news || now() < last_seen_ + last.value.took / 4) co_return;
+    if (now() < last_seen_ + pause_after(last_.value.took) || co_await hear_of_last()) co_return;
     co_await in_turn([&]() -> Task<> {
-      if ((co_await load_status()).revision == last.revision) co_await collect_and_scrub(last.value);
+      if (!co_await hear_of_last()) co_await collect_and_scrub(last_.value);
     });
-    last_revision_ = (co_await load_status()).revision;
+    co_await hear_of_last();
     last_seen_ = now();
+  }
+
+  // Returns whether a collection has ended since it last looked.
+  Task<bool> hear_of_last() {
+    const Revision known = last_.revision;
+    last_ = co_await load_status();
+    if (last_.revision != known) last_seen_ = now();
+    co_return last_.revision != known;
   }
 
   Task<> collect_and_scrub(CollectorStatus status) {
@@ -163,7 +170,7 @@ class NodeCollector : public Collector {
 
   // Verifies the next few packs, so that all get their turn in kScrubCycle. Returns those that are damaged.
   Task<std::set<PackId>> scrub(const ObjectSet& packs, CollectorStatus& status) {
-    const double share = to_seconds(usual_pause() + status.took) / to_seconds(kScrubCycle);
+    const double share = to_seconds(pause_after(status.took) + status.took) / to_seconds(kScrubCycle);
     auto left = static_cast<uint64_t>(std::ceil(share * static_cast<double>(packs.size())));
     const auto known = co_await load_damage(parts_.kv);
     std::set<PackId> damaged;
@@ -189,7 +196,7 @@ class NodeCollector : public Collector {
   PinReaper pins_;
   Semaphore collecting_{1};
   Semaphore marking_{kMarksAtOnce};
-  Revision last_revision_;
+  Versioned<CollectorStatus> last_;
   Instant last_seen_ = now();
   Jobs<CollectReport> collections_;
   Jobs<CheckReport> checks_;
