@@ -75,7 +75,7 @@ Task<bool> Hollower::uplink_is_full() const {
 
 Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vector<OpenObjects>& open,
                         const ObjectSet& held) {
-  std::vector<std::tuple<double, PackId, uint64_t>> candidates;
+  std::vector<std::tuple<double, PackId, uint64_t, uint32_t>> candidates;
   ObjectSet packs = needed.partly_needed_packs();
   packs -= held;
   co_await for_each_object(packs, 8 * kPacksAtOnce, [&](PackId pack) -> Task<> {
@@ -84,7 +84,7 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
       const auto tail = co_await frames.tail(pack);
       const double share = live_share(needed, pack, tail->directory);
       const uint64_t size = tail->directory.stored_size;
-      if (pays(tail->version, share, size)) candidates.emplace_back(share, pack, size);
+      if (pays(tail->version, share, size)) candidates.emplace_back(share, pack, size, tail->version);
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is gone, or is the scrub's business.
     }
   });
@@ -94,22 +94,28 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
     co_return;
   }
 
-  // The dead bytes may be cheap copies, and the live ones literals. Only the frames can tell.
+  // The dead bytes may be cheap copies, and the live ones literals. Only the frames can tell, unless it pays
+  // even if every live byte is stored as it is.
   std::ranges::sort(candidates);
   double to_upload = upload_allowance(parts_.options) *
                      to_seconds(saved_up_ > 0s ? std::min(saved_up_, kMostSaved) : kMostSaved);
   double to_examine = to_upload * kExaminedPerUploaded;
   co_await parallel_for(candidates.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
-    const auto [share, pack, size] = candidates[index];
+    const auto [share, pack, size, version] = candidates[index];
     const auto room = co_await memory_.acquire(size);
     if (to_upload <= 0 || to_examine <= 0 || chosen_.size() >= kMaxChosen) co_return;
-    to_examine -= static_cast<double>(size);
-    report_.downloaded_bytes += size;
+    const auto is_worth = [&](uint64_t left) {
+      return pays(version, static_cast<double>(left) / static_cast<double>(size), size);
+    };
     try {
-      const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
-      const uint64_t estimate = co_await fetched.estimate(needed);
-      if (!pays(fetched.version(), static_cast<double>(estimate) / static_cast<double>(size), size))
-        co_return;
+      uint64_t estimate = needed.cells(pack)->bytes();
+      if (!is_worth(estimate)) {
+        to_examine -= static_cast<double>(size);
+        report_.downloaded_bytes += size;
+        const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
+        estimate = co_await fetched.estimate(needed);
+      }
+      if (!is_worth(estimate)) co_return;
       to_upload -= static_cast<double>(estimate);
       chosen_.push_back({pack, size, estimate});
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): as above.
