@@ -1,5 +1,6 @@
 """Gets a point's images back, in each way that an operator can, and notes what happened."""
 
+import re
 import shutil
 import socket
 import tempfile
@@ -54,9 +55,13 @@ def _serve(cluster: Cluster, point: Point, images: Path, from_store: bool) -> tu
                 return server.process.returncode, log.read_text()
             try:
                 _copy_exports(address, images)
-            except nbd.Error as error:  # NBD cannot say why
+            except nbd.Error as error:  # NBD cannot say why, so the log must
                 shutil.rmtree(images, ignore_errors=True)
-                return UNREACHABLE, f"{error}: {log.read_text()}"
+                why = log.read_text()
+                return (
+                    DAMAGED if re.search("missing|damaged|cut short", why) else UNREACHABLE,
+                    f"{error}: {why}",
+                )
     return 0, ""
 
 
