@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kGroupsAtOnce = 32;  // Each is a few round trips.
 constexpr size_t kMaxRebuilds = 32;
+constexpr int kMaxRounds = 10;  // A page hides segments, those hide packs, and packs hide their bases.
 constexpr Duration kPatience = 15s;
 
 class ClusterCheck {
@@ -47,6 +48,9 @@ class ClusterCheck {
     report.damage.insert(report.damage.end(), damaged_catalogues_.begin(), damaged_catalogues_.end());
     co_return report;
   }
+
+  // What it has made readable may name more that is damaged.
+  bool has_uncovered_more() const { return has_uncovered_more_; }
 
   Task<> unpin() {
     renewals_.cancel();
@@ -105,6 +109,7 @@ class ClusterCheck {
       if (!spoiled.until) {
         const auto [outcome, is_first] = mended.try_emplace(spoiled.group, spoiled);
         if (is_first) co_await heal_timeline(cluster_, outcome->second);
+        has_uncovered_more_ = has_uncovered_more_ || !outcome->second.is_unhealed;
         outcome->second.from = spoiled.from;
         spoiled = outcome->second;
       }
@@ -140,6 +145,7 @@ class ClusterCheck {
       co_return false;
     }
     damage.spoils.clear();
+    has_uncovered_more_ = true;
     co_await clear_damage(parts_.kv, id);
     co_return true;
   }
@@ -151,23 +157,45 @@ class ClusterCheck {
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
   size_t rebuilds_ = 0;
+  bool has_uncovered_more_ = false;
   std::vector<PinId> pins_;
   Scope renewals_;
 };
+
+// An earlier round's account of an object says what was done about it, so it stands unless it fell short.
+void add_earlier(CheckReport& report, const std::vector<Damage>& earlier) {
+  std::vector<Damage> all = earlier;
+  for (Damage& damage : report.damage) {
+    const auto same = std::ranges::find(all, damage.key, &Damage::key);
+    if (same == all.end()) {
+      all.push_back(std::move(damage));
+    } else if (same->spoils.size() < damage.spoils.size() ||
+               std::ranges::any_of(same->spoils, &SpoiledPoints::is_unhealed)) {
+      *same = std::move(damage);
+    }
+  }
+  report.damage = std::move(all);
+}
 
 }  // namespace
 
 Task<CheckReport> check_and_heal(const Collector::Parts& parts, ClusterClient& cluster, std::string group,
                                  bool read_data, std::set<PackId> suspects, std::string& doing) {
-  ClusterCheck check(parts, cluster, doing);
-  const Promise<CheckReport> outcome;
-  co_await deliver(check.run(std::move(group), read_data, std::move(suspects)), outcome);
-  try {
-    co_await check.unpin();
-  } catch (const Error& error) {
-    spdlog::warn("the pins of a check are left to expire: {}", error.what());
+  std::vector<Damage> earlier;
+  for (int round = 1;; ++round) {
+    ClusterCheck check(parts, cluster, doing);
+    const Promise<CheckReport> outcome;
+    co_await deliver(check.run(group, read_data, suspects), outcome);
+    try {
+      co_await check.unpin();
+    } catch (const Error& error) {
+      spdlog::warn("the pins of a check are left to expire: {}", error.what());
+    }
+    CheckReport report = co_await outcome.get();
+    add_earlier(report, earlier);
+    if (!check.has_uncovered_more() || round == kMaxRounds) co_return report;
+    earlier = std::move(report.damage);
   }
-  co_return co_await outcome.get();
 }
 
 }  // namespace varve

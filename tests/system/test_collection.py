@@ -129,12 +129,12 @@ def test_what_the_journals_or_the_nodes_still_have_is_stored_again(make_lab, har
         for group in "gh":
             lab.wait(group, "shipped")
     host.kill()
-    for folder in ["packs"] if source == "journals" else ["packs", "timelines"]:
-        victims = objects(lab, folder)
-        for victim in victims:
-            harm(victim)
-        damage = lab.json("check", "--read-data", expect=6)["damage"]
-        assert [each["stored_again"] for each in damage] == [True] * len(victims)
+    victims = objects(lab, "packs") + (objects(lab, "timelines") if source == "uploads" else [])
+    for victim in victims:
+        harm(victim)
+
+    damage = lab.json("check", "--read-data", expect=6)["damage"]  # one check finds what the rest hid
+    assert [each["stored_again"] for each in damage] == [True] * len(victims)
     lab.varve("gc")
     lab.varve("check", "--read-data")
     for point in points:
