@@ -138,7 +138,6 @@ def test_writes_sent_before_a_disconnect_are_carried_out(host):
     assert connect(host.uri("g/a")).pread(64 * len(data), 0) == 64 * data
 
 
-@pytest.mark.skipif("asan" in str(VARVE) or "tsan" in str(VARVE), reason="sanitizers keep freed memory")
 def test_qemu_rides_out_a_restart_of_the_splitter(shared_lab, folder):
     shared_lab.create_group("again")
     host = shared_lab.protect("again/v")
@@ -160,6 +159,7 @@ def test_qemu_rides_out_a_restart_of_the_splitter(shared_lab, folder):
     assert (shared_lab.restore("again@latest") / "v.img").read_bytes()[:8192] == b"\1" * 4096 + b"\2" * 4096
 
 
+@pytest.mark.skipif("asan" in str(VARVE) or "tsan" in str(VARVE), reason="sanitizers keep freed memory")
 def test_memory_stays_bounded_under_the_largest_requests(host):
     def work(index):
         client = connect(host.uri(host.volumes[index % 2]))
