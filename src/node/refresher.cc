@@ -15,6 +15,11 @@ constexpr size_t kMemory = 96 * kMiB;
 
 }  // namespace
 
+uint64_t refresh_allowance(const ShipCounters& counters) {
+  const uint64_t saved = counters.host_bytes - std::min(counters.host_bytes, counters.pack_bytes);
+  return std::min(counters.pack_bytes, saved) / kUploadsForOneRefreshed;
+}
+
 Refresher::Refresher(LedLogs& logs, const Shipper& shipper, ClusterClient& cluster, Bucket bucket,
                      RefreshOptions options)
     : logs_(logs),
@@ -72,7 +77,7 @@ Task<> Refresher::refresh(GroupInfo group, GroupState state) {
 // New writes come first: there is nothing to spend while they wait for the uplink.
 uint64_t Refresher::budget() const {
   const ShipCounters counters = shipper_.counters();
-  const uint64_t earned = counters.pack_bytes / kUploadsForOneRefreshed;
+  const uint64_t earned = refresh_allowance(counters);
   return counters.uplink_is_full || !counters.trouble.empty() ? 0 : earned - std::min(earned, spent_);
 }
 

@@ -14,6 +14,10 @@ struct RefreshOptions {
   uint64_t least_fetch = RefreshLimits{}.least_fetch;
 };
 
+// The stored bytes that refreshing may have cost so far. They come out of what reduction has saved, so data
+// that does not reduce is never uploaded twice.
+uint64_t refresh_allowance(const ShipCounters& counters);
+
 class Refresher {
  public:
   Refresher(LedLogs& logs, const Shipper& shipper, ClusterClient& cluster, Bucket bucket,
