@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kAskEvery = 30s;
+constexpr size_t kMissingRemembered = 20'000;
 
 // About what the store would take, so a node that is silent costs little.
 constexpr Duration kWaitForAnswers = 300ms;
@@ -16,7 +17,8 @@ constexpr Duration kWaitForAnswers = 300ms;
 }  // namespace
 
 Task<std::optional<Bytes>> NearbyStore::read(ReadObjectRequest request) {
-  if (const auto node = co_await holder_of(writer_in(request.key))) {
+  const auto node = co_await holder_of(writer_in(request.key));
+  if (node && !missing_.contains(request.key) && !missing_earlier_.contains(request.key)) {
     try {
       const ReadRecentRequest recent{request};
       if (auto found = co_await cluster_.rpc().call(*node, recent, kPatience, Lane::kBulk)) co_return found;
@@ -25,7 +27,12 @@ Task<std::optional<Bytes>> NearbyStore::read(ReadObjectRequest request) {
       std::erase_if(holders_, [&](const auto& entry) { return entry.second == *node; });
     }
   }
-  co_return co_await read_object(store_, std::move(request));
+  std::optional<Bytes> stored = co_await read_object(store_, request);
+  if (node && !stored) {
+    if (missing_.size() >= kMissingRemembered) missing_earlier_ = std::exchange(missing_, {});
+    missing_.insert(request.key);
+  }
+  co_return stored;
 }
 
 Task<std::optional<Address>> NearbyStore::holder_of(std::string writer) {

@@ -2,6 +2,8 @@
 // recent_uploads.h. So a read through this shows nothing about what the store holds.
 #pragma once
 
+#include <set>
+
 #include "history/reading_store.h"
 #include "log/cluster_client.h"
 
@@ -19,6 +21,10 @@ class NearbyStore : public ReadingStore {
   ObjectStore& store_;
   ClusterClient& cluster_;
   std::map<std::string, Address> holders_;  // By writer.
+  // Keys that the store has lately lacked. A node may still have parts of one, which would keep a reader from
+  // looking for the version that replaced it.
+  std::set<std::string> missing_;
+  std::set<std::string> missing_earlier_;
   std::optional<Instant> asked_at_;
   Signal answered_;
   Scope questions_;

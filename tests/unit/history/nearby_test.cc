@@ -112,5 +112,22 @@ TEST(RecentUploads, ServeAMomentWhileTheStoreIsDown) {
   });
 }
 
+// A reader looks for a pack's later versions only once the first is missing.
+TEST(RecentUploads, StopServingAnObjectThatTheStoreWasFoundToLack) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await fill_and_ship(estate, host);
+    const std::string key = estate.store.objects().lower_bound("packs/")->first;
+    estate.store.objects().erase(key);
+    NearbyStore nearby(*estate.admin_store, estate.admin);
+    EXPECT_TRUE(co_await nearby.get_tail(key, 100, Urgency::kData));
+    co_await sleep_for(10s);  // Until the nodes have it on their disks alone.
+    for (auto& [name, machine] : estate.machines) machine.index.fail_reads(true);
+    EXPECT_FALSE(co_await nearby.get_range(key, {0, 100}, Urgency::kData));
+    for (auto& [name, machine] : estate.machines) machine.index.fail_reads(false);
+    EXPECT_FALSE(co_await nearby.get_tail(key, 100, Urgency::kData));
+  });
+}
+
 }  // namespace
 }  // namespace varve
