@@ -10,7 +10,8 @@
 namespace varve {
 namespace {
 
-// An entry of the log: an offset, a length, and the checksum of the two, which a torn one fails.
+// An entry of the log: an offset, a length, and the checksum of the two, which a torn one fails. One
+// of length zero follows each sync, so a bad entry before it is not torn but damaged.
 constexpr size_t kEntrySize = 24;
 
 Bytes make_entry(uint64_t offset, uint64_t length) {
@@ -28,11 +29,24 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
     : image_(image, size), size_(size) {
   if (!log) return;
   log_.emplace(*log, O_RDWR | O_CREAT);
-  for (Bytes entries; (entries = log_->read(log_size_, kEntrySize * 4096)).size() >= kEntrySize;) {
-    for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize), log_size_ += kEntrySize) {
-      const uint64_t offset = boost::endian::load_little_u64(entries.data());
-      const uint64_t length = boost::endian::load_little_u64(entries.data() + 8);
-      if (entries.slice(0, kEntrySize) == make_entry(offset, length)) changed_.add({offset, length});
+  bool is_torn = false;
+  uint64_t at = 0;
+  for (Bytes entries; (entries = log_->read(at, kEntrySize * 4096)).size() >= kEntrySize;) {
+    for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize), at += kEntrySize) {
+      const Range range{boost::endian::load_little_u64(entries.data()),
+                        boost::endian::load_little_u64(entries.data() + 8)};
+      const bool is_sound = entries.slice(0, kEntrySize) == make_entry(range.offset, range.length);
+      if (is_sound && range.empty() && is_torn) {
+        throw Error(ErrorCode::kDamaged,
+                    "{} is damaged, so going on could overwrite what was written to {}: keep a copy of that "
+                    "file, and begin again with another folder",
+                    log->string(), image.string());
+      }
+      is_torn = is_torn || !is_sound;
+      if (!is_torn) log_size_ = at + kEntrySize;
+      if (!is_sound || range.empty()) continue;
+      changed_.add(range);
+      if (is_torn) unlogged_.add(range);  // The next flush writes over the tear.
     }
   }
 }
@@ -79,6 +93,8 @@ Task<> Overlay::flush() {
     log.write(log_size_, entries);
     log.sync();
     log_size_ += size_of(entries);
+    log.write(log_size_, {make_entry(0, 0)});
+    log_size_ += kEntrySize;
     const std::lock_guard lock(ranges_);
     for (const Range& range : logging) unlogged_.remove(range);
   });

@@ -1,0 +1,58 @@
+#include "history/overlay.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/event_loop.h"
+
+namespace varve {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kEntry = 24;
+
+class OverlayLog : public testing::Test {
+ protected:
+  OverlayLog() {
+    fs::create_directories(folder);
+    Descriptor(image, O_RDWR | O_CREAT).sync();
+  }
+  ~OverlayLog() override { fs::remove_all(folder); }
+
+  void write_and_flush(const std::vector<uint64_t>& offsets) {
+    EventLoop().run([&]() -> Task<> {
+      Overlay overlay(image, kMiB, log);
+      for (const uint64_t offset : offsets) co_await overlay.write(offset, Bytes(std::string("x")));
+      co_await overlay.flush();
+    });
+  }
+
+  void spoil(uint64_t entry) const {
+    Descriptor(log, O_RDWR).write(entry * kEntry, {Bytes(std::string("?"))});
+  }
+  std::vector<Range> held() const { return Overlay(image, kMiB, log).held(0, kMiB); }
+
+  const fs::path folder = fs::temp_directory_path() / fmt::format("varve-overlay-{}", getpid());
+  const fs::path image = folder / "image";
+  const fs::path log = folder / "log";
+};
+
+TEST_F(OverlayLog, DamageToAFlushedEntryIsRefused) {
+  write_and_flush({10, 20});
+  spoil(1);
+  EXPECT_THROW(held(), Error);
+}
+
+TEST_F(OverlayLog, ATornFlushLosesNothingEarlierOrLater) {
+  write_and_flush({10});
+  write_and_flush({20, 30});
+  fs::resize_file(log, 4 * kEntry);
+  spoil(2);
+  write_and_flush({40});
+  EXPECT_EQ(held(), (std::vector<Range>{{10, 1}, {30, 1}, {40, 1}}));
+}
+
+}  // namespace
+}  // namespace varve
