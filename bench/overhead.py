@@ -12,9 +12,11 @@ from lab.harness.programs import MiB
 
 
 def main() -> int:
-    args = parser_for(__doc__).parse_args()
+    parser = parser_for(__doc__)
+    parser.add_argument("--set", action="append", default=[], help="such as node.refresh_every=0")
+    args = parser.parse_args()
     score = Scorecard()
-    with scratch_lab(args.scratch, store_errors=0) as lab:
+    with scratch_lab(args.scratch, store_errors=0, set=args.set) as lab:
 
         def uploaded() -> int:
             lab.wait("g", "shipped")

@@ -5,6 +5,7 @@
 FOLDER holds the captures: see README.md here. Each stream gets a new lab of three nodes, on eight cores each.
 Its base is protected and shipped, and then its writes are sent and counted. The middle and the end are
 restored from the store alone, and compared with images that the product never touched.
+A STREAM such as pg+maria sends both at once, through one node.
 """
 
 import math
@@ -40,12 +41,16 @@ class Stream:
         self.groups = [f"g{index}" for index in range(groups)]
         self.sizes: dict[str, int] = {}
         self.base: list[VolumeWrite] = []
-        self.writes: list[VolumeWrite] = []
-        for log in sorted(folder.glob(f"{name}.log")) or [folder / f"{name}{n}.log" for n in (1, 2)]:
-            base = log.with_suffix(".base")
-            self.sizes |= {f"{group}/{log.stem}": base.stat().st_size for group in self.groups}
-            self.base += self._spread(log.stem, extents(base))
-            self.writes += self._spread(log.stem, logged_writes(log))
+        timed: list[tuple[float, VolumeWrite]] = []
+        for part in name.split("+"):
+            writes: list[VolumeWrite] = []
+            for log in sorted(folder.glob(f"{part}.log")) or [folder / f"{part}{n}.log" for n in (1, 2)]:
+                base = log.with_suffix(".base")
+                self.sizes |= {f"{group}/{log.stem}": base.stat().st_size for group in self.groups}
+                self.base += self._spread(log.stem, extents(base))
+                writes += self._spread(log.stem, logged_writes(log))
+            timed += ((index / len(writes), write) for index, write in enumerate(writes))
+        self.writes = [write for _, write in sorted(timed, key=lambda entry: entry[0])]
         self.size = sum(len(data) for _, _, data in self.writes)
 
     def _spread(self, volume: str, writes: Iterable[Write]) -> Iterator[VolumeWrite]:
