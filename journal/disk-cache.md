@@ -21,10 +21,11 @@ the node's disk, on `pgtext`, for each GB of host writes.
 | The block's old content, as a splitter would read it (`508614b`) | 23.0 | 10.3 | 18.8 | | |
 | Frames' literals on disk, found by anchors (`672f011`, with two later fixes) | 33.6 | 31.8 | 16.1 | 58,000 | 0.09 |
 | Whole pages on disk, memory keeping what was used last (`2ca6b12`) | 36.2 | 32.4 | 29.3 | 107,000 | 0.76 |
-| **Whole pages on disk, memory first in, first out** | **37.6** | **35.7** | **37.2** | 97,000 | 0.44 |
+| The same, memory first in, first out | 37.6 | 35.7 | 37.2 | 97,000 | 0.44 |
+| **The same, reading only what memory cannot give** | **38.6** | **38.7** | **38.1** | 99,000 | 0.43 |
 | Unlimited memory | 42.6 | 42.9 | 42.3 | | |
 
-The chosen row gave 16.2 on all six at once, with the default memory.
+The chosen row gave 16.3 on all six at once, with the default memory.
 
 **The splitter's old block** loses because a database writes a cold page somewhere else first. PostgreSQL logs its image long
 before it goes home, and at that address the old content is an older log. The page is paid for in full there, and by the time
@@ -49,6 +50,9 @@ places of its runs instead, flattened to two requests' depth, so that any later 
 
 - Asking the disk only about anchors that memory did not know gave 15.0 on `pgtext`, against 24.3 for asking about all. Memory
   often knows the anchor, in a frame whose base has left.
+- Skipping a slice because its frame was in memory gave 36 on a running cluster where the old design gave 41. We blamed eviction during
+  the batch, and making room first did not help. The frame's anchors led to newer versions whose bases had left. Now a slice is
+  skipped only if memory really gives the 128 bytes at its mark: 42.6 on `pgtext`, from 38.0.
 - Keeping whatever a new frame leans on filled memory with old frames of 4 MiB, each for a few pages. Without the disk, first
   in, first out is no worse (23.9 against 24.0 at 256 MiB), and it lets literals lie end to end in recycled huge pages.
 - Reading only the newest slice for each 4 KiB saved 40% of the reads, and gave 29.0 against 37.6: the newest slice with an
@@ -60,5 +64,7 @@ places of its runs instead, flattened to two requests' depth, so that any later 
 ## The journal's disk
 
 The cache shares it. In three pairs of 40 s runs of `bench.sustained`, p99 was 13 to 14 ms with the cache and 15 to 33 ms without, and CPU
-was 20 to 21 s/GB either way: no cost that this noise could show. The cache does not outlive the process. That would need proof
+was 20 to 21 s/GB either way: no cost that this noise could show. Its writes were later paced, for the sake of
+[write latency](tail-latency.md). On `pg+pgtext` at 250 MB/s, one run before that gave 38.4 and one after gave 33.9, probably since slices are dropped
+while the disk is behind. The cache does not outlive the process. That would need proof
 that each pack it names was ever stored, and restarts are rare.

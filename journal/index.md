@@ -51,3 +51,7 @@ and send nearly every byte over the LAN once more (reasoned). Instead a lookup c
 that meets an earlier claim on a sixteenth of its batch waits for that pack. Claims are ordered by time and node, so no two nodes
 wait for each other. In the simulator three nodes upload one patch 1.0 times. A wait that ends in nothing stops all waiting for a
 minute, so a node that has died or a store that is down delays the others once.
+
+Real runs are less tidy. With 100 groups in step on four nodes, five runs uploaded the patch 1.2 to 2.7 times. Two that were traced gave 1.8 and 2.0. Each
+node's batch ends at another place, so each claims a sliver and waits for the others' slivers, and waits grew past 6 s. Slivers
+with no sampled hook cannot be claimed at all. We suspect that the worse runs passed the limit of 8 s; that is not shown.
