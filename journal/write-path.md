@@ -85,8 +85,8 @@ The 32-core machine is slow for a reason that no profile names. A cache line tak
 cores, and every hop on loopback passes many. With all loops polling, one hop of a 4 KiB write took 14 µs on 8 cores and 50 to
 75 µs on 32. QEMU slows by the same factor: 183 against 120 MB/s on the 8 KiB job.
 
-- **8 KiB:** the splitter's loop is 90 to 97% busy, and the busiest node's 80%. No function takes more than 14% of either: the
-  primary's `pwrite`, sending, receiving, waking fio, LZ4. CBOR is under 2%.
+- **8 KiB:** the splitter's loop is 90 to 97% busy, and the busiest node's 80%. No function takes more than 14% of the first: the
+  primary's `pwrite`, sending, receiving, waking fio, LZ4. CBOR is about 2%.
 - **256 KiB:** no loop is over 70% busy. The time is spread over the whole way. Means on 32 cores, of 4.9 ms: fio and its
   socket 1.4, LZ4 0.44, to the leader 0.5, to the follower 0.47, its sync 0.85, two replies 0.54, the primary 0.63. Twice QEMU
   would need 2.3 ms.
