@@ -79,6 +79,24 @@ Commit 346efdb has these alternatives behind switches that a running process rea
 took turns in one warm lab, for about a second each. "8 cores" and "32 cores" are quiet machines. Two switches shared a slot
 by mistake: `EAGER=12` also allowed only 12 small calls in flight, of the 16 that the job can make.
 
+### Where it ended
+
+`baseline` and aa7c882 in turn, three runs each, on 32 cores, by `bench.peers`:
+
+| | `baseline` | aa7c882 | QEMU |
+| --- | --- | --- | --- |
+| 8 KiB skewed, MB/s | 146, 172, 156 | 245, 246, 215 | 118, 117, 86 |
+| its p99, ms | 5.9, 5.2, 15.7 | 4.5, 4.5, 4.4 | 8.2, 8.2, 15.0 |
+| its CPU, s/GB | 29.0, 24.5, 25.2 | 18.3, 19.2, 23.1 | 79.8, 65.6, 89.6 |
+| 256 KiB, MB/s | 360, 353, 332 | 459, 477, 397 | 447, 392, 363 |
+| its CPU, s/GB | 10.6, 10.3, 11.0 | 9.5, 9.1, 10.4 | 6.6, 7.2, 7.9 |
+| 4 KiB one at a time, p50 in µs | 799, 881, 889 | 537, 506, 502 | 627, 553, 522 |
+| its p99 | 1,319, 1,417, 1,384 | 872, 848, 881 | 971, 905, 840 |
+| its CPU, s/GB | 197, 217, 213 | 449, 419, 413 | 169, 150, 142 |
+
+Against the first round, the 8 KiB job gained little but a lower p99. An earlier comparison, at 61f7ddf, had a worse 4 KiB run:
+p50 594, 469 and 522 against QEMU's 553, 545 and 553, and p99 1,106, 799 and 840 against 913, 848 and 864.
+
 ### Where the time goes
 
 The 32-core machine is slow for a reason that no profile names. A cache line takes 170 to 415 ns to pass between two of its
@@ -153,5 +171,5 @@ reads and writes, so each wait costs a request and saves none. A TLS layer built
 payloads over all nodes, with no shared order to pay for. That gave 252 to 281 MB/s against 215 to 233 in one group, so at
 most a fifth, and the splitter is the limit in both.
 
-**Several loops in one splitter** were measured as one splitter for each volume, and not built: a host that needs that can
-run several.
+**Several loops in one splitter** were measured as one splitter for each volume, and not built: at the end that gave 279, 236 and
+245 MB/s, against 245, 246 and 215 with one.
