@@ -175,19 +175,20 @@ def main() -> int:
     parser.add_argument("--data", default="rows", help="as in `varve-lab load` (rows)")
     parser.add_argument("--turnovers", type=int, default=8, help="(8)")
     parser.add_argument("--streams", type=Path, default=Path("streams"))
+    parser.add_argument("--set", action="append", default=[], help="a setting of the nodes: NAME=VALUE")
     args = parser.parse_args()
     score = Scorecard()
     if args.part == "databases":
         for name in ("pg", "pgtext", "maria"):
             print(name, flush=True)
-            with scratch_lab(args.scratch) as lab:
+            with scratch_lab(args.scratch, set=args.set) as lab:
                 database(lab, score, Stream(args.streams, name, 1))
         return int(score.missed)
 
     size = (args.size or {"fresh": 12288, "rollback": 4096, "aged": 1024}[args.part]) * MiB
     # A node keeps as much of its uploads as its journal holds.
     journal = size // MiB // 3 if args.part == "rollback" else 512
-    with scratch_lab(args.scratch, journal_size=f"{journal}MiB") as lab:
+    with scratch_lab(args.scratch, journal_size=f"{journal}MiB", set=args.set) as lab:
         if args.part == "fresh":
             fresh(lab, score, size, args.link, args.data)
         elif args.part == "rollback":
