@@ -97,6 +97,18 @@ by mistake: `EAGER=12` also allowed only 12 small calls in flight, of the 16 tha
 Against the first round, the 8 KiB job gained little but a lower p99. An earlier comparison, at 61f7ddf, had a worse 4 KiB run:
 p50 594, 469 and 522 against QEMU's 553, 545 and 553, and p99 1,106, 799 and 840 against 913, 848 and 864.
 
+The second round's start and end in turn, on 8 cores of which the host took up to 0.3 for other work:
+
+| | e40e30e | aa7c882 | QEMU |
+| --- | --- | --- | --- |
+| 8 KiB skewed, MB/s | 134, 177, 288 | 153, 206, 304 | 168, 156, 170 |
+| 256 KiB, MB/s | 482, 573, 392 | 558, 433, 609 | 534, 246, 634 |
+| its CPU, s/GB | 7.8, 6.8, 8.3 | 8.7, 9.8, 7.5 | 5.1, 7.8, 4.5 |
+| 4 KiB one at a time, p50 in µs | 569, 594, 586 | 326, 399, 1,466 | 428, 553, 522 |
+
+The 1,466 is not explained. All processes together used under one core in that run, so they were hardly polling. Six more runs,
+four of them confined to two or four cores, gave 293 to 420.
+
 ### Where the time goes
 
 The 32-core machine is slow for a reason that no profile names. A cache line takes 170 to 415 ns to pass between two of its
