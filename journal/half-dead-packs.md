@@ -49,8 +49,25 @@ nothing expired, and the allowance of the pause after it was lost.
 With writes of mixed sizes a 2 MiB volume kept 4.4 MB. That is not the collector: a piece is verified whole, so one of 192 KiB stays
 until all of it is overwritten.
 
+## Once refreshing was on
+
+Refreshing stores the last live bytes of old frames again, which the bench does not count as needed, and `steady` began to miss.
+The log showed collections 50 s apart where 18 s were meant, so garbage piled up in between. Each figure is one run:
+
+| | Stored over needed: mean | Highest | Downlink |
+| --- | --- | --- | --- |
+| As it was | 1.22, 1.21, 1.21 | 1.38, 1.38, 1.30 | 27 to 29% |
+| A collection's own time counts toward the period | 1.22, 1.21 | 1.34, 1.32 | 28 to 30% |
+| The same, without refreshing | 1.16 | 1.25 | 28% |
+| **And no fetch to examine a pack that is sure to pay** | 1.16, 1.16 | 1.22, 1.22 | 17% |
+
+The first change did little, as the downlink's allowance then made every second collection skip hollowing. Each pack was fetched
+twice, to estimate and to hollow. A live byte takes at most about a byte, so where even that pays, the first fetch tells nothing.
+That helps data that compresses badly, which is where the bytes are; other packs are still fetched twice.
+
 ## What it costs the hosts
 
 One machine showed collection moving the p99 of writes by 13.5%, within the runs' spread, and we took that for noise. Six
-more machines showed 30% to 69%, or 1 to 2 ms, so it is real. It has not been profiled. The bench collects every few
-seconds, and its store shares the journals' disk, so the first thing to try is a store on another machine.
+more machines showed 30% to 69%, or 1 to 2 ms, so it is real. With compression in the idle class and the store still on the
+journals' disk, three more sets of three pairs gave +13%, +38% and -30%. That machine lost CPU to its neighbours, and single runs
+ranged from 3.8 to 14.7 ms, so they show nothing either way. The rest is in [tail-latency.md](tail-latency.md).

@@ -62,6 +62,10 @@ asked first.
 - A loss that only a mount's pin needed stopped collection: only a check could record it, and checks look at catalogues.
 - A bookmark that was deleted and made again gave its old moment from the store for a few seconds.
 
+The check of the promises then damaged a segment and a pack that only it named. One check put the segment back and stopped, with
+the present still spoiled. Our own test had harmed packs and timelines one after the other. A check now goes round again for as
+long as it has made something readable.
+
 ## Reading directories
 
 One node read the directory of every needed pack, and again at each of up to five levels of bases once marks were coarse. A
