@@ -29,6 +29,7 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
     : image_(image, size), size_(size) {
   if (!log) return;
   log_.emplace(*log, O_RDWR | O_CREAT);
+  log_->sync();  // A flush counts on what is read here, which a kill may have left unsynced.
   bool is_torn = false;
   uint64_t at = 0;
   for (Bytes entries; (entries = log_->read(at, kEntrySize * 4096)).size() >= kEntrySize;) {
