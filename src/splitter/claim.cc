@@ -20,7 +20,9 @@ Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
   VolumeView view =
       co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience);
   const Session current = view.state.session;
-  if (current != Session{} && !note_.is_ours(current)) {
+  // One that began before ours shows that the log has lost our attachment.
+  const bool is_earlier = view.group.id == note_.group && view.state.session_began < began_;
+  if (current != Session{} && !note_.is_ours(current) && !is_earlier) {
     if (returns) throw Error(ErrorCode::kFenced, "another splitter has taken the volume over");
     if (view.state.attached) co_await refuse_to_fence_a_live_splitter();
   }
@@ -35,6 +37,7 @@ Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
   co_await judge(view, knows_last_write, patience);
   volume_ = view.id;
   session_ = next_session_;
+  began_ = view.state.session_began;
   co_return view;
 }
 

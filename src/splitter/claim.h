@@ -27,6 +27,7 @@ class Claim {
   Note& note_;
   VolumeId volume_;
   Session session_;
+  Position began_;        // Of that session.
   Session next_session_;  // Noted, and perhaps attached without our knowing.
 };
 

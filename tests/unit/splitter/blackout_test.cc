@@ -220,6 +220,26 @@ TEST(Blackout, ASplitterThatIsKilledAtOnceRemembersItsLastWrite) {
   });
 }
 
+TEST(Blackout, ALogThatGoesBackToAnEarlierSessionFencesNobody) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Site site(estate);
+        co_await site.begin();
+        site.host.kill();
+        site.host.state.wipe();
+        site.copy_disks();
+        co_await site.host.protect();
+        site.host.cut_off();
+        co_await site.write(kFirst);
+        co_await site.restart_nodes();
+        estate.network.heal();
+        co_await sleep_for(10s);
+        co_await site.write(kSecond);
+        co_await site.host.expect_mirrored();
+      },
+      kGapPolicy);
+}
+
 TEST(Blackout, WithTheLogsEndLostAnotherPrimarysWritesAreNotSalvaged) {
   at_site([](Site& site) -> Task<> {
     co_await site.write(kFirst);
