@@ -112,4 +112,5 @@ restores an earlier value. So it goes by the host's boot id, and by the position
 | A leader 92 ms ahead used its own clock, as anything under 250 ms counted as agreement, and reported no error | The promise check on separate machines | Agreement is 5 ms plus what the readings cannot tell |
 | The same leader, by then 107 ms ahead, went back to its own clock for a second after a partition healed: the slowest reading set the tolerance for all. Two restores were 110 ms early, and no write was lost | The promise check on separate machines; a unit test then gave 108 ms | Only the median reading's round trip counts |
 | That fix held with four nodes, as its test had, and not with three: the slow reading made the leader's own clock the median | A second reader; the same test on three nodes gave 109 ms | A reading is an interval, and counts as its point nearest the time kept so far |
+| A host took its own volume over after losing its state. Both copies were then wiped while it was alone, the log went back to the old session, and the splitter took that for a takeover and stopped serving | The simulator, 1 seed in 100,000 | A session that began before ours fences nobody, on the host as at the leader |
 | Bits that had flipped 20 s earlier made a copy unbelievable when everything was then killed, which cost a gap and a full copy | Real processes, 1 fault in 220 | See "Which damage casts doubt" |

@@ -85,6 +85,10 @@ made it strong, and the gap reached back to the first. We kept that: the splitte
 say whether the first recovery lost writes, and a refusal is the safe answer. The judge now lets a point be withdrawn if
 one of its group's hosts was down at that moment, and may have come back to strong doubt.
 
+At `e34a209` two seeds of 100,000 failed. 26292 was a real false fence, which [log-recovery.md](log-recovery.md) has. In
+14517 a restore was called wrong although it equalled the primary: the splitter had rolled that forward and copied it, and
+died before its start returned, so the judge had never seen that content. It now looks at the primary then too.
+
 ## Cost
 
 A seed first took 0.44 CPU s, with a flat profile: no function had over 6%. Drawing the storm's length evenly by order of

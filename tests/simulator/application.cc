@@ -63,7 +63,11 @@ void Application::note_wait(Instant since) {
     estate_.excuses.lapses[group.name].push_back({world_.true_time() - wait, world_.true_time()});
 }
 
-void Application::after_stop() { down_since_ = down_since_.value_or(world_.true_time()); }
+void Application::after_stop() {
+  // A start that was cut short may have rolled the primary forward, and copied it.
+  if (down_since_ && may_lapse()) truth.allow(checksum(primary.content()), starting_since_);
+  down_since_ = down_since_.value_or(world_.true_time());
+}
 
 void Application::power_cut() {
   primary.power_cut();
