@@ -91,6 +91,25 @@ Both were built (dcb1031, 3d4b7c2) and removed (8d5988e).
 - **Keeping freed memory for 10 s instead of 1.5 s.** jemalloc's `madvise` was the commonest thing that a loop waited behind. Yet
   three pairs gave 8.1, 5.8 and 4.8 against 9.8, 5.4 and 5.5, for 50 to 280 MB more.
 
+## Where it ended
+
+`bench.sustained` at 200 MB/s, the old and the new programs in turn, with the store and the primaries in memory. In brackets are
+the CPU seconds that the host's other tenants took. The new runs lasted 60 s, and the old 30 s.
+
+| | p99 |
+| --- | --- |
+| Before (d35aa03) | 42 (60), 15 (7), 14 (3) |
+| After (7b68c82) | 13 (17), 7.2 (1.5), 70 (61) |
+
+The trials' 3.5 ms was not kept. They left out the first 13 s, in which a node first touches its memory. And the caches on disk
+and refresh came after them: with those, the disk wrote 470 MB/s instead of 350, and the same trial gave 4.8 to 5.8 on a quiet
+machine. Pacing the caches may also cost reduction at high rates: two streams at once on one node, at 250 MB/s, gave 33.9 with it and
+38.4 without, in one run each.
+
+Collection had moved p99 by 30 to 69%. A profile of the loops found next to none of its work there, so it got no cure of its own.
+It now runs in spare time like all computing, and its benchmark no longer has the store's syncs and deletes on the journals' disk.
+Which of the two did more is not known: with the store on the disk, one pair gave 2.4 while it was being traced, against 1.9.
+
 ## What is left
 
 No single cause: on 8 cores the machine is two thirds busy, and the loops of seven processes wait for each other. A virtual
