@@ -48,6 +48,15 @@ steady: restored copies are written newest first, so their segments are all free
 A short memory took that for a faster drain, and ran into the stop. The swing that is left is that lump. The last row
 changed both things at once, so we do not know their separate worth.
 
+A third run of that row gave 95%. Later the splitter compressed smaller batches, so the same journals hold more, and the
+slowdown now starts after the kill. That makes the night easier: its 100 to 115% is not a gain of this design. In one of those three
+runs the quiet group's p99 was 28 ms, and in another, which shared its machine with a second night, 21 ms. The plot shows five stalls of 40 to 120 ms, and a like one
+after the slowdown had ended, so the limit is probably not their cause. They were not profiled.
+
+The full 20 minutes peaked 14% and then 15.5% above the planned lag, with the uplink full and the reduction as planned. After
+ten minutes the furthest group was 380 s behind, where strict oldest-first gives 280 s. So the suspect is the sharing of the link
+between nodes, not the plan's arithmetic. That is not confirmed.
+
 Journals now settle at 82%, so the stop for `gap` groups moved from 80% to 90%. Otherwise one loud `slow` group would have
 pushed every modest `gap` group beside it into a gap.
 

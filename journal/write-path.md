@@ -97,6 +97,18 @@ by mistake: `EAGER=12` also allowed only 12 small calls in flight, of the 16 tha
 Against the first round, the 8 KiB job gained little but a lower p99. An earlier comparison, at 61f7ddf, had a worse 4 KiB run:
 p50 594, 469 and 522 against QEMU's 553, 545 and 553, and p99 1,106, 799 and 840 against 913, 848 and 864.
 
+The same with b4e1fa0, which also has the window on each copy's link and the paced background work:
+
+| | `baseline` | b4e1fa0 | QEMU |
+| --- | --- | --- | --- |
+| 8 KiB skewed, MB/s | 137, 152, 148 | 262, 223, 236 | 113, 96, 111 |
+| 256 KiB, MB/s | 316, 346, 346 | 461, 445, 481 | 474, 401, 481 |
+| 4 KiB one at a time, p50 in µs | 799, 848, 872 | 477, 506, 473 | 510, 506, 553 |
+| its p99 | 1,188, 1,384, 1,483 | 774, 799, 774 | 791, 782, 1,188 |
+
+The read jobs followed, and a time limit cut them off in four of the six runs. In the pair that ended, Varve read 943 and 2,776
+MB/s where `baseline` read 1,037 and 3,729, but nbdkit was also 15% slower on the large reads. A loss there is not ruled out.
+
 The second round's start and end in turn, on 8 cores of which the host took up to 0.3 for other work:
 
 | | e40e30e | aa7c882 | QEMU |
