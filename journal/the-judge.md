@@ -65,5 +65,14 @@ Teaching the load to edit pages would have made each write's bytes depend on the
 judge has to deduce. So a separate host edits with one write in flight. Its volume then has one known series of states, and a
 sum of page hashes names each for the price of the pages written. Its group keeps every write for 30 s, so it also tests collection.
 
-The one false alarm was ours. With 64 MiB journals, the run demanded that writes go on while the store was dead and the journals
+One false alarm was ours. With 64 MiB journals, the run demanded that writes go on while the store was dead and the journals
 93% full. In that mode hosts may now wait until a fault is undone.
+
+The wider check found two bugs. `serve` gave an I/O error on a retained moment: a node's
+cache still offered the first version of a pack that had been hollowed. And one `varve check` missed a damaged pack when a
+timeline object was damaged too. Our first guess at the former was a race between a pin and a sweep; the store's listing
+showed at once that the data was there.
+
+The other false alarm: 190 restores on separate machines "lost" their last writes. We had assumed that clocks agree within 100 ms,
+and not measured it. The servers were 98 to 135 ms ahead of the recording machine, and all 190 images are whole points
+within that offset. `watch` should measure this itself.
