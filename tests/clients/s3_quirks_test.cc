@@ -163,16 +163,16 @@ TEST_F(S3QuirksTest, DeletesAgainOnlyTheKeysThatFailed) {
   });
 }
 
+constexpr const char* kOnlyHidden =
+    "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>";
+
 TEST_F(S3QuirksTest, FreesTheVersionsThatADeleteOnlyHides) {
   run([&](S3Store& store) -> Task<> {
-    script(
-        {answer(
-             200,
-             "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>"),
-         answer(200,
-                "<ListVersionsResult><Version><Key>a</Key><VersionId>mine</VersionId></Version>"
-                "<Version><Key>ab</Key><VersionId>other</VersionId></Version></ListVersionsResult>"),
-         answer(200, "<DeleteResult/>")});
+    script({answer(200, kOnlyHidden),
+            answer(200,
+                   "<ListVersionsResult><Version><Key>a</Key><VersionId>mine</VersionId></Version>"
+                   "<Version><Key>ab</Key><VersionId>other</VersionId></Version></ListVersionsResult>"),
+            answer(200, "<DeleteResult/>")});
     co_await store.remove({"a"});
     EXPECT_THAT(requests().at(2).body, AllOf(HasSubstr("mine"), Not(HasSubstr("other"))));
   });
@@ -180,17 +180,14 @@ TEST_F(S3QuirksTest, FreesTheVersionsThatADeleteOnlyHides) {
 
 TEST_F(S3QuirksTest, ReadsEveryPageOfVersions) {
   run([&](S3Store& store) -> Task<> {
-    script(
-        {answer(
-             200,
-             "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>"),
-         answer(200,
-                "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>a</NextKeyMarker>"
-                "<NextVersionIdMarker>v1</NextVersionIdMarker></ListVersionsResult>"),
-         answer(200,
-                "<ListVersionsResult><Version><Key>a</Key><VersionId>v2</VersionId></Version></"
-                "ListVersionsResult>"),
-         answer(200, "<DeleteResult/>")});
+    script({answer(200, kOnlyHidden),
+            answer(200,
+                   "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>a</NextKeyMarker>"
+                   "<NextVersionIdMarker>v1</NextVersionIdMarker></ListVersionsResult>"),
+            answer(200,
+                   "<ListVersionsResult><Version><Key>a</Key><VersionId>v2</VersionId></Version></"
+                   "ListVersionsResult>"),
+            answer(200, "<DeleteResult/>")});
     co_await store.remove({"a"});
     EXPECT_EQ(requests().at(2).get_param_value("key-marker"), "a");
     EXPECT_EQ(requests().at(2).get_param_value("version-id-marker"), "v1");
