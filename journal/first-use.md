@@ -39,4 +39,4 @@ Rolling back a few volumes at a time would also have ended the storm. It was rej
 its reservation, and a client could then connect to a group that is half rolled back.
 
 Work on a group still grows with the square of its volumes, since each volume's reader loads the group's whole state.
-The figures now are in [performance.md](../docs/performance.md#every-feature-small-and-large).
+The figures now are in [the manual](../docs/performance/features.md).
