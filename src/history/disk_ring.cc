@@ -1,13 +1,10 @@
 #include "history/disk_ring.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/offload.h"
 
 namespace varve {
 namespace {
 
-constexpr uint64_t kGrowth = 16 * kMiB;
 constexpr size_t kBlocksInFlight = 8;
 
 // The journal shares the disk, and its syncs should not queue behind much.
@@ -16,13 +13,13 @@ constexpr uint64_t kBlocksInWrite = 4;
 }  // namespace
 
 DiskRing::DiskRing(Disk& disk, std::string name, uint64_t size, uint64_t memory)
-    : disk_(disk), name_(std::move(name)), memory_(memory), checksums_(size / kBlock) {
+    : file_(disk, std::move(name), size / kBlock * kBlock), memory_(memory), checksums_(size / kBlock) {
   tasks_.spawn(write_blocks());
 }
 
 std::optional<Range> DiskRing::append(const Chain& content) {
   const Range place{end_, size_of(content)};
-  if (place.length > checksums_.size() * kBlock || end_ - (written_ * kBlock) > memory_) return std::nullopt;
+  if (place.length > file_.capacity() || end_ - (written_ * kBlock) > memory_) return std::nullopt;
   for (Bytes rest : content) {
     while (!rest.empty()) {
       const size_t size = std::min(rest.size(), kBlock - (end_ % kBlock));
@@ -38,30 +35,17 @@ std::optional<Range> DiskRing::append(const Chain& content) {
 Task<> DiskRing::write_blocks() {
   while (true) {
     while (end_ / kBlock == written_) co_await appended_.wait();
-    const uint64_t slot = written_ % checksums_.size();
-    const uint64_t count = std::min({(end_ / kBlock) - written_, kBlocksInWrite, checksums_.size() - slot});
-    Chain blocks;
+    const uint64_t count = std::min({(end_ / kBlock) - written_, kBlocksInWrite, file_.capacity() / kBlock});
+    Chain parts;
+    for (uint64_t block = written_; block < written_ + count; ++block)
+      std::ranges::copy(unwritten_.at(block), std::back_inserter(parts));
+    const Bytes blocks = flatten(parts);
     for (uint64_t i = 0; i < count; ++i)
-      checksums_[slot + i] =
-          checksum(blocks.emplace_back(flatten(unwritten_.at(written_ + i))), written_ + i);
-    try {
-      co_await write(slot * kBlock, std::move(blocks));
-    } catch (const Error& error) {
-      if (!std::exchange(has_failed_, true)) spdlog::warn("keeping recent {}: {}", name_, error.what());
-    }
+      checksum_of(written_ + i) = checksum(blocks.slice(i * kBlock, kBlock), written_ + i);
+    co_await file_.write(written_ * kBlock, blocks);
     written_ += count;
     unwritten_.erase(unwritten_.begin(), unwritten_.lower_bound(written_));
   }
-}
-
-Task<> DiskRing::write(uint64_t offset, Chain content) {
-  if (!file_) {
-    co_await disk_.remove(name_);
-    file_ = co_await disk_.open(name_);
-  }
-  if (file_->size() < offset + size_of(content))
-    co_await file_->resize(std::min(offset + kGrowth, checksums_.size() * kBlock));
-  co_await file_->write_synced(offset, std::move(content));
 }
 
 Task<std::optional<Bytes>> DiskRing::read(Range range) {
@@ -79,16 +63,9 @@ Task<std::optional<Bytes>> DiskRing::read(Range range) {
 
 Task<std::optional<Bytes>> DiskRing::read_block(uint64_t block) {
   if (block >= written_) co_return flatten(unwritten_.at(block));
-  if (!file_) co_return std::nullopt;
-  const uint64_t slot = block % checksums_.size();
-  try {
-    const Bytes found = co_await file_->read(slot * kBlock, kBlock);
-    const uint64_t sum = co_await offload(Pool::kBrief, [&] { return checksum(found, block); });
-    if (sum == checksums_[slot]) co_return found;
-  } catch (const Error& error) {
-    spdlog::debug("reading recent {}: {}", name_, error.what());
-  }
-  co_return std::nullopt;
+  const Bytes found = co_await file_.read({block * kBlock, kBlock});
+  const uint64_t sum = co_await offload(Pool::kBrief, [&] { return checksum(found, block); });
+  co_return sum == checksum_of(block) ? std::optional(found) : std::nullopt;
 }
 
 }  // namespace varve

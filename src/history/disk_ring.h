@@ -4,8 +4,7 @@
 
 #include <map>
 
-#include "base/disk.h"
-#include "base/range.h"
+#include "base/ring_file.h"
 #include "base/scope.h"
 
 namespace varve {
@@ -22,25 +21,22 @@ class DiskRing {
   std::optional<Range> append(const Chain& content);
 
   // All before this has been overwritten.
-  uint64_t start() const { return (written_ - std::min<uint64_t>(written_, checksums_.size())) * kBlock; }
+  uint64_t start() const { return (written_ * kBlock) - std::min(written_ * kBlock, file_.capacity()); }
 
   // A part of what was appended.
   Task<std::optional<Bytes>> read(Range range);
 
  private:
   Task<> write_blocks();
-  Task<> write(uint64_t offset, Chain content);
   Task<std::optional<Bytes>> read_block(uint64_t block);
+  uint64_t& checksum_of(uint64_t block) { return checksums_[block % checksums_.size()]; }
 
-  Disk& disk_;
-  std::string name_;
+  RingFile file_;
   uint64_t memory_;
-  std::unique_ptr<File> file_;
   std::vector<uint64_t> checksums_;      // One for each block of the file.
   std::map<uint64_t, Chain> unwritten_;  // By block of the stream.
   uint64_t written_ = 0;                 // In blocks.
   uint64_t end_ = 0;
-  bool has_failed_ = false;
   Signal appended_;
   Scope tasks_;
 };

@@ -1,14 +1,10 @@
 #include "reduce/disk_cache.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/offload.h"
 
 namespace varve {
 namespace {
 
-constexpr const char* kFileName = "cache";
-constexpr uint64_t kGrowth = 64 * kMiB;
 constexpr size_t kMaxWaitingParcels = 256;
 constexpr size_t kMaxForgotten = 4096;
 
@@ -38,8 +34,7 @@ std::vector<Item> joined(std::vector<std::vector<Item>>& parts) {
 }  // namespace
 
 DiskCache::DiskCache(Disk& disk, uint64_t size, std::function<bool(PackId)> is_condemned)
-    : disk_(disk),
-      capacity_(std::max(size / kMaxParcelSize, uint64_t{1}) * kMaxParcelSize),
+    : file_(disk, "cache", std::max(size / kMaxParcelSize, uint64_t{1}) * kMaxParcelSize),
       is_condemned_(std::move(is_condemned)),
       marks_(size / kBytesPerMark) {
   tasks_.spawn(write_waiting());
@@ -65,42 +60,22 @@ void DiskCache::forget(PackId pack) {
 Task<> DiskCache::write_waiting() {
   for (;; waiting_.pop_front()) {
     while (waiting_.empty()) co_await has_work_.wait();
-    try {
-      if (now() >= resting_until_) co_await write(waiting_.front());
-    } catch (const Error& error) {
-      spdlog::log(resting_until_ == Instant() ? spdlog::level::warn : spdlog::level::debug,
-                  "writing the disk cache: {}", error.what());
-      resting_until_ = now() + kRestAfterFailure;
-    }
-  }
-}
-
-Task<> DiskCache::grow_to(uint64_t size) {
-  if (!file_) {
-    co_await disk_.remove(kFileName);
-    file_ = co_await disk_.open(kFileName);
-  }
-  try {
-    if (file_->size() < size) co_await file_->resize(std::min(file_->size() + kGrowth, capacity_));
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNoSpace || file_->size() == 0) throw;
-    spdlog::warn("the disk cache stays at {} MiB: {}", file_->size() / kMiB, error.what());
-    capacity_ = file_->size();
+    if (now() >= resting_until_) co_await write(waiting_.front());
   }
 }
 
 Task<> DiskCache::write(const Parcel& parcel) {
-  const size_t size = parcel.stored.size();
-  co_await grow_to(std::min(end_ + size, capacity_));
-  const uint64_t left = capacity_ - end_ % capacity_;
-  const uint64_t begin = size <= left ? end_ : end_ + left;
-  co_await file_->write_synced(begin % capacity_, {parcel.stored});
+  const uint64_t begin = end_;
+  if (!co_await file_.write(begin, parcel.stored)) {
+    resting_until_ = now() + kRestAfterFailure;
+    co_return;
+  }
 
   const auto turn = co_await using_marks_.acquire();
-  end_ = begin + size;
+  end_ = begin + parcel.stored.size();
   if (frames_.emplace(parcel.frame).second) by_age_.emplace_back(begin, parcel.frame);
-  while (!by_age_.empty() && (by_age_.front().first + capacity_ < end_ ||
-                              by_age_.size() > kFewFrames + capacity_ / kLeastMeanFrame)) {
+  while (!by_age_.empty() && (by_age_.front().first + file_.capacity() < end_ ||
+                              by_age_.size() > kFewFrames + file_.capacity() / kLeastMeanFrame)) {
     frames_.erase(by_age_.front().second);
     by_age_.pop_front();
   }
@@ -121,7 +96,7 @@ std::vector<DiskCache::Clue> DiskCache::look_up(const Batch& batch, size_t share
       if (entry == nullptr) continue;
       const uint64_t age =
           (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
-      if (age > std::min(end_, capacity_)) continue;
+      if (age > std::min(end_, file_.capacity())) continue;
       clues.push_back({{end_ - age, end_ - age + entry->size * kSliceAlignment},
                        anchor.key,
                        &block.content[anchor.offset]});
@@ -150,12 +125,11 @@ std::vector<DiskCache::Span> DiskCache::choose(std::vector<Clue> clues, FrameCac
 }
 
 // Slices that lie close together share a read.
-std::vector<DiskCache::Spans> DiskCache::plan_reads(Spans slices) const {
+std::vector<DiskCache::Spans> DiskCache::plan_reads(Spans slices) {
   std::vector<Spans> reads;
   for (auto first = slices.begin(), last = first; first != slices.end(); first = last) {
     const auto goes_along = [&](const Span& next) {
-      return next.begin <= last[-1].end + kMaxSkipped && next.end <= first->begin + kMaxRead &&
-             next.begin / capacity_ == first->begin / capacity_;
+      return next.begin <= last[-1].end + kMaxSkipped && next.end <= first->begin + kMaxRead;
     };
     for (++last; last != slices.end() && goes_along(*last);) ++last;
     reads.emplace_back(first, last);
@@ -165,13 +139,9 @@ std::vector<DiskCache::Spans> DiskCache::plan_reads(Spans slices) const {
 
 Task<> DiskCache::load(std::span<const Spans> reads, uint64_t seed, std::vector<OldFrame>& found) {
   std::vector<Bytes> arrived;
-  try {
-    for (const Spans slices : reads) {
-      const uint64_t begin = slices.front().begin;
-      arrived.push_back(co_await file_->read(begin % capacity_, slices.back().end - begin));
-    }
-  } catch (const Error& error) {
-    spdlog::debug("reading the disk cache: {}", error.what());
+  for (const Spans slices : reads) {
+    const uint64_t begin = slices.front().begin;
+    arrived.push_back(co_await file_.read({begin, slices.back().end - begin}));
   }
   co_await offload(Pool::kCompute, [&] {
     for (size_t i = 0; i < arrived.size(); ++i) {

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "base/disk.h"
+#include "base/ring_file.h"
 #include "base/scope.h"
 #include "reduce/batch.h"
 #include "reduce/mark_table.h"
@@ -29,7 +29,7 @@ class DiskCache {
   void forget(PackId pack);
 
   // What it can take before it drops anything.
-  uint64_t room() const { return capacity_ - std::min(end_, capacity_); }
+  uint64_t room() const { return file_.capacity() - std::min(end_, file_.capacity()); }
 
   // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
   // Makes room there for them, and for `growth` more. Nobody else may use `memory` meanwhile.
@@ -53,19 +53,16 @@ class DiskCache {
 
   Task<> write_waiting();
   Task<> write(const Parcel& parcel);
-  Task<> grow_to(uint64_t size);
   std::vector<Clue> look_up(const Batch& batch, size_t share) const;
   static std::vector<Span> choose(std::vector<Clue> clues, FrameCache& memory, size_t growth, size_t budget);
-  std::vector<Spans> plan_reads(Spans slices) const;
+  static std::vector<Spans> plan_reads(Spans slices);
   Task<> load(std::span<const Spans> reads, uint64_t seed, std::vector<OldFrame>& found);
   Task<> drop_unusable(std::vector<OldFrame>& slices);
 
-  Disk& disk_;
-  uint64_t capacity_;
+  RingFile file_;
   std::function<bool(PackId)> is_condemned_;
   std::set<PackId> forgotten_;  // But not condemned.
   uint64_t seed_ = runtime().random();
-  std::unique_ptr<File> file_;
   Instant resting_until_;
 
   std::deque<Parcel> waiting_;
