@@ -25,7 +25,8 @@ from selenium.webdriver.common.by import By
 from bench.common import parser_for, scratch_lab
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
-from lab.harness.programs import GiB, KiB, MiB, wait_until
+from lab.harness.mounts import CAN_MOUNT
+from lab.harness.programs import GiB, KiB, MiB, run, wait_until
 from lab.harness.web import get, open_browser
 
 PATIENCE = 300
@@ -41,11 +42,13 @@ class Size:
     long_size: int
     full_size: int  # of the one volume of the group `full`, which is written once, in order
     sparse_size: int  # of the one volume of the group `sparse`, which holds 64 MiB
+    files: int  # of 4 KiB, in the one ext4 volume of the group `files`
+    credentials: int
 
 
 SIZES = {
-    "small": Size(1, 1, 1, 1000, 16 * MiB, 16 * MiB, GiB),
-    "large": Size(400, 1000, 4000, 1_000_000, GiB, 512 * MiB, 64 * 10**12),
+    "small": Size(1, 1, 1, 1000, 16 * MiB, 16 * MiB, GiB, 10, 1),
+    "large": Size(400, 1000, 4000, 1_000_000, GiB, 512 * MiB, 64 * 10**12, 100_000, 1000),
 }
 
 
@@ -83,10 +86,26 @@ class Estate:
         self.hosts: dict[str, NbdServer] = {}
 
     def command(self, line: str) -> Action:
-        return partial(self.lab.varve, *line.replace("KIT", str(self.lab.kit)).split(), timeout=PATIENCE)
+        paths = {"KIT": self.lab.kit, "CLUSTER": self.lab.root / "cluster.toml"}
+        words = [paths.get(word, word) for word in line.split()]
+        return partial(self.lab.varve, *words, timeout=PATIENCE, cwd=self.lab.dir)
 
     def protect(self, group: str, volumes: list[str], size: int) -> None:
-        self.hosts[group] = self.lab.protect(*(f"{group}/{volume}" for volume in volumes), size=size)
+        config = self.lab.root / f"host-{group}.toml"
+        config.write_text(f'{self.lab.host_config.read_text()}\n[hooks.{group}]\nfreeze = ":"\nthaw = ":"\n')
+        names = (f"{group}/{volume}" for volume in volumes)
+        self.hosts[group] = self.lab.protect(*names, size=size, config=config)
+
+    def build_file_system(self) -> None:
+        tree = self.lab.dir / "tree"
+        for number in range(self.size.files):
+            path = tree / f"{number // 300}/{number}"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(4 * KiB))
+        run("mkfs.ext4", "-q", "-d", tree, self.lab.primary("files/v"), f"{32 + self.size.files // 50}M")
+        shutil.rmtree(tree)
+        self.lab.protect("files/v")
+        self.lab.wait("files", "shipped")
 
     def build(self) -> None:
         lab, size, once = self.lab, self.size, self.watch.once
@@ -95,8 +114,10 @@ class Estate:
             groups = range(first, min(first + 20, size.groups))
             lab.protect(*(f"g{group}/v{volume}" for group in groups for volume in range(6)), size=MiB)
         once("group create", self.command("group create wide"))
-        for group in ("marks", "long", "full", "sparse"):
+        for group in ("marks", "long", "full", "sparse", "files"):
             lab.create_group(group)
+        in_parallel(lambda i: self.command(f"--config CLUSTER enrol host h{i}")(), size.credentials)
+        self.build_file_system()
 
         once(
             "protect, many volumes",
@@ -139,6 +160,26 @@ class Estate:
         with self.lab.serve(f"{group}@good") as server:
             server.client(self.hosts[group].volumes[0]).pread(4 * KiB, 0)
 
+    def fill(self, group: str) -> None:
+        folder = Path(tempfile.mkdtemp(dir=self.sparse_folder if group == "sparse" else self.lab.dir))
+        names = (volume.split("/")[1] for volume in self.hosts[group].volumes)
+        fills = (f"--fill={name}={folder / name}" for name in names)
+        with self.lab.serve(f"{group}@good", "--state", folder / "state", *fills) as server:
+            wait_until(lambda: "filled:" in server.log.read_text(), "the fill", PATIENCE, 0.01)
+        shutil.rmtree(folder)
+
+    def mount(self, read: str) -> None:
+        """Until every file that matches the pattern is read."""
+        place = self.lab.fresh_path("mount")
+        mounter = self.lab.start_varve("mount", "files@latest", place)
+        wait_until(lambda: "mounted as of" in mounter.log.read_text(), "the mount", PATIENCE, 0.01)
+        assert {len(path.read_bytes()) for path in place.glob(read)} == {4 * KiB}
+        mounter.stop()
+
+    def create_cluster(self) -> None:
+        nodes = " ".join(f"n{i}=127.0.0.{i + 1}" for i in range(3 + self.size.groups // 3))
+        self.command(f"cluster create {self.lab.fresh_path('site')} --kit KIT {nodes}")()
+
     def bisect(self) -> None:
         check = (
             '! qemu-io -r -f raw -c "read -v 0 6" "nbd+unix:///long/v?socket=$VARVE_SOCKET" | grep -q broken'
@@ -173,14 +214,23 @@ class Estate:
             yield f"restore {group}", partial(self.restore, f"{group}@good")
             yield f"restore {group} --from-store", partial(self.restore, f"{group}@good", "--from-store KIT")
             yield f"serve {group}, to the first read", partial(self.first_read, group)
+            yield f"serve {group} --fill, to the end", partial(self.fill, group)
+        if CAN_MOUNT:
+            yield "mount, and read one file", partial(self.mount, "v/0/0")
+            yield "mount, and read every file", partial(self.mount, "v/[0-9]*/*")
+        yield "cluster create", self.create_cluster
         yield "bisect long", self.bisect
 
     def changes(self) -> Iterator[tuple[str, Action]]:
         for line in (
             *("bookmark create marks last", "bookmark delete marks last"),
+            *(f"bookmark create {group} frozen --freeze" for group in ("marks", "wide")),
+            *("--config CLUSTER enrol host new", "--config CLUSTER credentials renew new.toml"),
+            *("credentials revoke new --yes", "--config CLUSTER node add node9 127.0.0.1:9"),
             *(f"rollback {group}@good" for group in ("long", "sparse", "wide")),
             *("volume resize wide/v0 2MiB", "volume retire wide/v0 --yes", "group move long node1 node2"),
-            *("node drain node3", "group delete marks --yes"),
+            *("volume move long/v h0 --yes", "node drain node3", "node add node3", "node remove node2"),
+            "group delete marks --yes",
         ):
             yield line, self.command(line)
 
@@ -228,6 +278,7 @@ class Estate:
         for name, action in self.commands():
             self.watch.thrice(name, action)
         self.time_the_web()
+        self.lab.stopped.add("node2")
         for name, action in self.changes():
             if self.watch.only.search(name):
                 self.watch.once(name, action)
