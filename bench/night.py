@@ -38,7 +38,8 @@ def take_sample(lab: Lab) -> Sample:
     lags = [lab.group(group)["lag_seconds"] for group in LOUD]
     nodes = [node for node in lab.json("status")["nodes"] if node.get("journal_size_bytes")]
     shares = [node["journal_used_bytes"] / node["journal_size_bytes"] for node in nodes]
-    return Sample(uploaded, math.nan if None in lags else max(lags), min(shares), max(shares))
+    lags = [math.nan] if None in lags else lags
+    return Sample(uploaded, max(lags), min(lags), min(shares), max(shares))
 
 
 def live_through(lab: Lab, uplink: float, burst: int, policy: dict[str, str], patience: float) -> Night:

@@ -17,7 +17,8 @@ def plot(path: Path) -> None:
     uplink.axhline(night["capacity"], color="grey", linestyle=":", label="capacity")
     for name in ("fullest", "emptiest"):
         journals.plot(night["edges"], night[name], label=name)
-    lag.plot(night["edges"], night["lag"], label="reported")
+    lag.plot(night["edges"], night["lag"], label="highest")
+    lag.plot(night["edges"], night["least_lag"], label="lowest loud")
     if night["case"] == "ample":
         lag.axhline(night["planned_lag"], color="grey", linestyle=":", label="planned peak")
     for index, gap in enumerate(night["gaps"]):

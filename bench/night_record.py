@@ -14,6 +14,7 @@ from lab.harness.points import SECOND
 class Sample:
     uploaded: int  # as the store counts
     lag: float  # the highest; NaN if any is unknown
+    least_lag: float  # of the loud groups
     emptiest: float  # of the journals, as a share
     fullest: float
 
@@ -93,6 +94,7 @@ class Night:
             "carried": np.diff(uploaded) / step / MB,
             "capacity": self.uplink / MB,
             "lag": np.interp(edges, times, [sample.lag for _, sample in self.samples]),
+            "least_lag": np.interp(edges, times, [sample.least_lag for _, sample in self.samples]),
             "emptiest": np.interp(edges, times, [100 * sample.emptiest for _, sample in self.samples]),
             "fullest": np.interp(edges, times, [100 * sample.fullest for _, sample in self.samples]),
             "gaps": (np.array([gap for gaps in self.gaps.values() for gap in gaps]) - origin) / SECOND,

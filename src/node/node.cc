@@ -46,9 +46,7 @@ class WiredNode : public Node {
                                  rpc_,
                                  server_,
                                  parts.ship})),
-        uplink_(
-            name_, parts.uplink, [this] { return shipper_->counters().backlog_bytes; }, *directory_, rpc_,
-            server_),
+        uplink_(name_, parts.uplink, *shipper_, *directory_, rpc_, server_),
         orders_(*logs_, server_),
         schedule_(*logs_, cluster_),
         refresher_(*logs_, *shipper_, cluster_, parts.bucket, parts.refresh),

@@ -14,7 +14,7 @@ constexpr double kForEachBusy = 0.1;  // So that a small commit does not crawl b
 
 struct UplinkShareRequest {
   static constexpr std::string_view kMethod = "uplink.share";
-  using Reply = uint64_t;
+  using Reply = UplinkPart;
   UplinkDemand demand;
   uint64_t total = 0;
 };
@@ -42,43 +42,56 @@ uint64_t uplink_share_of(const NodeName& node, const std::map<NodeName, UplinkDe
   return std::max<uint64_t>(1, ours * share);
 }
 
-UplinkShare::UplinkShare(NodeName self, UplinkCap cap, std::function<uint64_t()> backlog_bytes,
-                         Directory& directory, RpcClient& rpc, RpcServer& server)
-    : self_(std::move(self)),
-      cap_(std::move(cap)),
-      backlog_bytes_(std::move(backlog_bytes)),
-      directory_(directory),
-      rpc_(rpc) {
+UplinkShare::UplinkShare(NodeName self, UplinkCap cap, Shipper& shipper, Directory& directory, RpcClient& rpc,
+                         RpcServer& server)
+    : self_(std::move(self)), cap_(std::move(cap)), shipper_(shipper), directory_(directory), rpc_(rpc) {
   server.handle<UplinkShareRequest>({Role::kNode},
-                                    [this](Identity caller, UplinkShareRequest request) -> Task<uint64_t> {
+                                    [this](Identity caller, UplinkShareRequest request) -> Task<UplinkPart> {
                                       co_return allot(caller.name, request.demand, request.total);
                                     });
-  if (cap_.total == 0) return;
-  cap_.set_rate(allot(self_, {}, cap_.total));
+  if (cap_.total > 0) cap_.set_rate(allot(self_, {}, cap_.total).rate);
   tasks_.spawn(repeat("sharing the uplink", kPeriod, [this] { return follow(); }));
 }
 
 Task<> UplinkShare::follow() {
-  const UplinkDemand demand{cap_.queued_bytes(), backlog_bytes_()};
+  UplinkDemand demand{.need = shipper_.uplink_need()};
+  if (cap_.total > 0) {
+    demand.queued_bytes = cap_.queued_bytes();
+    demand.backlog_bytes = shipper_.counters().backlog_bytes;
+  }
+  std::optional<UplinkPart> part;
+  if (cap_.total > 0 || demand.need) part = co_await ask(demand);
+  if (cap_.total > 0 && part) cap_.set_rate(part->rate);
+  shipper_.follow(part ? part->turn : std::nullopt);
+}
+
+Task<std::optional<UplinkPart>> UplinkShare::ask(UplinkDemand demand) {
   std::erase_if(silent_at_, [](const auto& entry) { return now() - entry.second > kAskSilentAfter; });
   const auto& nodes = directory_.nodes().all();
   const auto first =
       std::ranges::find_if(nodes, [&](const auto& entry) { return !silent_at_.contains(entry.first); });
-  if (first == nodes.end() || first->first == self_)
-    co_return cap_.set_rate(allot(self_, demand, cap_.total));
+  if (first == nodes.end() || first->first == self_) co_return allot(self_, demand, cap_.total);
   const NodeInfo divider = first->second;
   try {
-    cap_.set_rate(co_await rpc_.call(divider.address, UplinkShareRequest{demand, cap_.total}, 500ms));
+    co_return co_await rpc_.call(divider.address, UplinkShareRequest{demand, cap_.total}, 500ms);
   } catch (const Error&) {
     silent_at_[divider.name] = now();
   }
+  co_return std::nullopt;
 }
 
-uint64_t UplinkShare::allot(const NodeName& node, UplinkDemand demand, uint64_t total) {
+UplinkPart UplinkShare::allot(const NodeName& node, UplinkDemand demand, uint64_t total) {
   heard_[node] = demand;
   heard_at_[node] = now();
   std::erase_if(heard_, [&](const auto& entry) { return now() - heard_at_[entry.first] > kForgetAfter; });
-  return uplink_share_of(node, heard_, directory_.nodes().all().size(), total);
+  UplinkPart part{.rate = uplink_share_of(node, heard_, directory_.nodes().all().size(), total)};
+  if (!demand.need) return part;
+  std::map<NodeName, UplinkNeed> queue;
+  for (const auto& [name, heard] : heard_) {
+    if (heard.need) queue.emplace_hint(queue.end(), name, *heard.need);
+  }
+  part.turn = turn_of(node, queue);
+  return part;
 }
 
 }  // namespace varve

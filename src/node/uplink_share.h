@@ -1,12 +1,13 @@
-// Divides the cluster's cap on uploads among the nodes, so that the link stays full whichever hold the
-// backlog.
+// Divides the uplink among the nodes, so that it stays full whichever hold the backlog: the turns of
+// ship/turns.h, and the cluster's cap on uploads if it has one.
 //
-// Each node tells the first node by name that answers what it has to send, and is told its rate. Nothing is
+// Each node tells the first node by name that answers what it has to send, and is told its part. Nothing is
 // stored, and nothing but speed depends on it.
 #pragma once
 
 #include "control/directory.h"
 #include "net/rpc.h"
+#include "ship/shipper.h"
 
 namespace varve {
 
@@ -19,6 +20,12 @@ struct UplinkCap {
 struct UplinkDemand {
   uint64_t queued_bytes = 0;
   uint64_t backlog_bytes = 0;
+  std::optional<UplinkNeed> need;
+};
+
+struct UplinkPart {
+  uint64_t rate = 0;  // Of the cap.
+  std::optional<UplinkTurn> turn;
 };
 
 // `heard` has the nodes that reported lately, `node` among them, out of `members` in all.
@@ -27,16 +34,17 @@ uint64_t uplink_share_of(const NodeName& node, const std::map<NodeName, UplinkDe
 
 class UplinkShare {
  public:
-  UplinkShare(NodeName self, UplinkCap cap, std::function<uint64_t()> backlog_bytes, Directory& directory,
-              RpcClient& rpc, RpcServer& server);
+  UplinkShare(NodeName self, UplinkCap cap, Shipper& shipper, Directory& directory, RpcClient& rpc,
+              RpcServer& server);
 
  private:
   Task<> follow();
-  uint64_t allot(const NodeName& node, UplinkDemand demand, uint64_t total);
+  Task<std::optional<UplinkPart>> ask(UplinkDemand demand);
+  UplinkPart allot(const NodeName& node, UplinkDemand demand, uint64_t total);
 
   NodeName self_;
   UplinkCap cap_;
-  std::function<uint64_t()> backlog_bytes_;
+  Shipper& shipper_;
   Directory& directory_;
   RpcClient& rpc_;
   std::map<NodeName, Instant> silent_at_;

@@ -89,7 +89,21 @@ bool Batcher::has_room() const {
          shared_.uploader.has_room(reducing_bytes_);
 }
 
-std::vector<Batcher::Share> Batcher::choose() const {
+UplinkNeed Batcher::need() const {
+  uint64_t begun = reading_bytes_ + reducing_bytes_;
+  for (const auto& window : shared_.taken) begun += window->write_bytes;
+  const Pacing& pacing = shared_.uploader.pacing();
+  UplinkNeed need{.under_way = shared_.uploader.under_way(begun), .lead_time = pacing.lead_time()};
+  if (gathering_ || !has_room()) return need;
+  const Timestamp time = shared_.catalogue.logs.cluster_time();
+  for (const Share& share : choose(true)) {
+    need.waiting += pacing.expected_pack_bytes(share.group->queue().untaken_bytes());
+    need.waited = std::max(need.waited, time - share.group->queue().untaken_since());
+  }
+  return need;
+}
+
+std::vector<Batcher::Share> Batcher::choose(bool backlogs) const {
   const LedLogs& logs = shared_.catalogue.logs;
   const Timestamp time = logs.cluster_time();
   const Duration patience = logs.journal_pressure() >= kPressing ? batch_age_ / 16 : batch_age_;
@@ -102,7 +116,8 @@ std::vector<Batcher::Share> Batcher::choose() const {
     if (!group->offers_writes() || reading_.contains(id)) continue;
     offered += shares.emplace_back(group, untaken_size(*group)).bytes;
   }
-  const uint64_t size = shared_.uploader.pacing().batch_bytes(batch_bytes_);
+  const uint64_t size =
+      shared_.uploader.pacing().batch_bytes(batch_bytes_, shared_.uploader.place().batch_pack_bytes());
   const auto is_due = [&](const Share& share) {
     return offered >= size || share.group->is_hurried() || age(share) >= patience;
   };
@@ -117,12 +132,13 @@ std::vector<Batcher::Share> Batcher::choose() const {
     chosen.push_back({share.group, with_slack(share.bytes)});
     return true;
   });
+  if (!backlogs) return chosen;
 
   // A group that is nearly due goes along.
   std::erase_if(shares, [&](const Share& share) { return !is_due(share) && age(share) < patience / 2; });
-  std::vector<Backlog> backlogs;
-  for (const Share& share : shares) backlogs.push_back({share.bytes, age(share)});
-  const std::vector<uint64_t> parts = oldest_parts(backlogs, left);
+  std::vector<Backlog> due;
+  for (const Share& share : shares) due.push_back({share.bytes, age(share)});
+  const std::vector<uint64_t> parts = oldest_parts(due, left);
   for (size_t i = 0; i < shares.size(); ++i) {
     if (parts[i] > 0)
       chosen.push_back({shares[i].group, parts[i] == shares[i].bytes ? with_slack(parts[i]) : parts[i]});
@@ -134,9 +150,15 @@ Task<> Batcher::run() {
   while (true) {
     if (has_room()) {
       const size_t stragglers = reading_.size();
-      for (Share& share : choose()) tasks_.spawn(take(std::move(share)));
+      PlaceInQueue& place = shared_.uploader.place();
+      for (Share& share : choose(place.has_turn().value_or(true))) {
+        place.use_turn();
+        tasks_.spawn(take(std::move(share)));
+      }
+      gathering_ = true;
       for (const Instant deadline = now() + kReadPatience; reading_.size() > stragglers && now() < deadline;)
         co_await shared_.wake_batcher.wait_for(deadline - now());
+      gathering_ = false;
       if (!shared_.taken.empty()) {
         tasks_.spawn(reduce(std::exchange(shared_.taken, {})));
         continue;

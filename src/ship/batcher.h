@@ -15,6 +15,9 @@ class Batcher {
   // Long enough that etcd's load does not grow with the writes or the groups, while that costs little.
   Duration commit_period() const;
 
+  // For a node that queues for the uplink.
+  UplinkNeed need() const;
+
  private:
   struct Share {
     std::shared_ptr<GroupShipper> group;
@@ -23,7 +26,8 @@ class Batcher {
 
   Task<> run();
   bool has_room() const;
-  std::vector<Share> choose() const;
+  // Without `backlogs`, only the small groups that someone waits for.
+  std::vector<Share> choose(bool backlogs) const;
   Task<> take(Share share);
   Task<> reduce(std::vector<std::shared_ptr<Window>> windows);
 
@@ -34,6 +38,7 @@ class Batcher {
   uint64_t journal_size_;
   std::set<GroupId> reading_;
   uint64_t reading_bytes_ = 0;
+  bool gathering_ = false;  // Waits for a batch's reads.
   size_t reducing_ = 0;
   uint64_t reducing_bytes_ = 0;
   Scope tasks_;

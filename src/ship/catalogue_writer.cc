@@ -12,7 +12,9 @@ Task<Versioned<GroupInfo>> CatalogueWriter::load_group() {
 
 Task<> CatalogueWriter::publish(Catalogue catalogue) {
   if (published_ && published_->sequence == catalogue.sequence) co_return;
+  const Instant began = now();
   published_size_ = co_await varve::publish(parts_.bucket, catalogue);
+  parts_.pacing.answered(published_size_, now() - began);
   published_ = std::move(catalogue);
 }
 

@@ -3,6 +3,7 @@
 
 #include "catalogue/condemned.h"
 #include "log/group_log.h"
+#include "ship/pacing.h"
 #include "ship/tenancy.h"
 
 namespace varve {
@@ -16,6 +17,7 @@ class CatalogueWriter {
     Condemned& condemned;
     const LedLogs& logs;
     ClockWitness& witness;
+    Pacing& pacing;
   };
 
   CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log) {}

@@ -41,8 +41,6 @@ class GroupShipper {
   void hurry(Duration delay = {});
   bool is_hurried() const { return queue_.taken() < hurry_until_ && now() >= hurry_at_; }
 
-  bool is_well() const { return claimed_ && trouble_.empty(); }
-
   // Whether it has writes for a batch, and may give them now.
   bool offers_writes() const;
 

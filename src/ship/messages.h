@@ -33,9 +33,8 @@ struct ShipCounters {
   uint64_t retries = 0;  // Times that a group went back to its last commit.
   uint64_t backlog_bytes = 0;
   double drain_rate = 0;
-  std::string trouble;                     // Why the bucket cannot be used, if it cannot.
-  bool uplink_is_full = false;             // Batches wait for uploads.
-  std::optional<Timestamp> waiting_since;  // Of its oldest unshipped write, while only the link holds it up.
+  std::string trouble;          // Why the bucket cannot be used, if it cannot.
+  bool uplink_is_full = false;  // Batches wait for uploads.
 };
 
 // To any node, about itself.

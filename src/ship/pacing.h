@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -12,12 +13,26 @@ namespace varve {
 
 class Pacing {
  public:
+  static constexpr double kLeastPack = kMiB;
+
+  // A quicker request shows the store's latency, not the link's speed. A small one may just have been
+  // retried.
+  bool shows_link(uint64_t size, Duration elapsed) const {
+    return elapsed >= kLinkBound + latency_ && size >= kLeastTelling;
+  }
+
+  // A small object's time is the store's latency and the retries, whatever the link carries.
+  void answered(uint64_t size, Duration elapsed) {
+    if (size <= kMostForLatency) latency_ += (std::min(elapsed, kLongestLatency) - latency_) / 4;
+  }
+
   // A pack of `size` took `elapsed`, during which this node uploaded `carried` in all.
   void uploaded(uint64_t size, uint64_t carried, Duration elapsed) {
     const double rate = static_cast<double>(carried) / std::max(to_seconds(elapsed), 0.001);
-    if (elapsed < kLinkBound) {
-      link_rate_ = std::min(std::max(1.5 * link_rate_, rate), kFastest);
-    } else if (size >= kLeastTelling) {
+    if (elapsed < kLinkBound + latency_) {
+      // A calm evening's small packs say nothing of what the link will carry in the night.
+      link_rate_ = std::max({link_rate_, rate, std::min(1.5 * link_rate_, 4 * rate)});
+    } else if (shows_link(size, elapsed)) {
       link_rate_ = (std::min(link_rate_, 2 * rate) + rate) / 2;
     }
   }
@@ -32,25 +47,26 @@ class Pacing {
     return static_cast<uint64_t>(static_cast<double>(host_bytes) / reduction());
   }
 
-  // In host bytes.
-  uint64_t batch_bytes(uint64_t most) const {
-    return static_cast<uint64_t>(
-        std::min(std::max(link_rate_ * kBatchSeconds * reduction(), kLeastBatch), static_cast<double>(most)));
+  // How long a batch is under way without using the link. A pack is asked for, and then sent.
+  Duration lead_time() const { return from_seconds(reduce_seconds_) + 2 * latency_; }
+
+  // In host bytes, for packs of `pack_bytes`, or else for this node's own pace.
+  uint64_t batch_bytes(uint64_t most, std::optional<double> pack_bytes) const {
+    const double bytes = pack_bytes.value_or(std::max(link_rate_ * kBatchSeconds, kLeastPack));
+    return static_cast<uint64_t>(std::min(bytes * std::max(reduction(), 1.0), static_cast<double>(most)));
   }
 
   // Another batch begins while less than this is being reduced or uploaded, in pack bytes.
   uint64_t window_bytes() const {
-    return static_cast<uint64_t>(link_rate_ * (kWindowSeconds + reduce_seconds_));
+    return static_cast<uint64_t>(link_rate_ * (kWindowSeconds + to_seconds(lead_time())));
   }
 
  private:
-  // A quicker request shows the store's latency, not the link's speed. A small one may just have been
-  // retried.
   static constexpr Duration kLinkBound = 900ms;
   static constexpr uint64_t kLeastTelling = 256 * kKiB;
+  static constexpr uint64_t kMostForLatency = 32 * kKiB;
+  static constexpr Duration kLongestLatency = 10s;
 
-  static constexpr double kFastest = 1e10;
-  static constexpr double kLeastBatch = 4 * kMiB;
   static constexpr double kBatchSeconds = 1.5;
   static constexpr double kWindowSeconds = 2.5;
 
@@ -60,6 +76,7 @@ class Pacing {
   double host_bytes_ = 4;
   double pack_bytes_ = 1;
   double reduce_seconds_ = 0;
+  Duration latency_{};
 };
 
 }  // namespace varve

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kPollEvery = 200ms;
 constexpr size_t kMaxForgottenAtOnce = 5000;
-constexpr size_t kPeersAsked = 5;
 constexpr Duration kBookmarkShipsWithin = 2s;
 
 class NodeShipper : public Shipper {
@@ -27,7 +26,7 @@ class NodeShipper : public Shipper {
                   .disk_cache_size = parts_.options.disk_cache_size}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
-            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs, witness_},
+            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs, witness_, uploader_.pacing()},
             parts_.directory,
             uploader_,
             reducer_,
@@ -36,7 +35,6 @@ class NodeShipper : public Shipper {
     handle_shipping();
     handle_bookmarks();
     tasks_.spawn(repeat("following the logs", kPollEvery, [this] { return poll(); }));
-    tasks_.spawn(repeat("comparing lag", 1s, [this] { return compare_waits(); }));
     tasks_.spawn(repeat("reading the condemned list", 1s, [this] { return condemned_.refresh(); }));
   }
 
@@ -47,9 +45,17 @@ class NodeShipper : public Shipper {
       counters.drain_rate += group->drain_rate();
     }
     counters.trouble = tenancy_.refusal().empty() ? uploader_.trouble() : tenancy_.refusal();
-    counters.uplink_is_full = !uploader_.has_room(0) || uploader_.is_link_bound();
-    if (uploader_.is_link_bound()) counters.waiting_since = oldest_offered();
+    counters.uplink_is_full = uploader_.is_full();
     return counters;
+  }
+
+  std::optional<UplinkNeed> uplink_need() override {
+    return uploader_.place().queues() ? std::optional(uploader_.place().ask(batcher_.need())) : std::nullopt;
+  }
+
+  void follow(std::optional<UplinkTurn> turn) override {
+    uploader_.place().follow(turn);
+    if (turn && turn->granted) shared_.wake_batcher.notify();
   }
 
  private:
@@ -73,36 +79,6 @@ class NodeShipper : public Shipper {
     });
     shared_.wake_batcher.notify();
     co_return;
-  }
-
-  std::optional<Timestamp> oldest_offered() const {
-    std::optional<Timestamp> oldest;
-    for (const auto& [id, group] : groups_) {
-      if (group->queue().untaken_bytes() > 0 && group->is_well())
-        oldest = std::min(oldest.value_or(Timestamp::max()), group->queue().untaken_since());
-    }
-    return oldest;
-  }
-
-  // Oldest writes first, across nodes too: this one gives way while a few others show a clearly longer wait.
-  Task<> compare_waits() {
-    if (!uploader_.is_link_bound()) co_return uploader_.give_way(false);
-    std::vector<Address> peers;
-    for (const auto& [name, node] : parts_.directory.nodes().all()) {
-      if (name != parts_.self) peers.push_back(node.address);
-    }
-    while (peers.size() > kPeersAsked)
-      peers.erase(peers.begin() + static_cast<ptrdiff_t>(runtime().random() % peers.size()));
-    const Timestamp time = parts_.logs.cluster_time();
-    Duration longest{};
-    co_await parallel_for(peers.size(), peers.size(), [&](size_t index) -> Task<> {
-      try {
-        const ShipCounters peer = co_await parts_.rpc.call(peers[index], ShipCountersRequest{}, 300ms);
-        longest = std::max(longest, time - peer.waiting_since.value_or(time));
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it uses no link either.
-      }
-    });
-    uploader_.give_way(time - oldest_offered().value_or(time) < longest * 19 / 20 - 2s);
   }
 
   void wake_all() {

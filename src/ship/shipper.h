@@ -8,6 +8,7 @@
 #include "index/index.h"
 #include "log/group_log.h"
 #include "ship/messages.h"
+#include "ship/turns.h"
 
 namespace varve {
 
@@ -42,6 +43,11 @@ class Shipper {
   virtual ~Shipper() = default;
 
   virtual ShipCounters counters() const = 0;
+
+  // Not set unless the node queues for the uplink. Whoever asks must say what the answer was, or that none
+  // came.
+  virtual std::optional<UplinkNeed> uplink_need() = 0;
+  virtual void follow(std::optional<UplinkTurn> turn) = 0;
 };
 
 }  // namespace varve

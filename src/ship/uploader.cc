@@ -8,8 +8,6 @@
 namespace varve {
 namespace {
 
-constexpr Duration kSlowUpload = 1s;
-
 PackId first_of_new_writer(const Key& key) { return {make_writer_id(key, runtime().random()), 1}; }
 
 }  // namespace
@@ -45,13 +43,8 @@ PackId Uploader::first_open() {
 }
 
 bool Uploader::has_room(uint64_t reducing) const {
-  const uint64_t window = std::min(pacing_.window_bytes(), max_bytes_);
-  return pending_bytes_ + pacing_.expected_pack_bytes(reducing) <= window;
-}
-
-void Uploader::give_way(bool yes) {
-  gives_way_ = yes;
-  changed_.notify();
+  const uint64_t bytes = under_way(reducing);
+  return bytes <= max_bytes_ && (place_.has_turn().has_value() || bytes <= pacing_.window_bytes());
 }
 
 void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
@@ -59,11 +52,6 @@ void Uploader::upload(NewPack pack) { tasks_.spawn(send(std::move(pack))); }
 Task<> Uploader::send(NewPack pack) {
   const uint64_t size = size_of(pack.content);
   pending_bytes_ += size;
-  {
-    const auto first = co_await next_to_send_.acquire();
-    while (gives_way_ && sending_ > 0) co_await changed_.wait();
-  }
-  ++sending_;
   Instant began;
   uint64_t sent_before = 0;
   while (true) {
@@ -81,12 +69,10 @@ Task<> Uploader::send(NewPack pack) {
   trouble_.clear();
   pending_bytes_ -= size;
   sent_bytes_ += size;
-  --sending_;
-  changed_.notify();
   const Duration elapsed = now() - began;
   pacing_.uploaded(size, sent_bytes_ - sent_before, elapsed);
-  if (pending_bytes_ > 0 && elapsed >= kSlowUpload / 2)
-    link_bound_until_ = now() + std::min<Duration>(2 * elapsed + kSlowUpload, 20s);
+  if (pacing_.shows_link(size, elapsed)) place_.join(elapsed);
+  place_.uploaded(size);
   unstored_.erase(pack.id);
   on_stored_(pack.id);
 }

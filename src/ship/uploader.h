@@ -8,6 +8,7 @@
 #include "format/bucket.h"
 #include "reduce/reducer.h"
 #include "ship/pacing.h"
+#include "ship/turns.h"
 
 namespace varve {
 
@@ -30,14 +31,17 @@ class Uploader {
   bool is_stored(PackId pack) const { return !unstored_.contains(pack); }
 
   // Whether the uplink will want more, after the `reducing` host bytes, by the time that is reduced too.
+  // While the node queues for the link, this is a bound on memory only.
   bool has_room(uint64_t reducing) const;
+  uint64_t under_way(uint64_t reducing) const {
+    return pending_bytes_ + pacing_.expected_pack_bytes(reducing);
+  }
+
   Pacing& pacing() { return pacing_; }
+  PlaceInQueue& place() { return place_; }
 
-  // Whether packs queue for the link, and get through it.
-  bool is_link_bound() const { return now() < link_bound_until_; }
-
-  // A link is shared by connection, so sending one pack at a time leaves more of it to other nodes.
-  void give_way(bool yes);
+  // Whether batches wait for the link.
+  bool is_full() const { return !has_room(0) || place_.is_held_back(); }
 
   const std::string& trouble() const { return trouble_; }
 
@@ -52,12 +56,8 @@ class Uploader {
   std::set<PackId> unstored_;
   uint64_t pending_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
-  size_t sending_ = 0;
-  bool gives_way_ = false;
-  Instant link_bound_until_;
   Pacing pacing_;
-  Semaphore next_to_send_{1};
-  Signal changed_;
+  PlaceInQueue place_;
   std::string trouble_;
   Scope tasks_;
 };

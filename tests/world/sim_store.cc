@@ -67,7 +67,10 @@ struct SimStore::Server {
 
   Task<> change(const std::string& machine, std::string key, std::optional<Bytes> content) {
     co_await reach(machine);
-    const Duration delay = occupy(uplink_free_at, content ? content->size() : 0) + latency() / 2;
+    uint64_t left = content ? content->size() : 0;
+    for (; left > faults.interleave; left -= faults.interleave)
+      co_await sleep_for(occupy(uplink_free_at, faults.interleave));
+    const Duration delay = occupy(uplink_free_at, left) + latency() / 2;
     if (world.chance(faults.errors)) {
       if (world.chance(0.5))
         submit(key, content, delay + (world.chance(0.5) ? 0s : world.between({}, faults.late)));

@@ -83,6 +83,11 @@ class Site {
     return restart_each();
   }
 
+  Task<> resize_journals(uint64_t size) {
+    journal_size_ = size;
+    return restart_each();
+  }
+
   Task<> create(std::string group, GroupPolicy policy = {}) {
     co_await sleep_for(1s);
     co_await admin.call_any(CreateGroupRequest{{GroupId{runtime().random() | 1}, group, policy}}, kPatience);
@@ -167,7 +172,7 @@ class Site {
          .bucket = {bucket, key},
          .journal_disk = machine.journal,
          .index_disk = machine.index,
-         .journal_size = 16 * kMiB,
+         .journal_size = journal_size_,
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
          .collect = {.automatic = collects_by_itself_, .mark_memory = kMiB, .read_memory = 8 * kMiB}});
@@ -176,6 +181,7 @@ class Site {
 
   sim::SimStore& store_;
   bool collects_by_itself_ = false;
+  uint64_t journal_size_ = 16 * kMiB;
   std::vector<Address> addresses_ = {"n1:1", "n2:1", "n3:1"};
   std::unique_ptr<Network> admin_links_ = network.attach({Role::kAdmin, "admin"});
   std::unique_ptr<Network> host_links_ = network.attach({Role::kHost, "host"});

@@ -1,0 +1,68 @@
+// Oldest writes first, across nodes. A full link is shared by connection, whatever the age of what is sent.
+// So nodes that find it full queue for it: together they keep a few seconds of it under way, and whoever has
+// the oldest writes begins the next batch. node/uplink_share.h carries the questions and answers.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/rate_meter.h"
+
+namespace varve {
+
+// Of a node that queues. Sizes are of packs.
+struct UplinkNeed {
+  uint64_t under_way = 0;  // Being read, reduced or uploaded.
+  uint64_t waiting = 0;    // Not begun, if it could begin a batch now,
+  Duration waited{};       // and the age of the oldest write in that.
+  double rate = 0;         // What it has uploaded lately.
+  Duration lead_time{};    // How long a batch is under way without using the link.
+};
+
+struct UplinkTurn {
+  bool granted = false;  // For one batch.
+  double link_rate = 0;  // What all in the queue upload.
+};
+
+// `queue` has `node` in it.
+UplinkTurn turn_of(const NodeName& node, const std::map<NodeName, UplinkNeed>& queue);
+
+// One node's place in the queue. It leaves when its uploads have been quick for a while, or stop arriving.
+class PlaceInQueue {
+ public:
+  void uploaded(uint64_t size) { sent_.add(size); }
+
+  // The link held a pack up for `elapsed`.
+  void join(Duration elapsed);
+
+  bool queues() const { return now() < queues_until_; }
+
+  // Adds what it knows to what the batcher does.
+  UplinkNeed ask(UplinkNeed need);
+
+  // Without an answer, the node paces itself.
+  void follow(std::optional<UplinkTurn> turn);
+
+  // Not set if it paces itself.
+  std::optional<bool> has_turn() const;
+  void use_turn();
+
+  // Whether it had a batch to begin lately, and had to wait.
+  bool is_held_back() const { return now() < held_back_until_; }
+
+  // The size of a batch while it is held back. It varies, since equal batches that begin together end
+  // together, and leave the link idle.
+  std::optional<double> batch_pack_bytes() const;
+
+ private:
+  UplinkNeed asked_;
+  std::optional<UplinkTurn> turn_;
+  double batch_factor_ = 1;
+  Duration patience_{};
+  Instant queues_until_;
+  Instant held_back_until_;
+  RateMeter sent_{5s};
+};
+
+}  // namespace varve
