@@ -1,6 +1,8 @@
 // What a leader does for splitters: attaches their volumes, and admits their records to the log.
 #pragma once
 
+#include <list>
+
 #include "log/leader.h"
 #include "log/throttle.h"
 
@@ -16,6 +18,14 @@ class VolumeDesk {
   Task<Done> handle(Identity caller, ReassignVolumeRequest request);
 
  private:
+  struct Arrival {
+    Identity caller;
+    AttachRequest request;
+    std::optional<VolumeView> attached;  // Once it is appended.
+  };
+
+  VolumeView check(const Arrival& arrival, size_t added) const;
+  Task<> attach(std::shared_ptr<Arrival> first);
   VolumeView view(const GroupState& state, const Identity& caller, const std::string& name) const;
   const VolumeState& session_of(const Identity& caller, const WriteRequest& request) const;
   Task<> admit(uint64_t bytes, Instant deadline);
@@ -26,6 +36,7 @@ class VolumeDesk {
   std::shared_ptr<Leader> leader_;
   Throttle throttle_;
   Instant next_warning_;
+  std::list<std::shared_ptr<Arrival>> arrivals_;  // They share one write to etcd, and one commit.
   Semaphore membership_turn_{1};
   Semaphore admission_turn_{1};
   std::map<VolumeId, Semaphore> volume_turns_;

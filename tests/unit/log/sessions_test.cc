@@ -16,6 +16,37 @@ TEST(Sessions, ASecondSplitterFencesTheFirst) {
   });
 }
 
+TEST(Sessions, VolumesThatArriveTogetherShareTheirAnnouncement) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    constexpr size_t kVolumes = 100;
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    const uint64_t commits = cluster.etcd.commits();
+    std::set<VolumeId> ids;
+    std::multiset<ErrorCode> refusals;
+    // Two rivals ask for each volume, and every tenth has a name that is refused.
+    co_await parallel_for(2 * kVolumes, 2 * kVolumes, [&](size_t index) -> Task<> {
+      const size_t number = index / 2;
+      const AttachRequest request{
+          {}, fmt::format("v{}{}", number, number % 10 == 0 ? "/" : ""), kGiB, {index + 1}, {}};
+      try {
+        const VolumeView view = co_await host.client.call_leader("g", request, 10s);
+        EXPECT_EQ(view.state.name, request.volume);
+        EXPECT_EQ(view.state.session, request.session);
+        ids.insert(view.id);
+      } catch (const Error& error) {
+        refusals.insert(error.code());
+      }
+    });
+    EXPECT_EQ(ids.size(), 90);
+    EXPECT_EQ(refusals.count(ErrorCode::kExists), 90);
+    EXPECT_EQ(refusals.count(ErrorCode::kUsage), 20);
+    EXPECT_EQ((co_await cluster.status()).state.volumes.size(), 91);
+    EXPECT_LT(cluster.etcd.commits() - commits, 30);
+  });
+}
+
 TEST(Sessions, AVolumeBelongsToItsHostUntilItIsMoved) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);
