@@ -23,24 +23,31 @@ std::string describe(const AdoptReport& report) {
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
-  AdoptReport report = co_await await_job(invocation.cluster(), AdoptRequest{.dry_run = true}, kPatience);
+  AdoptReport report;
+  if (!options.yes) {
+    report = co_await await_job(invocation.cluster(), AdoptRequest{.dry_run = true}, kPatience, show_steps());
+    if (!report.was_ours) {
+      confirm(
+          fmt::format("The bucket holds:\n{}\nThe cluster that wrote this will never ship again, and what it "
+                      "has not shipped is left out of the history.",
+                      describe(report)),
+          false);
+    }
+  }
+  if (!report.was_ours)
+    report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
   if (report.was_ours) {
     invocation.print({{"adopted", false}, {"groups", Json::array()}},
                      "The bucket is this cluster's already.");
     co_return;
   }
-  confirm(fmt::format("The bucket holds:\n{}\nThe cluster that wrote this will never ship again, and what it "
-                      "has not shipped "
-                      "is left out of the history.",
-                      describe(report)),
-          options.yes);
-  report = co_await await_job(invocation.cluster(), AdoptRequest{}, kPatience, show_steps());
   Json groups = Json::array();
   for (const AdoptedGroup& group : report.groups) {
     groups.push_back(
         {{"name", group.name}, {"newest_point", time_or_null(group.newest_point)}, {"hosts", group.hosts}});
   }
-  std::string text =
+  std::string text = options.yes ? describe(report) + "\n" : "";
+  text +=
       "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"
       "refused. These restore the newest points:";
   for (const AdoptedGroup& group : report.groups) {

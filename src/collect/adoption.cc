@@ -11,7 +11,8 @@
 namespace varve {
 namespace {
 
-constexpr size_t kGroupsAtOnce = 64;  // Each is a few round trips.
+constexpr size_t kGroupsAtOnce = 128;  // Each is a few round trips.
+constexpr size_t kRoomForMarking = 64;
 
 struct LastOwner {
   uint32_t era = 0;
@@ -87,7 +88,7 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
 // The old collector deletes only what these catalogues do not name, and leaves a note before it hollows.
 Task<> condemn_what_may_vanish(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues) {
   Marks named(kMiB, 0);
-  Semaphore room{kGroupsAtOnce};
+  Semaphore room{kRoomForMarking};
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const Timeline& timeline = catalogues[index].timeline;
     const auto turn = co_await room.acquire(cost_of_marking(timeline));

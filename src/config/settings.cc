@@ -91,7 +91,6 @@ struct OneAddress : Text {
 };
 
 struct Addresses {
-  static constexpr bool kIsList = true;
   static std::vector<Address> parse(const std::string& text, const Path& base) {
     std::vector<Address> addresses;
     boost::split(addresses, text, boost::is_any_of(", "), boost::token_compress_on);
@@ -126,10 +125,9 @@ Setting setting(std::string_view name, std::string_view help) {
           [](Config& config, const std::string& text, const Path& base) {
             (config.*....*kPath) = Kind::parse(text, base);
           },
-          [](const Config& config) { return Kind::format((config.*....*kPath)); }, requires {Kind::kIsList;
+          [](const Config& config) { return Kind::format((config.*....*kPath)); },
+          std::is_same_v<Kind, Addresses>};
 }
-};  // namespace
-}  // namespace varve
 
 }  // namespace
 

@@ -56,7 +56,7 @@ class S3Store::Session {
   uint64_t requests_ = 0;
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
-  std::array<Semaphore, 3> lanes_{Semaphore(128), Semaphore(480), Semaphore(32)};
+  std::array<Semaphore, 3> lanes_{Semaphore(480), Semaphore(480), Semaphore(32)};
   std::array<Semaphore, 3> upload_bytes_{Semaphore(256 * kMiB), Semaphore(384 * kMiB), Semaphore(64 * kMiB)};
 };
 
