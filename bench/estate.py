@@ -26,6 +26,7 @@ import numpy as np
 
 from bench.common import MB, Sampler, cpu_seconds, parser_for, peak_memory, scratch_lab
 from bench.etcd_load import etcd_requests
+from bench.round_trip import time_round_trips
 from lab.harness.cluster import Cluster
 from lab.harness.exports import NbdServer
 from lab.harness.load import ACKNOWLEDGED, Load, Writes
@@ -62,18 +63,22 @@ def start_splitter(cluster: Cluster, config: Path, name: str, volumes: list[str]
     )
 
 
-def describe_phase(writes: Writes, begin: int, end: int) -> Figures:
+def describe_phase(writes: Writes, trips: list[tuple[int, int]], begin: int, end: int) -> Figures:
     saved = writes[writes["outcome"] == ACKNOWLEDGED]
     ended = saved[(begin <= saved["ended"]) & (saved["ended"] < end)]
     due = saved[(begin <= saved["due"]) & (saved["due"] < end)]
     small = due[due["length"] <= 64 * KiB]
     p50, p99 = np.percentile(small["ended"] - small["due"], [50, 99]) / 1e6
-    return {
+    figures = {
         "MB/s": round(float(ended["length"].sum()) / (end - begin) * SECOND / MB, 1),
         "p50_ms": round(p50, 2),
         "p99_ms": round(p99, 2),
+        "p99_sent_late_ms": round(np.percentile(small["sent"] - small["due"], 99) / 1e6, 2),
         "longest_wait_ms": round(float((due["ended"] - due["sent"]).max()) / 1e6),
     }
+    if took := [took for began, took in trips if begin <= began < end]:
+        figures["network_p50_ms"], figures["network_p99_ms"] = (np.percentile(took, [50, 99]) / 1e6).round(2)
+    return figures
 
 
 def restores_exactly(cluster: Cluster, group: str) -> bool:
@@ -104,12 +109,15 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
         shape = {"volume_skew": 0.9, "skew": 0.3, "sequential": 0.3, "seed": random.randrange(1 << 30)}
         uris = [host.uri(volume) for host, volume in volumes]
         load = Load(cluster.dir / "load.record", uris, schedule=args.schedule, patience="10m", **shape)
+        end = phases_of(args.schedule, time.time_ns())[-1][1]
+        probe = pool.submit(lambda: time_round_trips(args.relay, end) if args.relay else [])
         written = running.enter_context(load).wait(timeout=3600)["bytes"]
         cpu = sum(cpu_seconds(host.pid) for host in hosts) - cpu_before
         writes = load.writes()
         busiest = volumes[0][1].split("/")[0]
+        phases = phases_of(args.schedule, writes["due"].min())
         figures = {
-            "phases": [describe_phase(writes, *at) for at in phases_of(args.schedule, writes["due"].min())],
+            "phases": [describe_phase(writes, probe.result(), *at) for at in phases],
             "splitter_cpu_s_per_GB": round(cpu / written * 1e9, 2),
             "splitter_peak_MB": max(peak_memory(host.pid) for host in hosts) // MB,
             "exact": all(restores_exactly(cluster, g) for g in {busiest, *groups[: GROUPS_TO_RESTORE - 1]}),
@@ -187,6 +195,7 @@ def main() -> int:
     parser.add_argument("--kill-after", type=float, help="for `here`: seconds of load, then a node dies")
     parser.add_argument("--admin-config", type=Path, help="for `hosts` and `observe`")
     parser.add_argument("--host-config", type=Path, help="for `hosts`")
+    parser.add_argument("--relay", help="for `hosts`: HOST:PORT of a bench.round_trip, to time the network")
     parser.add_argument("--node-config", type=Path, help="for `observe`, to reach etcd")
     parser.add_argument("--look-every", type=float, default=3, help="seconds between looks at the status (3)")
     args = parser.parse_args()
