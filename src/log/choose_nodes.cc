@@ -1,5 +1,6 @@
 #include "log/choose_nodes.h"
 
+#include <cmath>
 #include <tuple>
 
 namespace varve {
@@ -12,9 +13,26 @@ constexpr double kNearlyFull = 0.95;
 // What a group counts for before it has written anything, in bytes a second.
 constexpr double kIdleGroupRate = 1e6;
 
+constexpr double kLeastRoom = 1e-6;
+
 double load_of(const NodeHealth& health, bool to_lead) {
   if (to_lead) return health.led_rate + (kIdleGroupRate * health.groups_led);
   return health.write_rate + (kIdleGroupRate * (health.groups_led + health.groups_followed));
+}
+
+// Where each node comes, lowest first. A lost node's logs all choose at the same moment and see the same
+// loads, so each draws a node in proportion to its room below the level that all would then share.
+std::map<NodeName, double> draw_places(const std::vector<NodeHealth>& nodes) {
+  double total = 1;
+  for (const NodeHealth& health : nodes) total += load_of(health, false);
+  const double level = total / std::max(1.0, static_cast<double>(nodes.size()) - 1);
+  std::map<NodeName, double> places;
+  for (const NodeHealth& health : nodes) {
+    const double room = std::max(level - load_of(health, false), kLeastRoom * level);
+    // The least of exponential draws falls to each in proportion to its rate.
+    places[health.name] = -std::log(std::ldexp((runtime().random() >> 32) + 1, -32)) / room;
+  }
+  return places;
 }
 
 bool contains(const std::vector<NodeName>& nodes, const NodeName& node) {
@@ -33,13 +51,16 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
   std::vector<NodeHealth> alive = co_await context.peers.probe(candidates, wishes.count - chosen.size());
   std::erase_if(alive, [](const NodeHealth& health) { return health.disk_failed; });
 
+  const std::map<NodeName, double> places = draw_places(alive);
   const auto rank = [&](const NodeHealth& health) {
     const bool unfit =
         wishes.avoid.contains(health.name) || health.disk_slow || health.fullness() > kNearlyFull;
     const bool shares_zone = std::ranges::any_of(
         chosen, [&](const NodeName& node) { return context.zone_of(node) == context.zone_of(health.name); });
+    const bool replaces = !wishes.current.empty() && !chosen.empty();
     return std::tuple(unfit, context.is_draining(health.name), shares_zone,
-                      !contains(wishes.current, health.name), load_of(health, chosen.empty()));
+                      !contains(wishes.current, health.name),
+                      replaces ? places.at(health.name) : load_of(health, chosen.empty()));
   };
   while (chosen.size() < wishes.count && !alive.empty()) {
     const auto best = std::ranges::min_element(alive, {}, rank);

@@ -12,7 +12,8 @@ struct NodeWishes {
   std::set<NodeName> avoid;       // Taken only if there is no other.
 };
 
-// Up to `count` nodes that answer now: fit ones first, then in different zones, then the least loaded.
+// Up to `count` nodes that answer now: fit ones first, then in different zones, then the least loaded. A
+// follower that replaces another is drawn at random, with better odds for the less loaded.
 Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes);
 
 }  // namespace varve

@@ -18,6 +18,15 @@ Task<uint64_t> epochs(LogCluster& cluster, const std::vector<std::string>& group
   co_return sum;
 }
 
+Task<double> busiest_over_mean(LogCluster& cluster, size_t nodes) {
+  std::vector<double> rates;
+  for (size_t i = 1; i <= nodes; ++i) {
+    rates.push_back(
+        (co_await cluster.admin_rpc.call(fmt::format("n{}:1", i), HealthRequest{}, 1s)).write_rate);
+  }
+  co_return std::ranges::max(rates) / std::reduce(rates.begin(), rates.end()) * static_cast<double>(nodes);
+}
+
 TEST(Balance, OneBusyGroupIsNotMovedAround) {
   EXPECT_FALSE(best_move({{{1}, 100e6, {"a", "b"}}},
                          {{"a", {100e6, 100e6, "1"}}, {"b", {100e6, 0, "2"}}, {"c", {0, 0, "3"}}}));
@@ -81,15 +90,30 @@ TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
         co_await sleep_for(40s);
         EXPECT_EQ(co_await epochs(cluster, groups), settled);
 
-        std::vector<double> rates;
-        for (size_t i = 1; i <= kNodes; ++i) {
-          rates.push_back(
-              (co_await cluster.admin_rpc.call(fmt::format("n{}:1", i), HealthRequest{}, 1s)).write_rate);
-        }
-        EXPECT_LT(std::ranges::max(rates), 1.25 * std::accumulate(rates.begin(), rates.end(), 0.0) / kNodes);
+        EXPECT_LT(co_await busiest_over_mean(cluster, kNodes), 1.25);
         for (const TestHost& host : hosts) EXPECT_LT(host.longest_wait, 100ms);
       },
       1);
+}
+
+TEST(Balance, ALostNodesCopiesSpreadOverTheOthers) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        constexpr size_t kNodes = 8;
+        co_await cluster.begin(kNodes);
+        std::list<TestHost> hosts;
+        for (size_t i = 0; i < 16 * kNodes; ++i) {
+          const std::string group = fmt::format("g{}", i);
+          co_await cluster.add_group(group);
+          co_await hosts.emplace_back(cluster, "host", group).attach();
+          hosts.back().keep_writing(200ms, kKiB);
+        }
+        co_await sleep_for(3s);
+        cluster.kill("n8");
+        co_await sleep_for(3s);
+        EXPECT_LT(co_await busiest_over_mean(cluster, kNodes - 1), 1.25);
+      },
+      3);
 }
 
 }  // namespace
