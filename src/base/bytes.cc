@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/error.h"
 
@@ -33,6 +34,12 @@ Bytes Bytes::copy_of(ByteView content) {
 Bytes Bytes::slice(size_t offset, size_t length) const {
   invariant(offset <= size() && length <= size() - offset, "a slice lies inside its buffer");
   return {owner_, view_.subspan(offset, length)};
+}
+
+Buffer Buffer::cut_front(size_t size) {
+  invariant(size <= size_, "a cut lies inside its buffer");
+  size_ -= size;
+  return {std::exchange(memory_, {memory_, memory_.get() + size}), size};
 }
 
 size_t size_of(const Chain& chain) {

@@ -51,6 +51,10 @@ class Bytes {
 class Buffer {
  public:
   explicit Buffer(size_t size) : memory_(new uint8_t[size]), size_(size) {}
+  Buffer(std::shared_ptr<uint8_t[]> memory, size_t size) : memory_(std::move(memory)), size_(size) {}
+
+  // Gives away its first `size` bytes, which it must have.
+  Buffer cut_front(size_t size);
 
   uint8_t* data() { return memory_.get(); }
   size_t size() const { return size_; }

@@ -14,6 +14,9 @@
 namespace varve::cli {
 namespace {
 
+// Two of the shipper's batches, also if hosts could not compress them.
+constexpr uint64_t kMostRecentBytes = 2 * ShipOptions{}.batch_bytes;
+
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
   require_node(config);
@@ -47,6 +50,7 @@ Task<> serve(Invocation& invocation) {
        .index_disk = index_disk,
        .journal_size = config.node.journal_size,
        .index_memory = config.node.index_memory,
+       .record_memory = std::min(kMostRecentBytes, config.node.journal_size / 8),
        .upload_cache = upload_cache_size(config.node),
        .shelf = {config.node.data_dir,
                  config.node.journal_size + upload_cache_size(config.node) + disk_cache_size(config.node)},

@@ -27,9 +27,13 @@ void compress_payload(Record& record) {
 }
 
 bool expand_payload(Record& record) {
+  return expand_payload_into(record, [](size_t size) { return Buffer(size); });
+}
+
+bool expand_payload_into(Record& record, Buffer (*allocate)(size_t)) {
   if (!record.expanded_checksum) return true;
   if (record.length > kMaxWriteSize) return false;
-  Buffer content(record.length);
+  Buffer content = allocate(record.length);
   const auto length = static_cast<int>(record.length);
   if (LZ4_decompress_safe(chars(record.payload), chars(content), static_cast<int>(record.payload.size()),
                           length) != length ||

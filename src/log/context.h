@@ -4,6 +4,7 @@
 #include "log/cluster_clock.h"
 #include "log/copies.h"
 #include "log/peers.h"
+#include "log/recent_records.h"
 
 namespace varve {
 
@@ -13,6 +14,7 @@ struct LogContext {
   Directory& directory;
   Journal& journal;
   RpcClient& rpc;
+  RecentRecords recent;
   Copies copies{journal};
   Peers peers{directory, rpc};
   ClusterClock clock{self, directory, rpc};

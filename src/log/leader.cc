@@ -1,6 +1,7 @@
 #include "log/leader.h"
 
 #include "base/offload.h"
+#include "base/pages.h"
 #include "format/lz4_record.h"
 #include "log/read_span.h"
 
@@ -14,6 +15,8 @@ constexpr uint64_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr uint64_t kSnapshotEveryBytes = 256 * kMiB;
 
 constexpr Duration kTickPatience = 10s;
+
+bool expand(Record& record) { return expand_payload_into(record, short_lived_buffer); }
 
 }  // namespace
 
@@ -31,11 +34,13 @@ void Leader::resume(const NewEpoch& next) {
   read_ahead_.clear();
   since_snapshot_ = 0;
   epoch_began_ = now();
-  replicator_ = std::make_unique<Replicator>(context_, StreamId{group_.id, placement_.open.epoch},
-                                             head_.position, next.lives, [this](const Record& record) {
-                                               committed_.apply(record);
-                                               progress_.notify();
-                                             });
+  const StreamId stream{group_.id, placement_.open.epoch};
+  const auto commit = [this, stream](const Record& record) {
+    committed_.apply(record);
+    context_.recent.add(stream, record);
+    progress_.notify();
+  };
+  replicator_ = std::make_unique<Replicator>(context_, stream, head_.position, next.lives, commit);
   progress_.notify();
 }
 
@@ -50,6 +55,7 @@ void Leader::depose() {
   replicator_.reset();
   write_limit_ = {};
   read_ahead_.clear();
+  context_.recent.trim(group_.id, committed_.position);
   tasks_.cancel();
   progress_.notify();
 }
@@ -141,6 +147,8 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
+  context_.recent.trim(group_.id, from - 1);
+  if (auto kept = co_await read_recent(*span, from, max_bytes); !kept.empty()) co_return kept;
   if (read_ahead_.empty() || read_ahead_.front().position != from) {
     std::vector<Record> stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
     read_ahead_.assign(std::make_move_iterator(stored.begin()), std::make_move_iterator(stored.end()));
@@ -155,6 +163,21 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
 }
 
+// Memory is one more hop, so they are verified again.
+Task<std::vector<Record>> Leader::read_recent(LogSpan span, Position from, size_t max_bytes) {
+  std::vector<Record> records = context_.recent.find({group_.id, span.epoch}, from, max_bytes);
+  std::erase_if(records, [&](const Record& record) { return record.position > span.last; });
+  if (records.empty()) co_return records;
+  read_ahead_.clear();
+  co_await offload(Pool::kBrief, [&] {
+    const auto is_sound = [](Record& record) {
+      return record.expanded_checksum ? expand(record) : record.is_intact();
+    };
+    records.erase(std::ranges::find_if_not(records, is_sound), records.end());
+  });
+  co_return records;
+}
+
 // Up to about `max_bytes`. A record that does not expand is as lost as one that no copy has.
 Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
   std::vector<Record> records;
@@ -163,9 +186,8 @@ Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
   }
   if (std::ranges::any_of(records,
                           [](const Record& record) { return record.expanded_checksum.has_value(); })) {
-    co_await offload(Pool::kBrief, [&] {
-      records.erase(std::ranges::find_if_not(records, expand_payload), records.end());
-    });
+    co_await offload(Pool::kBrief,
+                     [&] { records.erase(std::ranges::find_if_not(records, expand), records.end()); });
   }
   co_return records;
 }
@@ -233,6 +255,7 @@ Task<> Leader::release(GroupState shipped) {
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
+  context_.recent.trim(group_.id, released_.position);
   if (deposed_) co_return;
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
 }

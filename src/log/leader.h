@@ -62,6 +62,7 @@ class Leader : public GroupLog {
   void require_unreleased(Position position) const;
   Task<> confirm_unreleased(Position position);
   std::vector<LogSpan> committed_spans() const;
+  Task<std::vector<Record>> read_recent(LogSpan span, Position from, size_t max_bytes);
   Task<std::vector<Record>> take_read_ahead(size_t max_bytes);
   Task<> note_loss(Position first);
   Task<> send_trim(NodeName node);

@@ -19,7 +19,8 @@ constexpr Duration kLongestScan = 100ms;
 class RunningLogService : public LogService {
  public:
   explicit RunningLogService(const Parts& parts)
-      : context_{parts.self, parts.kv, parts.directory, parts.journal, parts.rpc} {
+      : context_{parts.self,    parts.kv,  parts.directory,
+                 parts.journal, parts.rpc, RecentRecords(parts.record_memory)} {
     serve_peers(parts.server);
     serve_clients(parts.server);
     tasks_.spawn(repeat("freeing the journal", kTidyInterval, [this] { return tidy(); }));

@@ -18,6 +18,7 @@ class LogService : public LedLogs {
     Journal& journal;
     RpcClient& rpc;
     RpcServer& server;  // Gets the handlers of log/messages.h. Stop it before destroying the service.
+    uint64_t record_memory = 0;  // See recent_records.h.
   };
 
   static std::unique_ptr<LogService> start(Parts parts);

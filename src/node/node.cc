@@ -29,7 +29,7 @@ class WiredNode : public Node {
         journal_(std::move(journal)),
         rpc_(parts.network),
         cluster_(rpc_, {parts.self.address}),
-        logs_(LogService::start({name_, kv_, *directory_, *journal_, rpc_, server_})),
+        logs_(LogService::start({name_, kv_, *directory_, *journal_, rpc_, server_, parts.record_memory})),
         index_(name_, *directory_, rpc_, server_, parts.index_disk, parts.bucket.store, parts.bucket.key,
                parts.index_memory),
         catalogues_(kv_, *directory_, parts.bucket, server_),

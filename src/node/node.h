@@ -27,7 +27,8 @@ class Node {
     Disk& index_disk;
     uint64_t journal_size = 0;
     size_t index_memory = 4 * kGiB;
-    uint64_t upload_cache = 0;  // Of `index_disk`.
+    uint64_t record_memory = 0;  // See log/recent_records.h.
+    uint64_t upload_cache = 0;   // Of `index_disk`.
     ShelfPlace shelf;
     ShipOptions ship;
     UplinkCap uplink;

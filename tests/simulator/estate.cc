@@ -53,6 +53,7 @@ Task<> NodeMachine::live() {
   parts.ship.disk_cache_size = 2 * kMiB;
   parts.ship.effort = world().chance(0.5) ? 1 : 2;
   parts.upload_cache = kMiB;
+  parts.record_memory = world().below(3) * 2 * kMiB;
   if (world().chance(0.2)) parts.refresh = {.every = 2s, .least_fetch = 0};
   parts.collect = {
       .mark_memory = world().chance(0.3) ? kKiB : kMiB, .read_memory = 8 * kMiB, .packs_in_share = 2};

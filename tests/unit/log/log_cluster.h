@@ -58,6 +58,7 @@ class LogCluster {
   Task<size_t> drain(std::string group = "g", size_t max_bytes = SIZE_MAX);
 
   sim::World& world;
+  uint64_t record_memory = 0;  // Of nodes that start from now on.
   sim::SimNetwork network{world};
   sim::SimKv etcd{world};
   std::unique_ptr<Kv> kv = etcd.attach("admin");
