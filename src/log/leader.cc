@@ -286,11 +286,14 @@ Pressure Leader::pressure() const {
 
 LogStatus Leader::status() const {
   const auto current = trouble();
+  const auto is_unreleased = [&](const LogSpan& span) { return span.last > released_.position; };
+  const bool may_lack_copies =
+      whole_in_ != placement_.open.epoch && std::ranges::any_of(placement_.closed, is_unreleased);
   return {.group = group_,
           .leader = context_.self,
           .copies = placement_.open.nodes(),
           .epoch = Epoch{epoch_count(placement_.open.epoch)},
-          .degraded = missing_copies_ || placement_.open.holders.size() < group_.policy.copies || !current ||
+          .degraded = may_lack_copies || placement_.open.holders.size() < group_.policy.copies || !current ||
                       !current->gone.empty(),
           .state = committed_,
           .released = released_.position,

@@ -48,7 +48,8 @@ class Leader : public GroupLog {
 
   void set_policy(const GroupPolicy& policy) { group_.policy = policy; }
   void set_write_limit(std::function<std::optional<double>()> limit) { write_limit_ = std::move(limit); }
-  void set_missing_copies(bool missing) { missing_copies_ = missing; }
+  // The epoch in which every closed span was last seen to have all its copies, or none.
+  void set_whole_in(Epoch epoch) { whole_in_ = epoch; }
 
   // For the supervisor. Once stopped, it commits nothing until it resumes in a new epoch.
   std::optional<Replicator::Trouble> trouble() const;  // Not set while it is stopped.
@@ -78,7 +79,7 @@ class Leader : public GroupLog {
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;
-  bool missing_copies_ = false;
+  Epoch whole_in_;
   std::optional<LostTail> loss_;
   std::vector<Record> stopped_tail_;
   uint64_t since_snapshot_ = 0;

@@ -49,6 +49,7 @@ Task<std::optional<uint64_t>> copy_span(LogContext& context, Leader& leader, con
 
 Task<> repair_spans(LogContext& context, Leader& leader) {
   const size_t wanted = leader.group().policy.copies;
+  const Epoch epoch = leader.placement().open.epoch;
   bool missing = false;
   // The newest first: the oldest are about to be shipped.
   std::vector<LogSpan> spans = leader.placement().closed;
@@ -58,7 +59,7 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
     const std::vector<NodeName> sound = co_await sound_holders(context, leader, span);
     if (sound.size() >= wanted || span.last <= leader.released().position) continue;
     missing = true;
-    leader.set_missing_copies(true);
+    leader.set_whole_in({});
     const auto chosen =
         co_await choose_nodes(context, {sound.size() + 1, sound, leader.placement().open.nodes()});
     if (chosen.size() == sound.size()) continue;
@@ -72,7 +73,7 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
       return true;
     });
   }
-  leader.set_missing_copies(missing);
+  if (!missing) leader.set_whole_in(epoch);
 }
 
 }  // namespace varve

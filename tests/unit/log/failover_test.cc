@@ -114,6 +114,21 @@ TEST(Log, NothingIsAcknowledgedWithOneNodeAlive) {
   });
 }
 
+TEST(Log, AGroupIsDegradedFromAFailoverUntilItsOldWritesHaveTheirCopies) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await host.write();
+    const LogStatus before = co_await cluster.status();
+    cluster.isolate(before.copies[cluster.world.below(2)]);
+    co_await host.write();
+    EXPECT_TRUE((co_await cluster.status()).degraded);
+    co_await sleep_for(5s);
+    EXPECT_FALSE((co_await cluster.status()).degraded);
+  });
+}
+
 TEST(Log, ThreeCopiesOutliveTwoNodesAndComeBackToThree) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(4, {.copies = 3});
