@@ -1,5 +1,7 @@
 #include "log/cluster_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "log/health.h"
@@ -17,6 +19,8 @@ constexpr Duration kSilence = 2 * kAskTimeout;
 
 // How long a call may take before the caller looks whether the leader has moved.
 constexpr Duration kSuspicious = 250ms;
+
+constexpr Duration kSpeakAfter = 2s;
 
 bool is_passing(const Error& error) {
   return error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kNotLeader;
@@ -204,6 +208,7 @@ Task<Address> ClusterClient::find_live_node() {
 
 Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt) {
   const Instant deadline = now() + patience;
+  std::optional<Instant> speak_at = now() + kSpeakAfter;
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {
     Address node = last_live_;
     try {
@@ -214,6 +219,10 @@ Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Ad
       if (last_live_ == node) last_live_.clear();
       if (now() + pause >= deadline)
         throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", error.what());
+      if (speak_at && now() >= *speak_at) {
+        speak_at.reset();
+        spdlog::info("still trying to reach the cluster: {}", error.what());
+      }
     }
     co_await sleep_for(pause);
   }
