@@ -99,6 +99,8 @@ struct WriteReply {
   OverloadPolicy on_overload = OverloadPolicy::kSlow;
   Duration max_stall{};
   double journal_pressure = 0;  // The share in use of the fullest journal. Copying should yield above a half.
+  Position released;            // The store has the log up to here.
+  bool in_first_copy = false;
 };
 
 // Records with consecutive write ids, or none. Those that the log has already are not applied again.

@@ -227,7 +227,9 @@ Task<WriteReply> VolumeDesk::sequence(const Identity& caller, WriteRequest reque
                        volume.doubt != Doubt::kNone,
                        policy.on_overload,
                        policy.max_stall,
-                       leader_->pressure().fullness};
+                       leader_->pressure().fullness,
+                       leader_->released().position,
+                       volume.phase == VolumePhase::kFirstCopy};
 }
 
 // The gap must not wait for the splitter to report it: the splitter may die first.

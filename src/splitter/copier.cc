@@ -30,6 +30,7 @@ Task<> CopyThrottle::admit(uint64_t bytes) {
 uint64_t CopyThrottle::window() const { return std::min(kAllWindows / volumes_, 4 * kMiB); }
 
 Task<> Copier::run() {
+  const auto running = throttle_.enter();
   while (ledger_.dirty().any()) {
     begin_pass();
     for (auto run = ledger_.dirty().next(0); run && !is_outdated(); run = ledger_.dirty().next(run->end()))
@@ -71,6 +72,7 @@ Task<> Copier::copy_run(Range run) {
     unsaved_.push_back({log_.last_appended(), Range::between(run.offset, reached), bytes});
     unsaved_bytes_ += bytes;
     co_await throttle_.admit(bytes);
+    co_await wait_for_uplink();
     if (log_.progress().journal_pressure > kCrowded) co_await sleep_for(time_for(bytes, kCrowdedRate));
   }
 }
@@ -130,8 +132,25 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
     // Most of the run has been cleared before, so only its part that is still dirty is looked at.
     if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && cleans_ && !is_outdated())
       ledger_.mark_copied(Range::between(dirty->offset, copied.end()));
-    unsaved_bytes_ -= unsaved_.front().bytes;
+    const uint64_t bytes = unsaved_.front().bytes;
+    unsaved_bytes_ -= bytes;
     unsaved_.pop_front();
+    if (!log_.progress().in_first_copy) continue;
+    unshipped_.push_back({log_.progress().position, bytes});
+    unshipped_bytes_ += bytes;
+  }
+}
+
+// What is shipped makes room for as much again, so a first copy takes what live writes leave of the uplink.
+Task<> Copier::wait_for_uplink() {
+  while (!is_outdated() && !log_.failure()) {
+    for (; !unshipped_.empty() && unshipped_.front().by <= log_.progress().released; unshipped_.pop_front()) {
+      shipped_.add(unshipped_.front().bytes);
+      unshipped_bytes_ -= unshipped_.front().bytes;
+    }
+    const auto drains_in_time = static_cast<uint64_t>(shipped_.rate() * to_seconds(kFirstCopyLag));
+    if (unshipped_bytes_ <= std::max(throttle_.head_start(), drains_in_time)) co_return;
+    co_await log_.changed().wait_for(1s);
   }
 }
 

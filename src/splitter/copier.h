@@ -1,6 +1,8 @@
 // Sends a volume's dirty ranges to the log while the host writes: its first copy, or a resync.
 #pragma once
 
+#include "base/defer.h"
+#include "base/rate_meter.h"
 #include "splitter/write_path.h"
 
 namespace varve::splitter {
@@ -8,19 +10,34 @@ namespace varve::splitter {
 // The share of a journal above which copies yield. Hosts are slowed only well above it.
 constexpr double kCrowded = 0.5;
 
+// The uplink goes oldest first, so whatever lag a first copy builds up is every group's.
+constexpr Duration kFirstCopyLag = 30s;
+
 // Shared by all of a host's copies.
 class CopyThrottle {
  public:
   // A rate of zero is no limit.
-  CopyThrottle(uint64_t bytes_per_second, size_t volumes) : rate_(bytes_per_second), volumes_(volumes) {}
+  CopyThrottle(uint64_t bytes_per_second, uint64_t head_start, size_t volumes)
+      : rate_(bytes_per_second), head_start_(head_start), volumes_(volumes) {}
 
   Task<> admit(uint64_t bytes);
 
   // How much one volume's copy may have unsaved.
   uint64_t window() const;
 
+  // How much one volume's first copy may have unshipped, however slowly that drains.
+  uint64_t head_start() const { return head_start_ / std::max<size_t>(running_, 1); }
+
+  // A copy counts as running while this lives.
+  auto enter() {
+    ++running_;
+    return Defer([this] { --running_; });
+  }
+
  private:
   uint64_t rate_;
+  uint64_t head_start_;
+  size_t running_ = 0;
   size_t volumes_;
   Instant paid_until_;
 };
@@ -46,6 +63,11 @@ class Copier {
     uint64_t bytes = 0;
   };
 
+  struct Saved {
+    Position by;
+    uint64_t bytes = 0;
+  };
+
   void begin_pass();
   Task<> copy_run(Range run);
   Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
@@ -53,6 +75,7 @@ class Copier {
   void append_zeros(const WritePath::Watch& watch, Range range);
   void append(Record record);
   Task<> wait_for_room(uint64_t allowed);
+  Task<> wait_for_uplink();
   bool is_outdated() const { return generation_ != ledger_.generation() || !path_.spell_in_log(); }
 
   Primary& primary_;
@@ -64,6 +87,9 @@ class Copier {
   bool cleans_ = true;
   std::deque<Sent> unsaved_;
   uint64_t unsaved_bytes_ = 0;
+  std::deque<Saved> unshipped_;  // Of a first copy.
+  uint64_t unshipped_bytes_ = 0;
+  RateMeter shipped_{kFirstCopyLag};
 };
 
 }  // namespace varve::splitter

@@ -5,7 +5,8 @@
 namespace varve::splitter {
 
 Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options)
-    : host_{state, cluster, CopyThrottle(options.copy_rate, options.volumes.size()), options.volumes.size()} {
+    : host_{state, cluster, CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
+            options.volumes.size()} {
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
     if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end())

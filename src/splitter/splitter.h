@@ -18,9 +18,9 @@ struct ProtectedVolume {
 
 struct SplitterOptions {
   std::vector<ProtectedVolume> volumes;
-  uint64_t copy_rate =
-      kDefaultCopyRate;                // Bytes a second for all first copies and resyncs. Zero for no limit.
-  std::map<std::string, Hooks> hooks;  // By group.
+  uint64_t copy_rate = kDefaultCopyRate;  // For all first copies and resyncs. Zero for no limit.
+  uint64_t copy_head_start = 512 * kMiB;  // What first copies may have unshipped, however slowly it drains.
+  std::map<std::string, Hooks> hooks;     // By group.
   Shell shell;
 };
 
