@@ -172,12 +172,13 @@ uint64_t ClusterReport::backlog_bytes() const {
 Forecast ClusterReport::forecast(const GroupReport& group) const {
   const ShipStatus& ship = group.ship;
   if (!group.log || ship.lag.value_or(0s) < kOrdinaryLag) return {};
-  if (ship.drain_rate > ship.write_rate) {
-    return {.drained_in = time_to_move(ship.backlog_bytes, ship.drain_rate - ship.write_rate)};
-  }
-  if (ship.write_rate == 0) return {};
-  // Groups share the uplink, oldest writes first, so the others in a journal fall behind as this one does.
-  const double share_kept = 1 - ship.drain_rate / ship.write_rate;
+  // Oldest writes go first. So groups that queue catch up together, though a steady one among them falls
+  // behind for as long as the others' burst is being shipped.
+  const Flow flow = ship.queue.value_or(Flow{ship.backlog_bytes, ship.write_rate, ship.drain_rate});
+  if (flow.drain_rate > flow.write_rate)
+    return {.drained_in = time_to_move(flow.backlog_bytes, flow.drain_rate - flow.write_rate)};
+  if (flow.write_rate == 0) return {};
+  const double share_kept = 1 - flow.drain_rate / flow.write_rate;
   std::optional<Duration> soonest;
   for (const NodeReport& node : nodes) {
     if (!node.health || std::ranges::count(group.log->copies, node.info.name) == 0) continue;

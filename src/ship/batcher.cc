@@ -94,6 +94,8 @@ UplinkNeed Batcher::need() const {
   for (const auto& window : shared_.taken) begun += window->write_bytes;
   const Pacing& pacing = shared_.uploader.pacing();
   UplinkNeed need{.under_way = shared_.uploader.under_way(begun), .lead_time = pacing.lead_time()};
+  for (const auto& [id, group] : groups_)
+    need.flow.add({group->backlog_bytes(), group->write_rate(), group->drain_rate()});
   if (gathering_ || !has_room()) return need;
   const Timestamp time = shared_.catalogue.logs.cluster_time();
   for (const Share& share : choose(true)) {

@@ -58,7 +58,8 @@ Task<ShipStatus> GroupShipper::status() {
                        .backlog_bytes = backlog_bytes(),
                        .write_rate = written_.rate(),
                        .drain_rate = drained_.rate(),
-                       .trouble = trouble()};
+                       .trouble = trouble(),
+                       .queue = trouble_.empty() ? shared_.uploader.place().flow() : std::nullopt};
 }
 
 Task<> GroupShipper::wait_until_name_is_free(std::string name) {

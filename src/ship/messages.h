@@ -8,6 +8,19 @@
 
 namespace varve {
 
+// In host bytes. The rates are of about the last half minute.
+struct Flow {
+  uint64_t backlog_bytes = 0;
+  double write_rate = 0;
+  double drain_rate = 0;
+
+  void add(const Flow& other) {
+    backlog_bytes += other.backlog_bytes;
+    write_rate += other.write_rate;
+    drain_rate += other.drain_rate;
+  }
+};
+
 struct ShipStatus {
   std::optional<Duration> lag;             // Not set if it is unknown.
   std::optional<Timestamp> shipped_until;  // The newest moment that the store alone can restore.
@@ -15,6 +28,7 @@ struct ShipStatus {
   double write_rate = 0;                   // Host bytes a second, over about the last half minute,
   double drain_rate = 0;                   // and those that reached the store.
   std::string trouble;                     // Why shipping is held up, if it is.
+  std::optional<Flow> queue;               // Of all groups that queue for the uplink, if this one does.
 };
 
 // It commits a tick first, so a leader that has been deposed cannot answer. No answer means unknown lag.

@@ -34,8 +34,10 @@ double older_bytes(const UplinkNeed& need, Duration than) {
 UplinkTurn turn_of(const NodeName& node, const std::map<NodeName, UplinkNeed>& queue) {
   double link_rate = 0;
   double room = 0;
+  Flow flow;
   for (const auto& [name, need] : queue) {
     link_rate += need.rate;
+    flow.add(need.flow);
     room += need.rate * (kUnderWaySeconds + to_seconds(need.lead_time));
   }
   room = std::max(room, kLeastBatches * Pacing::kLeastPack);
@@ -46,7 +48,7 @@ UplinkTurn turn_of(const NodeName& node, const std::map<NodeName, UplinkNeed>& q
     const double ahead = static_cast<double>(need.under_way) + older_bytes(need, own.waited);
     taken += std::min(ahead, kMostOfOneNode * room);
   }
-  return {std::max(taken, static_cast<double>(own.under_way)) < room, link_rate};
+  return {std::max(taken, static_cast<double>(own.under_way)) < room, link_rate, flow};
 }
 
 void PlaceInQueue::join(Duration elapsed) {

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/rate_meter.h"
+#include "ship/messages.h"
 
 namespace varve {
 
@@ -18,11 +19,13 @@ struct UplinkNeed {
   Duration waited{};       // and the age of the oldest write in that.
   double rate = 0;         // What it has uploaded lately.
   Duration lead_time{};    // How long a batch is under way without using the link.
+  Flow flow;               // Of its groups.
 };
 
 struct UplinkTurn {
   bool granted = false;  // For one batch.
   double link_rate = 0;  // What all in the queue upload.
+  Flow flow;             // Of all their groups.
 };
 
 // `queue` has `node` in it.
@@ -50,6 +53,11 @@ class PlaceInQueue {
 
   // Whether it had a batch to begin lately, and had to wait.
   bool is_held_back() const { return now() < held_back_until_; }
+
+  // Of the whole queue, while it is held back.
+  std::optional<Flow> flow() const {
+    return turn_ && is_held_back() ? std::optional(turn_->flow) : std::nullopt;
+  }
 
   // The size of a batch while it is held back. It varies, since equal batches that begin together end
   // together, and leave the link idle.

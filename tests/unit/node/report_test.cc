@@ -53,6 +53,9 @@ TEST(Report, ForecastsDrainingOrFilling) {
   EXPECT_EQ(cluster.forecast(report).drained_in, 10s);
   report.ship.drain_rate = 5;
   EXPECT_EQ(cluster.forecast(report).full_in, 40s);
+  report.ship.queue = {.backlog_bytes = 3000, .write_rate = 50, .drain_rate = 80};
+  EXPECT_EQ(cluster.forecast(report).drained_in, 100s);
+  report.ship.queue.reset();
   report.ship.lag.reset();
   EXPECT_FALSE(cluster.forecast(report).full_in);
 }

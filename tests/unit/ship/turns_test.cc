@@ -59,6 +59,7 @@ TEST(Turns, KeepTheLinkFullAndAllNodesAsFarBehind) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await build_backlog(site, store);
     EXPECT_GT(co_await link_use(store, 80s), 0.95);
+    EXPECT_NEAR((co_await site.status("b")).queue.value().drain_rate, 1e6, 0.3e6);
     std::vector<double> lags;
     for (const std::string& group : kGroups)
       lags.push_back(to_seconds((co_await site.status(group)).lag.value()));
