@@ -66,8 +66,8 @@ class Run {
         const double before = cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
         co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
         store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
-        reducer_.value().committed(pack.id);
       }
+      reducer_.value().announce(reduced.announcement);
       for (const Recipe& recipe : reduced.recipes) pieces.insert(pieces.end(), recipe.begin(), recipe.end());
     }
     co_return pieces;

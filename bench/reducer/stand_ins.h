@@ -104,9 +104,10 @@ class OneShard : public Index {
  public:
   explicit OneShard(Shard& shard) : shard_(shard) {}
 
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks) override {
-    co_return (co_await shard_.serve(FindHooksRequest{std::move(hooks)})).hits;
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) override {
+    co_return (co_await shard_.serve(FindHooksRequest{std::move(hooks), {.claim = claim}})).hits;
   }
+  Task<> release(uint64_t claim) override { co_await shard_.serve(ReleaseHooksRequest{{.claim = claim}}); }
   Task<> add(PackId pack, PackHooks hooks) override {
     AddHooksRequest request{pack};
     for (size_t frame = 0; frame < hooks.size(); ++frame) {

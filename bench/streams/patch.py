@@ -15,13 +15,20 @@ from pathlib import Path
 
 from bench.common import MB, Scorecard, parser_for, scratch_lab
 from bench.streams.replay import replay
+from lab.harness.estate import Lab
 from lab.harness.programs import MiB
 
 WRITE_SIZE = 128 * 1024
 SHIFT = 4096
 
 
-def uploaded_for(patch: memoryview, count: int, args: Namespace) -> int:
+def uploads(lab: Lab) -> tuple[int, int]:
+    """The bytes that the store has received, and those of packs among them."""
+    packs = sum(node["shipped_pack_bytes"] for node in lab.json("status")["nodes"])
+    return lab.status()["store"]["uploaded_bytes"], packs
+
+
+def uploaded_for(patch: memoryview, count: int, args: Namespace) -> list[int]:
     offsets = {f"g{index}": index * SHIFT for index in range(count)}
     with scratch_lab(args.scratch, nodes=args.nodes, journal_size="2GiB") as lab, ThreadPoolExecutor(
         16
@@ -29,7 +36,7 @@ def uploaded_for(patch: memoryview, count: int, args: Namespace) -> int:
         list(pool.map(lab.create_group, offsets))
         host = lab.protect(*(f"{group}/os" for group in offsets), size=len(patch) + 16 * MiB)
         list(pool.map(lambda group: lab.wait(group, "shipped"), offsets))
-        before = lab.status()["store"]["uploaded_bytes"]
+        before = uploads(lab)
         writes = (
             (f"{group}/os", offset + at, patch[at : at + WRITE_SIZE])
             for at in range(0, len(patch), WRITE_SIZE)
@@ -38,7 +45,7 @@ def uploaded_for(patch: memoryview, count: int, args: Namespace) -> int:
         replay(writes, {volume: host.uri(volume) for volume in host.volumes}, args.rate * MB)
         list(pool.map(lambda group: lab.bookmark(group, "patched"), offsets))
         list(pool.map(lambda group: lab.wait(group, "shipped"), offsets))
-        uploaded = lab.status()["store"]["uploaded_bytes"] - before
+        uploaded = [after - earlier for after, earlier in zip(uploads(lab), before)]
 
         def compare(group: str) -> None:
             restored = lab.restore(f"{group}@patched", from_store=True)
@@ -48,7 +55,7 @@ def uploaded_for(patch: memoryview, count: int, args: Namespace) -> int:
             shutil.rmtree(restored)
 
         list(pool.map(compare, offsets))
-    return int(uploaded)
+    return uploaded
 
 
 def main() -> int:
@@ -62,10 +69,11 @@ def main() -> int:
 
     with args.file.open("rb") as file:
         patch = memoryview(file.read(args.size * MiB))
-    once, in_all = (uploaded_for(patch, count, args) for count in (1, args.groups))
+    (once, packs_once), (in_all, packs) = (uploaded_for(patch, count, args) for count in (1, args.groups))
     score = Scorecard()
     score.add("uploaded for one group", once / MB, "MB")
     score.add(f"uploaded for {args.groups} groups, beside that", in_all / once, "times")
+    score.add("  of packs alone", packs / packs_once, "times", most=1.2)
     score.add("host bytes per uploaded byte", args.groups * len(patch) / in_all, ": 1")
     return int(score.missed)
 

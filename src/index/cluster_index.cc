@@ -15,8 +15,15 @@ constexpr Duration kRestAfterFailure = 5s;
 constexpr size_t kParallelCalls = 128;
 
 constexpr Duration kLongestWait = 8s;
-constexpr Duration kPollPause = 250ms;
-constexpr Duration kRestAfterVainWait = 60s;
+constexpr Duration kPollPause = 100ms;  // And up to as much again, so that two who gave way part.
+
+// A batch waits if others are storing so many of its hooks, and such a share of them.
+constexpr size_t kFewHooks = 4;
+constexpr size_t kShareWorthWaiting = 32;
+
+// A wait that finds nothing runs up a debt of so many times its length, which time pays off. While that is
+// over kLongestWait, nobody here waits.
+constexpr int kDebtOfVainWait = 8;
 
 // Rendezvous hashing: a node that comes or goes moves only its own share.
 class Owners {
@@ -55,6 +62,7 @@ class ClusterIndex::Parts {
         shard_(disk, memory / 128, memory - memory / 128) {
     const auto serve = [this](const Identity&, auto request) { return shard_.serve(std::move(request)); };
     server.handle<FindHooksRequest>({Role::kNode}, serve);
+    server.handle<ReleaseHooksRequest>({Role::kNode}, serve);
     server.handle<AddHooksRequest>({Role::kNode}, serve);
     tasks_.spawn(load_or_rebuild(shard_.sampled(), disk, bucket, [this]() -> Task<HookFilter> {
       co_await directory_.wait_until_loaded();
@@ -64,16 +72,33 @@ class ClusterIndex::Parts {
     }));
   }
 
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks) {
-    const Ticket ticket{runtime().wall_time(), checksum(as_view(self_))};
-    const size_t worth_waiting = 1 + std::ranges::count_if(hooks, is_sampled) / 16;
-    const Instant deadline = now() + kLongestWait;
-    while (true) {
-      FoundHooks found = co_await ask_all(hooks, ticket);
-      if (found.claimed < worth_waiting || now() < no_waiting_until_) co_return std::move(found.hits);
-      if (now() >= deadline) no_waiting_until_ = now() + kRestAfterVainWait;
-      co_await sleep_for(kPollPause);
+  // A batch that waits holds no claim, and those behind it have not asked. So nobody waits for one who waits.
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) {
+    const size_t worth_waiting = std::max(kFewHooks, hooks.size() / kShareWorthWaiting);
+    FoundHooks found = co_await ask_all(hooks, claim, true);
+    const Instant began = now();
+    const auto must_wait = [&](const FoundHooks& latest) {
+      return latest.claimed >= worth_waiting && now() < began + kLongestWait &&
+             in_debt_until_ < began + kLongestWait;
+    };
+    const size_t known_at_first = found.hits.size();
+    while (must_wait(found)) {
+      co_await release(claim);
+      do {
+        co_await sleep_for(kPollPause + runtime().random() % (kPollPause / 1ms) * 1ms);
+      } while (must_wait(co_await ask_all(hooks, claim, false)));
+      found = co_await ask_all(hooks, claim, true);
     }
+    if (found.hits.size() < known_at_first + worth_waiting / 2)
+      in_debt_until_ = std::max(in_debt_until_, now()) + kDebtOfVainWait * (now() - began);
+    co_return std::move(found.hits);
+  }
+
+  Task<> release(uint64_t claim) {
+    const Owners owners(directory_, self_);
+    co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
+      co_await ask(owners.name(i), ReleaseHooksRequest{ticket_of(claim)});
+    });
   }
 
   Task<> add(PackId pack, PackHooks hooks) {
@@ -89,9 +114,11 @@ class ClusterIndex::Parts {
   }
 
  private:
-  Task<FoundHooks> ask_all(std::span<const Hook> hooks, Ticket ticket) {
+  Ticket ticket_of(uint64_t claim) const { return {checksum(as_view(self_)), claim}; }
+
+  Task<FoundHooks> ask_all(std::span<const Hook> hooks, uint64_t claim, bool claims) {
     const Owners owners(directory_, self_);
-    std::vector<FindHooksRequest> requests(owners.size(), {.ticket = ticket});
+    std::vector<FindHooksRequest> requests(owners.size(), {.ticket = ticket_of(claim), .claims = claims});
     for (const Hook hook : hooks) requests[owners.of(hook)].hooks.push_back(hook);
     FoundHooks all;
     co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
@@ -123,7 +150,7 @@ class ClusterIndex::Parts {
   RpcClient& client_;
   Shard shard_;
   std::map<NodeName, Instant> resting_until_;
-  Instant no_waiting_until_;
+  Instant in_debt_until_;
   Scope tasks_;
 };
 
@@ -134,7 +161,10 @@ ClusterIndex::ClusterIndex(NodeName self, Directory& directory, RpcClient& clien
 
 ClusterIndex::~ClusterIndex() = default;
 
-Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks) { return parts_->find(std::move(hooks)); }
+Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks, uint64_t claim) {
+  return parts_->find(std::move(hooks), claim);
+}
+Task<> ClusterIndex::release(uint64_t claim) { return parts_->release(claim); }
 Task<> ClusterIndex::add(PackId pack, PackHooks hooks) { return parts_->add(pack, std::move(hooks)); }
 
 }  // namespace varve

@@ -37,8 +37,11 @@ class Index {
  public:
   virtual ~Index() = default;
 
-  // A hit for each hook that is known, in any order. The caller is taken to be about to store the rest.
-  virtual Task<std::vector<Hit>> find(std::vector<Hook> hooks) = 0;
+  // A hit for each hook that is known, in any order. The caller is taken to be storing the rest, until it
+  // releases `claim`, a number of its choice. Meanwhile others with the same data may wait. One
+  // call at a time, in the order in which the batches will be stored.
+  virtual Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) = 0;
+  virtual Task<> release(uint64_t claim) = 0;
 
   virtual Task<> add(PackId pack, PackHooks hooks) = 0;
 };

@@ -6,22 +6,29 @@
 
 namespace varve {
 
-// Of two nodes that are about to store the same data, the one with the later ticket waits for the other.
+// Names one batch of one node.
 struct Ticket {
-  Timestamp time;
   uint64_t node = 0;
+  uint64_t claim = 0;
   auto operator<=>(const Ticket&) const = default;
 };
 
 struct FoundHooks {
   std::vector<Hit> hits;
-  uint32_t claimed = 0;  // Sampled hooks that are unknown, and that an earlier ticket is storing.
+  uint32_t claimed = 0;  // Hooks that no recent pack has, and that another node is storing.
 };
 
 struct FindHooksRequest {
   static constexpr std::string_view kMethod = "index.find";
   using Reply = FoundHooks;
   std::vector<Hook> hooks;
+  Ticket ticket;
+  bool claims = true;  // Or only looks.
+};
+
+struct ReleaseHooksRequest {
+  static constexpr std::string_view kMethod = "index.release";
+  using Reply = Done;
   Ticket ticket;
 };
 

@@ -1,8 +1,7 @@
 // The hooks that one node answers for: all recent ones, a sample of the rest, and those being stored now.
 #pragma once
 
-#include <map>
-
+#include "index/claims.h"
 #include "index/recent_hooks.h"
 #include "index/sampled_hooks.h"
 
@@ -16,21 +15,13 @@ class Shard {
   SampledHooks& sampled() { return sampled_; }
 
   Task<FoundHooks> serve(FindHooksRequest request);
+  Task<Done> serve(ReleaseHooksRequest request);
   Task<Done> serve(AddHooksRequest request);
 
  private:
-  struct Claim {
-    Ticket ticket;
-    Instant lapses;
-  };
-
-  // False if another node's earlier ticket holds the hook.
-  bool claim(Hook hook, Ticket ticket);
-
   RecentHooks recent_;
   SampledHooks sampled_;
-  std::map<Hook, Claim> claims_;
-  Instant next_purge_;
+  Claims claims_;
   size_t adding_ = 0;
 };
 

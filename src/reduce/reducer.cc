@@ -16,12 +16,12 @@ constexpr double kStoredFrameSize = 1.25 * kMiB;
 constexpr size_t kSmallestFrame = kMiB;
 constexpr size_t kLargestFrame = 4 * kMiB;
 constexpr size_t kParallelJobs = 8;
-constexpr size_t kMaxUnannounced = 256;
 constexpr size_t kMaxAnnouncements = 64;
 
 }  // namespace
 
-// A batch is scanned, looked up and sealed beside the others, and matched alone, in its turn.
+// Batches take turns to be scanned and looked up, and again to be matched. They borrow and are sealed side by
+// side.
 class Reducer::Pipeline {
  public:
   Pipeline(Bucket bucket, Index* index, ReducerOptions options)
@@ -37,7 +37,7 @@ class Reducer::Pipeline {
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
     Call call;
     std::vector<std::vector<BuiltFrame>> packs;
-    Reduced reduced;
+    Reduced reduced{.announcement = {runtime().random()}};
     Defer abandon([&] {
       for (const PackId pack : call.unreturned) forget(pack);
     });
@@ -47,20 +47,24 @@ class Reducer::Pipeline {
         calls_.erase(place);
         turn_changed_.notify();
       });
-      const auto batch =
-          co_await offload(Pool::kCompute, [&] { return std::make_unique<Batch>(std::move(writes)); });
-      const uint64_t thinning = anchor_thinning(dial_.effort());
-      co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
-        return offload(Pool::kCompute, [&, share] { batch->scan(share, thinning); });
-      });
-      std::vector<OldFrame> borrowed = co_await borrow_for(*batch);
+      std::unique_ptr<Batch> batch;
+      Evidence evidence;
+      {
+        const auto turn = co_await looking_up_.acquire();
+        batch = co_await scan(std::move(writes));
+        evidence = co_await look_up(*batch, reduced.announcement.claim);
+      }
+      std::vector<OldFrame> borrowed = co_await borrow_for(*batch, std::move(evidence));
       while (calls_.front() != &call) co_await turn_changed_.wait();
       std::erase_if(borrowed,
                     [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
       packs = co_await match(*batch, std::move(borrowed), call, reduced);
     }
-    for (const std::vector<BuiltFrame>& frames : packs)
+    for (const std::vector<BuiltFrame>& frames : packs) {
       reduced.packs.push_back({frames.front().content.pack});
+      PackHooks& hooks = reduced.announcement.packs.emplace_back(reduced.packs.back().id, PackHooks()).second;
+      std::ranges::transform(frames, std::back_inserter(hooks), &BuiltFrame::hooks);
+    }
     dial_.begin(now());
     const Defer end([&] { dial_.end(now(), lag); });
     co_await parallel_for(packs.size(), packs.size(),
@@ -69,16 +73,12 @@ class Reducer::Pipeline {
     co_return reduced;
   }
 
-  void committed(PackId pack) {
-    const auto hooks = std::ranges::find(unannounced_, pack, &std::pair<PackId, PackHooks>::first);
-    if (hooks == unannounced_.end()) return;
-    if (announcements_.size() < kMaxAnnouncements)
-      announcements_.spawn(index_->add(pack, std::move(hooks->second)));
-    unannounced_.erase(hooks);
+  void announce(Announcement announcement) {
+    if (index_ != nullptr && announcements_.size() < kMaxAnnouncements)
+      announcements_.spawn(tell_index(std::move(announcement)));
   }
 
   void forget(PackId pack) {
-    std::erase_if(unannounced_, [&](const auto& entry) { return entry.first == pack; });
     if (disk_) disk_->forget(pack);
     for (Call* call : calls_) call->forgotten.insert(pack);
     if (matching_) {
@@ -96,10 +96,27 @@ class Reducer::Pipeline {
 
   bool uses_disk() const { return disk_ && dial_.effort() > kLowestEffort; }
 
-  Task<std::vector<OldFrame>> borrow_for(const Batch& batch) {
-    if (index_ == nullptr) co_return std::vector<OldFrame>();
+  Task<> tell_index(Announcement announcement) {
+    for (auto& [pack, hooks] : announcement.packs) co_await index_->add(pack, std::move(hooks));
+    co_await index_->release(announcement.claim);
+  }
+
+  Task<std::unique_ptr<Batch>> scan(std::vector<HostWrite> writes) {
+    auto batch = co_await offload(Pool::kCompute, [&] { return std::make_unique<Batch>(std::move(writes)); });
+    const uint64_t thinning = anchor_thinning(dial_.effort());
+    co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
+      return offload(Pool::kCompute, [&, share] { batch->scan(share, thinning); });
+    });
+    co_return batch;
+  }
+
+  Task<Evidence> look_up(const Batch& batch, uint64_t claim) {
+    if (index_ == nullptr) co_return Evidence();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
-    Evidence evidence = weigh(co_await index_->find(std::move(hooks)));
+    co_return weigh(co_await index_->find(std::move(hooks), claim));
+  }
+
+  Task<std::vector<OldFrame>> borrow_for(const Batch& batch, Evidence evidence) {
     if (evidence.empty()) co_return std::vector<OldFrame>();
     while (matching_) co_await turn_changed_.wait();
     std::erase_if(evidence, [&](const auto& entry) {
@@ -152,7 +169,6 @@ class Reducer::Pipeline {
 
   Task<> seal(std::vector<BuiltFrame>& frames, NewPack& pack) {
     std::vector<SealedFrame> sealed(frames.size());
-    PackHooks hooks(frames.size());
     size_t literals = 0;
     co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) -> Task<> {
       const auto turn = co_await sealing_.acquire();
@@ -165,7 +181,6 @@ class Reducer::Pipeline {
         sealed[i] = {content, std::move(built.bases),
                      seal_frame(bucket_.key, content, frame, levels_.level_for(effort, frame.literals))};
         std::ranges::copy_if(built.hooks, std::back_inserter(sealed[i].hooks), is_sampled);
-        hooks[i] = std::move(built.hooks);
       });
     });
     pack.content = co_await offload(Pool::kCompute, [&] { return assemble_pack(bucket_.key, sealed); });
@@ -174,8 +189,6 @@ class Reducer::Pipeline {
       frame_size_ =
           std::min(std::max(static_cast<size_t>(ratio * kStoredFrameSize), kSmallestFrame), kLargestFrame);
     }
-    if (index_ != nullptr) unannounced_.emplace_back(pack.id, std::move(hooks));
-    if (unannounced_.size() > kMaxUnannounced) unannounced_.pop_front();
   }
 
   Bucket bucket_;
@@ -191,8 +204,8 @@ class Reducer::Pipeline {
   std::vector<PackId> to_forget_;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
   Signal turn_changed_;
+  Semaphore looking_up_{1};
   Semaphore sealing_{kParallelJobs};
-  std::deque<std::pair<PackId, PackHooks>> unannounced_;  // Some are never committed.
   Scope announcements_;
 };
 
@@ -205,7 +218,7 @@ Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag) {
   return pipeline_->reduce(std::move(writes), lag);
 }
 
-void Reducer::committed(PackId pack) { pipeline_->committed(pack); }
+void Reducer::announce(Announcement announcement) { pipeline_->announce(std::move(announcement)); }
 void Reducer::forget(PackId pack) { pipeline_->forget(pack); }
 
 }  // namespace varve

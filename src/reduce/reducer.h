@@ -27,6 +27,12 @@ struct NewPack {
   Chain content;  // For put() under pack_key(id).
 };
 
+// What the index is told of a batch.
+struct Announcement {
+  uint64_t claim = 0;
+  std::vector<std::pair<PackId, PackHooks>> packs;
+};
+
 struct Reduced {
   std::vector<NewPack> packs;
   std::vector<Recipe> recipes;  // One for each write.
@@ -34,6 +40,8 @@ struct Reduced {
   // Every other pack that reading these may need. Commit only once all of them are stored, and only if
   // none is condemned or was given to forget(). Some may come from earlier calls that are not committed.
   std::set<PackId> leans_on;
+
+  Announcement announcement;
 };
 
 struct ReducerOptions {
@@ -61,8 +69,9 @@ class Reducer {
   // costs bytes, never an error. The writes' memory is not kept.
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag = {});
 
-  // The pack is stored and committed: other nodes may now find it.
-  void committed(PackId pack);
+  // Call it as soon as a batch's packs are stored, and all that they lean on: other nodes may be waiting to
+  // find them. They need not be committed, since another node's commit is checked like one of ours.
+  void announce(Announcement announcement);
 
   // Calls that begin from now on will not lean on this pack. Call it for a new pack that will never be
   // committed, for a damaged one, and for each condemned one before its sweep may go on.

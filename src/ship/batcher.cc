@@ -205,12 +205,12 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   batch->needs = std::move(reduced.leans_on);
   uint64_t pack_bytes = 0;
   for (NewPack& pack : reduced.packs) {
-    batch->packs.push_back(pack.id);
     batch->needs.insert(pack.id);
     ++shared_.counters.packs;
     pack_bytes += size_of(pack.content);
     shared_.uploader.upload(std::move(pack));
   }
+  tasks_.spawn(announce(batch->needs, std::move(reduced.announcement)));
   co_await offload(Pool::kCompute, [&] {
     auto recipe = reduced.recipes.begin();
     for (const auto& window : windows) {
@@ -229,6 +229,13 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   --reducing_;
   reducing_bytes_ -= host_bytes;
   shared_.wake_batcher.notify();
+}
+
+Task<> Batcher::announce(std::set<PackId> needs, Announcement announcement) {
+  for (const PackId pack : needs) {
+    while (!shared_.uploader.is_stored(pack)) co_await shared_.wake_batcher.wait();
+  }
+  shared_.reducer.announce(std::move(announcement));
 }
 
 }  // namespace varve

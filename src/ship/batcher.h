@@ -30,6 +30,7 @@ class Batcher {
   std::vector<Share> choose(bool backlogs) const;
   Task<> take(Share share);
   Task<> reduce(std::vector<std::shared_ptr<Window>> windows);
+  Task<> announce(std::set<PackId> needs, Announcement announcement);
 
   GroupShipper::Shared& shared_;
   const GroupShippers& groups_;

@@ -191,11 +191,7 @@ Task<> GroupShipper::commit_windows(size_t count) {
     co_return;
   }
   ++shared_.counters.commits;
-  for (const auto& window : windows) {
-    drained_.add(window->write_bytes);
-    if (!window->batch || std::exchange(window->batch->announced, true)) continue;
-    for (const PackId pack : window->batch->packs) shared_.reducer.committed(pack);
-  }
+  for (const auto& window : windows) drained_.add(window->write_bytes);
   co_await after_publishing();
   // Freeing a window's many small parts would hold up the loop.
   co_await offload(Pool::kCompute, [&] {

@@ -9,9 +9,7 @@ namespace varve {
 // The windows of several groups that were reduced together.
 struct Shipment {
   Uploader::Hold hold;
-  std::vector<PackId> packs;  // Its own.
-  std::set<PackId> needs;     // Those, and all that they lean on.
-  bool announced = false;     // Other nodes have been told of its packs.
+  std::set<PackId> needs;  // Its own packs, and all that they lean on.
 };
 
 // Consecutive records of one log.

@@ -159,6 +159,50 @@ TEST_F(ClusterIndexTest, APatchThatReachesAllNodesAtOnceIsUploadedOnce) {
   });
 }
 
+// Each node's batches end at other places, and overlap in time.
+TEST_F(ClusterIndexTest, APatchThatEachNodeCutsDifferentlyIsUploadedOnce) {
+  run([&]() -> Task<> {
+    const Content patch = noise(kPatch, 1);
+    size_t uploaded = 0;
+    co_await parallel_for(kNodes, kNodes, [&](size_t node) -> Task<> {
+      const size_t size = (900 + 310 * node) * kKiB;
+      co_await parallel_for((kPatch + size - 1) / size, 3, [&](size_t index) -> Task<> {
+        const auto part = std::span(patch).subspan(index * size, std::min(size, kPatch - index * size));
+        const Shipped shipped = co_await ship(*nodes_.at(node)->reducer,
+                                              {write_at(index * size, {part.begin(), part.end()}, node)});
+        uploaded += shipped.uploaded;
+        co_await sleep_for(500ms);
+        co_await expect_exact(shipped);
+      });
+    });
+    EXPECT_LT(uploaded, kPatch * 120 / 100);
+  });
+}
+
+TEST_F(ClusterIndexTest, ClaimsThatNeverBecomePacksTakeASmallShareOfTheTime) {
+  run([&]() -> Task<> {
+    std::vector<Hook> hooks(100);
+    std::ranges::generate(hooks, [] { return runtime().random() << 7; });
+    Duration waited{};
+    const Instant began = now();
+    for (uint64_t claim = 0; now() < began + 5min; ++claim) {
+      co_await nodes_[0]->index->find(hooks, claim);
+      co_await parallel_for(2, 2, [&](size_t node) -> Task<> {
+        const Instant asked = now();
+        if (node == 0) {
+          co_await sleep_for(2s);
+        } else {
+          co_await nodes_[1]->index->find(hooks, claim);
+          waited += now() - asked;
+        }
+        co_await nodes_.at(node)->index->release(claim);
+      });
+    }
+    EXPECT_GT(waited, 2s);
+    EXPECT_LT(waited, 1min);
+  });
+}
+
 TEST_F(ClusterIndexTest, ANodeThatNeverStoresWhatItClaimedDelaysOthersOnce) {
   run([&]() -> Task<> {
     for (const Duration limit : {11s, 2s}) {

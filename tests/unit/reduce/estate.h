@@ -27,13 +27,14 @@ inline HostWrite write_at(uint64_t offset, Content content, uint64_t group = 1) 
 
 class MapIndex : public Index {
  public:
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks) override {
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t /*claim*/) override {
     std::vector<Hit> found;
     for (const Hook hook : hooks) {
       if (entries.contains(hook)) found.push_back({entries[hook], kBytesPerHook});
     }
     co_return found;
   }
+  Task<> release(uint64_t /*claim*/) override { co_return; }
   Task<> add(PackId pack, PackHooks hooks) override {
     for (size_t frame = 0; frame < hooks.size(); ++frame) {
       for (const Hook hook : hooks[frame]) entries[hook] = {pack, static_cast<uint8_t>(frame)};
@@ -68,8 +69,8 @@ class Estate : public testing::Test {
     for (const NewPack& pack : shipped.packs) {
       shipped.uploaded += size_of(pack.content);
       co_await store_->put(pack_key(pack.id), pack.content, Urgency::kData);
-      node.committed(pack.id);
     }
+    node.announce(shipped.announcement);
     co_return shipped;
   }
 

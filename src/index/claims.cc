@@ -1,0 +1,41 @@
+#include "index/claims.h"
+
+#include <algorithm>
+
+namespace varve {
+namespace {
+
+constexpr Duration kClaimLife = 15s;
+constexpr size_t kMaxClaims = 200'000;
+
+}  // namespace
+
+uint32_t Claims::count_others(std::span<const Hook> hooks, Ticket ticket) {
+  release_lapsed();
+  return std::ranges::count_if(hooks, [&](Hook hook) {
+    const auto held = nodes_.find(hook);
+    return held != nodes_.end() && held->second != ticket.node;
+  });
+}
+
+void Claims::take(std::span<const Hook> hooks, Ticket ticket) {
+  for (const Hook hook : hooks) {
+    if (nodes_.size() < kMaxClaims && nodes_.try_emplace(hook, ticket.node).second)
+      by_ticket_.try_emplace(ticket, Held{now() + kClaimLife}).first->second.hooks.push_back(hook);
+  }
+}
+
+void Claims::release(Ticket ticket) {
+  const auto held = by_ticket_.extract(ticket);
+  if (held.empty()) return;
+  for (const Hook hook : held.mapped().hooks) nodes_.erase(hook);
+}
+
+void Claims::release_lapsed() {
+  for (auto next = by_ticket_.begin(); next != by_ticket_.end();) {
+    const auto& [ticket, held] = *next++;
+    if (held.lapses <= now()) release(ticket);
+  }
+}
+
+}  // namespace varve
