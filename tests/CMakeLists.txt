@@ -39,7 +39,8 @@ add_test(NAME simulator_replays COMMAND sh -c "a=$($0 -vv --count 3 2>&1) && b=$
 if(VARVE_SANITIZE MATCHES address)
   file(GLOB fuzzed CONFIGURE_DEPENDS fuzz/*.cc ../src/base/codec.cc ../src/base/units.cc ../src/journal/*.cc
        ../src/nbd/negotiation.cc ../src/nbd/transmission.cc ../src/pack/column.cc ../src/pack/frame.cc
-       ../src/pack/pack_directory.cc ../src/timeline/block.cc ../src/timeline/columns.cc ../src/timeline/segment.cc)
+       ../src/pack/pack_directory.cc ../src/pack/strips.cc ../src/timeline/block.cc ../src/timeline/columns.cc
+       ../src/timeline/segment.cc)
   add_executable(fuzz ${fuzzed})
   target_compile_options(fuzz PRIVATE -fsanitize=fuzzer)
   target_link_options(fuzz PRIVATE -fsanitize=fuzzer)

@@ -15,7 +15,7 @@ constexpr double kStepWeight = 8;
 
 Frame keep_only(const FrameEntry& entry, const Frame& frame, const Cells& wanted) {
   const auto literals = std::make_shared<std::vector<uint8_t>>();
-  Frame kept;
+  Frame kept{.pieces = frame.pieces};
   const auto zeros_until = [&](uint32_t end) {
     if (const uint32_t start = kept.length(); start < end)
       kept.steps.push_back({.start = start, .length = end - start, .source = Step::kZeros});
@@ -101,7 +101,8 @@ Task<Chain> HollowPack::hollow(const Marks& needed) const {
       const FrameEntry& entry = directory_.frames[index];
       const Frame old = open_frame(key_, entry, stored_frame(entry));
       const Bytes stored = seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel);
-      require_same(entry, old, open_frame(key_, entry, stored), trace_frame(entry, old, wanted));
+      const FrameEntry made{entry.content, {0, stored.size()}, entry.bases, head_size(stored)};
+      require_same(entry, old, open_frame(key_, made, stored), trace_frame(entry, old, wanted));
       frames[index] = {entry.content, entry.bases,
                        stored.size() < entry.stored.length ? stored : stored_frame(entry)};
     });

@@ -8,7 +8,7 @@
 
 namespace varve {
 
-// A run of bytes inside one frame. It is read and verified whole.
+// A run of bytes inside one frame, with one checksum.
 struct Piece {
   PackId pack;
   uint64_t offset = 0;  // In the pack's content as the host wrote it, before deltas and compression.
@@ -18,6 +18,12 @@ struct Piece {
 
   // A run of zeros is stored nowhere.
   bool is_zeros() const { return pack == PackId{}; }
+};
+
+struct PiecePart {
+  Piece piece;
+  uint32_t skip = 0;
+  uint32_t length = 0;
 };
 
 // No such pack is ever stored. Its pieces stand for bytes whose place was lost with a timeline object.

@@ -42,6 +42,8 @@ class Differ {
   Differ(Moment& one, Moment& other, bool quick, DiffSink sink)
       : moments_{&one, &other}, cursors_{Cursor(one), Cursor(other)}, quick_(quick), sink_(std::move(sink)) {}
 
+  void fetch_by(Fetching fetching) { fetching_ = fetching; }
+
   // Goes cell by cell, where a cell lies in one extent, or in none, on each side.
   Task<> look_at(SpotRange range, Spot horizon) {
     while (!range.empty()) {
@@ -69,7 +71,7 @@ class Differ {
       std::array<std::vector<Filled>, 2> parts;
       co_await parallel_for(2, 2, [&](size_t side) -> Task<> {
         std::erase_if(cells_[side], std::mem_fn(&Extent::is_zeros));
-        parts[side] = co_await fetch_scattered(*moments_[side], cells_[side]);
+        parts[side] = co_await fetch_scattered(*moments_[side], cells_[side], fetching_);
       });
       different = co_await offload(Pool::kCompute, [&] {
         return different_sectors(different, Side(std::move(parts[0])), Side(std::move(parts[1])));
@@ -103,6 +105,7 @@ class Differ {
   std::array<Moment*, 2> moments_;
   std::array<Cursor, 2> cursors_;
   bool quick_;
+  Fetching fetching_ = Fetching::kWholeFrames;
   DiffSink sink_;
   std::array<Extents, 2> cells_;
   uint64_t bytes_ = 0;
@@ -116,6 +119,7 @@ Task<> diff(Moment& one, Moment& other, bool quick, DiffSink sink) {
   Differ differ(one, other, quick, std::move(sink));
   for (SpotRange rest; !rest.empty();) {
     const Touched touched = co_await find_touched(one.source(), rest, {after}, {until}, true);
+    differ.fetch_by(fetching_for(touched, other.volumes()));
     for (const Extent& range : touched.ranges()) {
       const uint64_t size = std::max(size_at(one, range.volume), size_at(other, range.volume));
       const uint64_t end = std::min(range.end(), size);

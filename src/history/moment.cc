@@ -78,9 +78,9 @@ Task<> Moment::scan_all(SpotRange range, std::function<Task<>(Extents)> use) {
   }
 }
 
-Task<std::vector<Filled>> Moment::fetch(Extents extents) {
+Task<std::vector<Filled>> Moment::fetch(Extents extents, Fetching how) {
   try {
-    co_return co_await fetch_once(extents);
+    co_return co_await fetch_once(extents, how);
   } catch (const Error& error) {
     if (!may_have_moved(error)) throw;
   }
@@ -88,7 +88,7 @@ Task<std::vector<Filled>> Moment::fetch(Extents extents) {
   co_await retry([&](Opened& opened) -> Task<> {
     filled.clear();
     const Extents found = co_await find_again(opened, extents, filled);
-    std::ranges::move(co_await fetch_once(found), std::back_inserter(filled));
+    std::ranges::move(co_await fetch_once(found, Fetching::kWholeFrames), std::back_inserter(filled));
   });
   co_return filled;
 }
@@ -180,32 +180,36 @@ Task<Extents> Moment::find_again(Opened& opened, Extents stale, std::vector<Fill
   co_return found;
 }
 
-Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents) {
+Task<std::vector<Filled>> Moment::fetch_once(const Extents& extents, Fetching how) {
   Extents sorted = extents;
   if (!std::ranges::is_sorted(sorted, {}, &Extent::piece))
     co_await offload(Pool::kCompute, [&] { std::ranges::sort(sorted, {}, &Extent::piece); });
   std::vector<Piece> unshipped;
-  std::vector<Piece> shipped;
+  std::vector<PiecePart> shipped;
   for (const Extent& extent : sorted) {
-    auto& pieces = is_unshipped(extent) ? unshipped : shipped;
-    if (pieces.empty() || pieces.back() != extent.piece) pieces.push_back(extent.piece);
+    if (!is_unshipped(extent)) {
+      shipped.push_back({extent.piece, extent.skip, static_cast<uint32_t>(extent.length)});
+    } else if (unshipped.empty() || unshipped.back() != extent.piece) {
+      unshipped.push_back(extent.piece);
+    }
   }
   std::vector<Bytes> from_journals;
   std::vector<Bytes> from_packs;
   co_await parallel_for(2, 2, [&](size_t which) -> Task<> {
     if (which == 0 && !unshipped.empty()) from_journals = co_await read_unshipped(source_, unshipped);
-    if (which == 1 && !shipped.empty()) from_packs = co_await source_.archive().packs.read(shipped);
+    if (which == 1 && !shipped.empty()) from_packs = co_await source_.archive().packs.read(shipped, how);
   });
   std::vector<Filled> filled;
   filled.reserve(sorted.size());
   size_t next_unshipped = 0;
   size_t next_shipped = 0;
   for (const Extent& extent : sorted) {
-    const bool in_journal = is_unshipped(extent);
-    size_t& next = in_journal ? next_unshipped : next_shipped;
-    if ((in_journal ? unshipped : shipped)[next] != extent.piece) ++next;
-    filled.push_back(
-        {extent.first(), (in_journal ? from_journals : from_packs)[next].slice(extent.skip, extent.length)});
+    if (!is_unshipped(extent)) {
+      filled.push_back({extent.first(), std::move(from_packs[next_shipped++])});
+      continue;
+    }
+    if (unshipped[next_unshipped] != extent.piece) ++next_unshipped;
+    filled.push_back({extent.first(), from_journals[next_unshipped].slice(extent.skip, extent.length)});
   }
   co_return filled;
 }

@@ -32,7 +32,7 @@ class Moment {
   Task<> scan_all(SpotRange range, std::function<Task<>(Extents)> use);
 
   // Every byte of extents from scan(), in parts and in any order. Ask for many at once.
-  Task<std::vector<Filled>> fetch(Extents extents);
+  Task<std::vector<Filled>> fetch(Extents extents, Fetching how = Fetching::kWholeFrames);
 
   // A range inside a volume.
   Task<Bytes> read(VolumeId volume, uint64_t offset, size_t length);
@@ -52,7 +52,7 @@ class Moment {
   Task<Scan> scan_in(Opened& opened, SpotRange range);
   Task<> add_shipped(Opened& opened);
   Task<Extents> find_again(Opened& opened, Extents stale, std::vector<Filled>& zeros);
-  Task<std::vector<Filled>> fetch_once(const Extents& extents);
+  Task<std::vector<Filled>> fetch_once(const Extents& extents, Fetching how);
 
   Source& source_;
   Mark mark_;

@@ -5,6 +5,7 @@
 
 #include "base/offload.h"
 #include "history/tail.h"
+#include "pack/stretches.h"
 
 namespace varve {
 namespace {
@@ -26,7 +27,8 @@ class Fetcher {
  private:
   struct Batch {
     Extents extents;
-    uint64_t bytes = 0;  // In memory, once it is unpacked.
+    std::vector<Piece> ahead;  // Those whose frames are fetched whole.
+    uint64_t bytes = 0;        // In memory, once it is unpacked.
   };
   struct Progress {
     Piece last;
@@ -39,14 +41,10 @@ class Fetcher {
       Batch batch = co_await next_batch();
       if (batch.extents.empty()) co_return;
       Progress& progress = begun_.emplace_back(Progress{batch.extents.back().piece});
-      std::vector<Piece> shipped;
-      for (const Extent& extent : batch.extents) {
-        if (extent.piece.pack != kJournalPack) shipped.push_back(extent.piece);
-      }
-      auto fetched = co_await packs_.prefetch(shipped);
+      auto fetched = co_await packs_.prefetch(batch.ahead);
       {
         const auto room = co_await unpacked_.acquire(batch.bytes);
-        std::vector<Filled> parts = co_await moment_.fetch(std::move(batch.extents));
+        std::vector<Filled> parts = co_await moment_.fetch(std::move(batch.extents), how_.fetching);
         fetched = {};
         co_await how_.use(std::move(parts));
       }
@@ -63,7 +61,7 @@ class Fetcher {
     const auto turn = co_await cutting_.acquire();
     Batch batch;
     uint64_t stored = 0;
-    for (PackRange frame;; ++next_) {
+    for (PackRange frame;;) {
       if (next_ == sorted_.size()) {
         sorted_ = co_await how_.next();
         next_ = asked_ = 0;
@@ -75,14 +73,38 @@ class Fetcher {
         if (piece.pack != frame.pack || piece.offset >= frame.end()) {
           if (stored >= how_.batch_bytes / 4) break;
           const FrameEntry entry = co_await frame_of(piece);
-          frame = entry.content;
+          if (const auto size = take_in_part(entry, batch)) {
+            stored += *size;
+            continue;
+          }
+          frame = whole_ = entry.content;
+          if (piece.pack != kJournalPack) batch.ahead.push_back(piece);
           stored += entry.stored.length;
         }
         batch.bytes += piece.length + (4 * sizeof(Extent));
       }
-      batch.extents.push_back(sorted_[next_]);
+      batch.extents.push_back(sorted_[next_++]);
     }
     co_return batch;
+  }
+
+  // Takes the next extents, if they are few of their frame. Returns about how much will be fetched for them.
+  std::optional<uint64_t> take_in_part(const FrameEntry& entry, Batch& batch) {
+    const PackRange frame = entry.content;
+    if (how_.fetching == Fetching::kWholeFrames || entry.head_size == 0 || frame == whole_)
+      return std::nullopt;
+    std::vector<Range> wanted;
+    uint64_t bytes = 0;
+    for (const Extent& extent : std::span(sorted_).subspan(next_)) {
+      if (extent.piece.pack != frame.pack || extent.piece.offset >= frame.end()) break;
+      wanted.push_back({extent.piece.offset + extent.skip - frame.offset, extent.length});
+      bytes += extent.length + (4 * sizeof(Extent));
+    }
+    const std::optional<uint64_t> size = size_if_read_in_part(entry, wanted);
+    if (!size) return std::nullopt;
+    batch.bytes += bytes;
+    for (size_t left = wanted.size(); left > 0; --left) batch.extents.push_back(sorted_[next_++]);
+    return size;
   }
 
   // A pack that cannot be read counts as one empty frame. What is wrong with it is left to the fetch.
@@ -99,7 +121,7 @@ class Fetcher {
       if (piece.pack != kJournalPack) {
         const Directory directory = co_await packs_.directory(piece.pack);
         const FrameEntry& entry = directory->frames_of({piece.pack, piece.offset, piece.length}).front();
-        co_return FrameEntry{entry.content, entry.stored};
+        co_return FrameEntry{entry.content, entry.stored, {}, entry.head_size};
       }
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch)
     }
@@ -122,7 +144,8 @@ class Fetcher {
   Semaphore unpacked_{how_.batches_in_flight * how_.batch_bytes};
   Extents sorted_;
   size_t next_ = 0;
-  size_t asked_ = 0;                         // The first extent whose pack has not been looked up.
+  PackRange whole_;   // The last frame that is read whole. It may go on in the next batch.
+  size_t asked_ = 0;  // The first extent whose pack has not been looked up.
   std::map<PackId, Directory> directories_;  // Held, so that they stay in the cache until their turn.
   std::deque<Progress> begun_;               // In order.
   Scope lookups_;
@@ -135,10 +158,10 @@ Task<> fetch_in_pack_order(Moment& moment, OrderedFetch how) {
   co_await fetcher.run();
 }
 
-Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents) {
+Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents, Fetching fetching) {
   co_await offload(Pool::kCompute, [&] { std::ranges::sort(extents, {}, &Extent::piece); });
   std::vector<Filled> all;
-  OrderedFetch how{.batch_bytes = 32 * kMiB, .batches_in_flight = 2};
+  OrderedFetch how{.fetching = fetching, .batch_bytes = 32 * kMiB, .batches_in_flight = 2};
   how.next = [&]() -> Task<Extents> { co_return std::exchange(extents, {}); };
   how.use = [&](std::vector<Filled> parts) -> Task<> {
     co_await offload(Pool::kCompute, [&] {

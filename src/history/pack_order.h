@@ -16,6 +16,7 @@ struct OrderedFetch {
   // Optional. Every piece up to this one has been used.
   std::function<Task<>(Piece done)> reached;
 
+  Fetching fetching = Fetching::kLeastBytes;
   size_t batch_bytes = 0;
   size_t batches_in_flight = 0;
 };
@@ -23,6 +24,6 @@ struct OrderedFetch {
 Task<> fetch_in_pack_order(Moment& moment, OrderedFetch how);
 
 // As Moment::fetch(), for small extents of large pieces: it holds little more than it returns.
-Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents);
+Task<std::vector<Filled>> fetch_scattered(Moment& moment, Extents extents, Fetching fetching);
 
 }  // namespace varve

@@ -19,4 +19,14 @@ Task<Touched> find_touched(Source& source, SpotRange bounds, Mark after, Mark un
   co_return std::move(*touched);
 }
 
+Fetching fetching_for(const Touched& touched, const Shapes& volumes) {
+  constexpr uint64_t kLittle = 64 * kMiB;
+  constexpr uint64_t kSmallShare = 16;
+  uint64_t changed = 0;
+  uint64_t size = 0;
+  for (const Extent& range : touched.ranges()) changed += range.length;
+  for (const auto& [id, shape] : volumes) size += shape.size;
+  return changed <= std::max(kLittle, size / kSmallShare) ? Fetching::kLeastBytes : Fetching::kWholeFrames;
+}
+
 }  // namespace varve

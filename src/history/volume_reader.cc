@@ -88,7 +88,8 @@ Task<VolumeRuns> VolumeReader::gather(const ReadVolumeRequest& request) {
     for (const Extent& range : ranges) reply.runs.push_back({.offset = range.offset, .length = range.length});
     co_return reply;
   }
-  std::vector<Filled> parts = co_await fetch_scattered(*moment_, co_await next_data(ranges, reply));
+  const Fetching how = touched_ ? fetching_for(*touched_, moment_->volumes()) : Fetching::kWholeFrames;
+  std::vector<Filled> parts = co_await fetch_scattered(*moment_, co_await next_data(ranges, reply), how);
   reply.runs = co_await offload(Pool::kCompute, [&] {
     return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only);
   });

@@ -10,21 +10,21 @@ namespace {
 // Wide enough for any frame's literals, at every level.
 constexpr int kWindowLog = 23;
 
-size_t checked(size_t result) {
+}  // namespace
+
+size_t check_zstd(size_t result) {
   if (ZSTD_isError(result) != 0) throw Error(ErrorCode::kFailed, "zstd: {}", ZSTD_getErrorName(result));
   return result;
 }
 
-}  // namespace
-
 Column compress_column(const Bytes& content, std::optional<int> level) {
   if (!level) return {Codec::kRaw, content};
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, *level));
-  checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
+  check_zstd(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, *level));
+  check_zstd(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
   Buffer out(ZSTD_compressBound(content.size()));
   const size_t size =
-      checked(ZSTD_compress2(context.get(), out.data(), out.size(), content.data(), content.size()));
+      check_zstd(ZSTD_compress2(context.get(), out.data(), out.size(), content.data(), content.size()));
   if (size >= content.size()) return {Codec::kRaw, content};
   return {Codec::kZstd, out.share(0, size)};
 }

@@ -15,6 +15,9 @@ struct Column {
   Bytes stored;
 };
 
+// Passes on what a zstd call returned, or throws kFailed for an error.
+size_t check_zstd(size_t result);
+
 // Raw without a `level`, or if zstd gains nothing. A raw column points into `content`.
 Column compress_column(const Bytes& content, std::optional<int> level);
 

@@ -89,7 +89,8 @@ Chain encode_frame(const Frame& frame, std::optional<int> level) {
                                   column(distances)});
 }
 
-Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths) {
+Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths,
+                   std::optional<uint32_t> literal_count) {
   require(length <= kMaxFrameLength);
   const auto stored = decode<StoredFrame>(encoded);
   std::vector<Bytes> expanded;
@@ -132,7 +133,8 @@ Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32
     }
     frame.add(step);
   }
-  require(frame.length() == length && literals_used == frame.literals.size());
+  require(frame.length() == length && literals_used == literal_count.value_or(frame.literals.size()) &&
+          literals_used >= frame.literals.size());
   return frame;
 }
 

@@ -35,11 +35,20 @@ struct Step {
 
 constexpr uint32_t kSignpostGap = 4096;
 
+// A Piece, counted from the start of its frame.
+struct OwnPiece {
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  uint32_t checksum = 0;
+  auto operator<=>(const OwnPiece&) const = default;
+};
+
 // What a read needs of a Frame, wherever that lies.
 struct FrameView {
   std::span<const Step> steps;
   std::span<const uint32_t> signposts;
   ByteView literals;
+  std::span<const OwnPiece> pieces;
 
   // Calls `visit` with each step of a range, cut to that range, until it returns false. The range must
   // lie inside the frame, and not be empty.
@@ -68,6 +77,9 @@ struct Frame {
   // The step at every kSignpostGap bytes, which spares a read most of its search. See add_signposts().
   std::vector<uint32_t> signposts;
 
+  // In order. Only a frame in strips stores any: the long ones, which can then be read in part.
+  std::vector<OwnPiece> pieces;
+
   uint32_t length() const { return steps.empty() ? 0 : steps.back().end(); }
   size_t memory() const {
     return literals.size() + steps.capacity() * sizeof(Step) + signposts.capacity() * sizeof(uint32_t);
@@ -83,7 +95,7 @@ struct Frame {
     while (signposts.size() * kSignpostGap < length()) signposts.push_back(steps.size() - 1);
   }
 
-  FrameView view() const { return {steps, signposts, literals}; }
+  FrameView view() const { return {steps, signposts, literals, pieces}; }
 
   template <class Visit>
   bool for_each_step(uint32_t offset, uint32_t size, Visit visit) const {
@@ -95,6 +107,8 @@ struct Frame {
 Chain encode_frame(const Frame& frame, std::optional<int> level);
 
 // Throws kDamaged unless the steps add up to `length`, and each stays inside its source.
-Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths);
+// With a `literal_count`, `encoded` holds only the first of so many.
+Frame decode_frame(const Bytes& encoded, uint32_t length, std::span<const uint32_t> base_lengths,
+                   std::optional<uint32_t> literal_count = {});
 
 }  // namespace varve

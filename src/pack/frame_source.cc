@@ -4,17 +4,22 @@
 
 #include "base/offload.h"
 #include "base/scope.h"
+#include "pack/stretches.h"
 
 namespace varve {
 namespace {
 
 constexpr int kMaxAttempts = 3;
-constexpr size_t kMaxRequests = 256;
+constexpr size_t kMaxRequests = 448;
 
 // Enough to fill 700 MB/s at 175 ms. With more, all frames arrive late and at once, since they share the
 // link.
 constexpr size_t kMaxOnLink = 128 * kMiB;
 constexpr size_t kEntryOverhead = 256;
+
+// A frame that keeps being asked for is fetched whole after all, and then stays in a cache.
+constexpr size_t kMostRequestsForParts = 24;
+constexpr size_t kMostFramesCounted = 100'000;
 
 size_t weigh_tail(const PackTail& tail) {
   size_t size = tail.bytes.size() + kEntryOverhead;
@@ -31,6 +36,7 @@ FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency)
       tails_(memory / 16, weigh_tail),
       stored_(memory / 4, [](const Bytes& stored) { return stored.size() + kEntryOverhead; }),
       open_(memory / 4, [](const Frame& frame) { return frame.memory() + kEntryOverhead; }),
+      heads_(memory / 16, [](const StripHead& head) { return head.memory() + kEntryOverhead; }),
       requests_(kMaxRequests),
       bytes_on_link_(kMaxOnLink),
       bytes_unopened_(memory / 6),
@@ -98,11 +104,66 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
 }
 
 Task<std::shared_ptr<const Bytes>> FrameSource::fetch_stored(const PackTail& pack, const FrameEntry& entry) {
-  co_return co_await stored_.get({entry.content.pack, entry.stored}, [&]() -> Task<Bytes> {
-    const auto room = co_await bytes_on_link_.acquire(entry.stored.length);
-    const auto request = co_await requests_.acquire();
-    co_return co_await fetch_range(bucket_, entry.content.pack, entry.stored, urgency_, pack.version);
-  });
+  co_return co_await stored_.get({entry.content.pack, entry.stored},
+                                 [&] { return fetch(pack, entry.content.pack, entry.stored); });
+}
+
+Task<Bytes> FrameSource::fetch(const PackTail& pack, PackId id, Range range) {
+  const auto room = co_await bytes_on_link_.acquire(range.length);
+  const auto request = co_await requests_.acquire();
+  co_return co_await fetch_range(bucket_, id, range, urgency_, pack.version);
+}
+
+Task<std::shared_ptr<const StripHead>> FrameSource::head_for(const PackTail& pack, const FrameEntry& entry,
+                                                             std::span<const Range> wanted) {
+  const PackRange range = entry.content;
+  const auto asked = requests_for_parts_.find(range);
+  if (entry.head_size == 0 || open_.find(range) || stored_.find({range.pack, entry.stored}) ||
+      (shelf_ && shelf_->find(range)) ||
+      (asked != requests_for_parts_.end() && asked->second >= kMostRequestsForParts) ||
+      !size_if_read_in_part(entry, wanted)) {
+    co_return nullptr;
+  }
+  try {
+    co_return co_await heads_.get({range, pack.version}, [&]() -> Task<StripHead> {
+      const Bytes stored = co_await fetch(pack, range.pack, {entry.stored.offset, entry.head_size});
+      co_return co_await offload(Pool::kCompute, [&] { return open_head(bucket_.key, entry, stored); });
+    });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  co_return nullptr;
+}
+
+Task<bool> FrameSource::with_part(PackRange range, std::vector<Range> wanted, Use use) {
+  const auto pack = co_await tail(range.pack);
+  const FrameEntry& entry = pack->directory.frames_of(range).front();
+  const auto head = entry.content == range ? co_await head_for(*pack, entry, wanted) : nullptr;
+  if (!head) co_return false;
+  Semaphore::Permit in_use;
+  Frame frame;
+  try {
+    const std::vector<size_t> strips = head->strips_of(wanted);
+    std::vector<Range> places(strips.size());
+    std::ranges::transform(strips, places.begin(), [&](size_t strip) { return head->place_of(strip); });
+    const std::vector<Range> stretches = join_into_stretches(places, entry.stored.length);
+    if (requests_for_parts_.size() >= kMostFramesCounted) requests_for_parts_.clear();
+    requests_for_parts_[range] += stretches.size();
+    const auto room = co_await bytes_unopened_.acquire(length_of(stretches));
+    std::map<uint64_t, Bytes> fetched;
+    co_await parallel_for(stretches.size(), kMaxRequests, [&](size_t i) -> Task<> {
+      const auto [offset, length] = stretches[i];
+      Bytes stored = co_await fetch(*pack, range.pack, {entry.stored.offset + offset, length});
+      fetched[offset] = std::move(stored);
+    });
+    in_use = co_await frames_in_use_.acquire();
+    frame = co_await offload(Pool::kCompute, [&] { return head->open_some(strips, fetched); });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    co_return false;
+  }
+  co_await use(entry, frame);
+  co_return true;
 }
 
 Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {

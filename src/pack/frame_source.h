@@ -28,12 +28,21 @@ class FrameSource {
   // As PackReader::prefetch().
   Task<Prefetched> prefetch(std::span<const Piece> pieces);
 
+  // The frame's head, if `wanted` of its content is so little that it is better fetched in part. Null also
+  // for damage, which reading the whole frame then names.
+  Task<std::shared_ptr<const StripHead>> head_for(const PackTail& pack, const FrameEntry& entry,
+                                                  std::span<const Range> wanted);
+
+  // As with_frame(), but only `wanted` may be read. False, having used nothing, if head_for() is null.
+  Task<bool> with_part(PackRange range, std::vector<Range> wanted, Use use);
+
   Task<> verify(PackId pack);
 
  private:
   // False if the frame does not open, and `may_retry`.
   Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);
   Task<std::shared_ptr<const Bytes>> fetch_stored(const PackTail& pack, const FrameEntry& entry);
+  Task<Bytes> fetch(const PackTail& pack, PackId id, Range range);
 
   Bucket bucket_;
   Urgency urgency_;
@@ -42,6 +51,8 @@ class FrameSource {
   // fetched again.
   SharedCache<std::pair<PackId, Range>, Bytes> stored_;
   SharedCache<PackRange, Frame> open_;
+  SharedCache<std::pair<PackRange, uint32_t>, StripHead> heads_;  // By frame and version.
+  std::map<PackRange, size_t> requests_for_parts_;
   std::optional<FrameShelf> shelf_;
   Semaphore requests_;
   Semaphore bytes_on_link_;

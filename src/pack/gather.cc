@@ -69,21 +69,51 @@ Task<> Gather::look_up(PackId pack) {
 Task<> Gather::visit(PackRange range) {
   try {
     co_await look_ahead(range);
-    co_await frames_.with_view(range, [&](const FrameEntry& entry, FrameView frame) -> Task<> {
-      if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
-      Fragments wanted = std::move(waiting_.extract(range).mapped());
-      Fragments by_base(entry.bases.size());
-      co_await offload(Pool::kCompute, [&] {
-        for (const std::vector<Fragment>& some : std::exchange(wanted, {})) {
-          for (const Fragment& fragment : some) resolve(entry, frame, fragment, by_base);
-        }
+    if (how_ == Fetching::kWholeFrames || !co_await visit_in_part(range)) {
+      co_await frames_.with_view(range, [&](const FrameEntry& entry, FrameView frame) {
+        if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
+        return copy_out(entry, frame, std::move(waiting_.extract(range).mapped()));
       });
-      for (size_t base = 0; base < by_base.size(); ++base) add(entry.bases[base], std::move(by_base[base]));
-    });
+    }
   } catch (...) {
     if (!failure_) failure_ = std::current_exception();
   }
   if (--visits_ == 0 || failure_) changed_.notify();
+}
+
+// What arrives meanwhile gets a visit of its own.
+Task<bool> Gather::visit_in_part(PackRange range) {
+  const auto tail = co_await frames_.tail(range.pack);
+  if (tail->directory.frames_of(range).front().head_size == 0) co_return false;
+  const size_t known = waiting_.at(range).size();
+  std::vector<Range> ranges;
+  for (const std::vector<Fragment>& some : waiting_.at(range)) {
+    for (const Fragment& fragment : some) ranges.push_back({fragment.offset, fragment.length});
+  }
+  co_return co_await frames_.with_part(range, std::move(ranges),
+                                       [&](const FrameEntry& entry, const Frame& frame) {
+                                         Fragments wanted = std::move(waiting_.extract(range).mapped());
+                                         for (size_t later = known; later < wanted.size(); ++later)
+                                           add(range, std::move(wanted[later]));
+                                         wanted.resize(known);
+                                         return copy_out(entry, frame.view(), std::move(wanted));
+                                       });
+}
+
+Task<> Gather::copy_out(const FrameEntry& entry, FrameView frame, Fragments wanted) {
+  if (const auto pieces = relied_on_.find(entry.content); pieces != relied_on_.end()) {
+    for (const OwnPiece& piece : pieces->second) {
+      if (!std::ranges::binary_search(frame.pieces, piece))
+        throw PackError(entry.content.pack, "it was replaced while a part of a piece was read");
+    }
+  }
+  Fragments by_base(entry.bases.size());
+  co_await offload(Pool::kCompute, [&] {
+    for (const std::vector<Fragment>& some : std::exchange(wanted, {})) {
+      for (const Fragment& fragment : some) resolve(entry, frame, fragment, by_base);
+    }
+  });
+  for (size_t base = 0; base < by_base.size(); ++base) add(entry.bases[base], std::move(by_base[base]));
 }
 
 Task<> Gather::finish() {

@@ -18,9 +18,17 @@ struct StoredDirectory {
   Column numbers;
   uint64_t hooks_size = 0;
   uint64_t kept_bytes = 0;
+  std::vector<uint32_t> head_sizes;  // As far as the last frame that has one.
 };
 
 }  // namespace
+
+std::vector<uint32_t> FrameEntry::base_lengths() const {
+  std::vector<uint32_t> lengths;
+  lengths.reserve(bases.size());
+  for (const PackRange& base : bases) lengths.push_back(base.length);
+  return lengths;
+}
 
 std::span<const FrameEntry> PackDirectory::frames_of(PackRange range) const {
   const auto end_of = [](const FrameEntry& frame) { return frame.content.end(); };
@@ -33,8 +41,10 @@ std::span<const FrameEntry> PackDirectory::frames_of(PackRange range) const {
 
 Bytes encode_directory(const PackDirectory& directory) {
   std::vector<uint64_t> writers;
+  std::vector<uint32_t> head_sizes;
   VarintWriter numbers;
   for (const FrameEntry& frame : directory.frames) {
+    head_sizes.push_back(frame.head_size);
     numbers.put(frame.content.length);
     numbers.put(frame.stored.length);
     numbers.put(frame.bases.size());
@@ -47,8 +57,9 @@ Bytes encode_directory(const PackDirectory& directory) {
       numbers.put(base.length);
     }
   }
+  while (!head_sizes.empty() && head_sizes.back() == 0) head_sizes.pop_back();
   return encode(StoredDirectory{writers, compress_column({nullptr, numbers.view()}, 3),
-                                directory.hooks.length, directory.kept_bytes});
+                                directory.hooks.length, directory.kept_bytes, head_sizes});
 }
 
 PackDirectory decode_directory(PackId pack, const Bytes& encoded) {
@@ -60,6 +71,10 @@ PackDirectory decode_directory(PackId pack, const Bytes& encoded) {
   while (!numbers.done()) {
     last.content = {pack, last.content.end(), numbers.get_below(kMaxFrameLength + 1)};
     last.stored = {last.stored.end(), numbers.get_below(uint64_t{2} * kMaxFrameLength)};
+    const size_t index = directory.frames.size();
+    last.head_size = index < stored.head_sizes.size() ? stored.head_sizes[index] : 0;
+    if (last.head_size > last.stored.length)
+      throw Error(ErrorCode::kDamaged, "a frame is shorter than its head");
     std::vector<PackRange>& bases = directory.frames.emplace_back(last).bases;
     for (uint64_t left = numbers.get(); left > 0; --left) {
       const PackId base{stored.writers[numbers.get_below(stored.writers.size())],

@@ -14,6 +14,9 @@ struct FrameEntry {
   PackRange content;
   Range stored;
   std::vector<PackRange> bases;  // Whole frames, of this pack or of others, that it copies from.
+  uint32_t head_size = 0;        // If it is stored in strips.
+
+  std::vector<uint32_t> base_lengths() const;
 };
 
 struct PackDirectory {

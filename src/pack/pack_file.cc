@@ -18,6 +18,8 @@ using Hooks = std::vector<std::vector<uint64_t>>;
 
 std::string place_of(PackId pack, const auto& part) { return fmt::format("{}#{}", pack_key(pack), part); }
 
+std::string head_place(PackRange frame) { return place_of(frame.pack, frame.offset) + "-head"; }
+
 // Runs `work`, and names the pack if it meets damage.
 auto blaming(PackId pack, const auto& work) {
   try {
@@ -86,17 +88,21 @@ std::optional<PackId> parse_pack_key(std::string_view key) {
 }
 
 Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level) {
+  if (auto stored = seal_in_strips(key, head_place(content), frame, level)) return *std::move(stored);
   return encrypt(key, place_of(content.pack, content.offset), encode_frame(frame, level));
 }
 
 Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored) {
-  std::vector<uint32_t> base_lengths;
-  base_lengths.reserve(entry.bases.size());
-  for (const PackRange& base : entry.bases) base_lengths.push_back(base.length);
   return blaming(entry.content.pack, [&] {
+    if (stored.size() != entry.stored.length) throw Error(ErrorCode::kDamaged, "a frame is cut short");
+    if (entry.head_size > 0) return open_head(key, entry, stored.first(entry.head_size)).open_all(stored);
     return decode_frame(decrypt(key, place_of(entry.content.pack, entry.content.offset), stored),
-                        entry.content.length, base_lengths);
+                        entry.content.length, entry.base_lengths());
   });
+}
+
+StripHead open_head(const Key& key, const FrameEntry& entry, ByteView head) {
+  return {key, head_place(entry.content), entry, head};
 }
 
 Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_t kept_bytes) {
@@ -107,7 +113,8 @@ Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_
   Hooks hooks;
   for (const SealedFrame& frame : frames) {
     object.push_back(frame.stored);
-    directory.frames.push_back({frame.content, {0, frame.stored.size()}, frame.bases});
+    directory.frames.push_back(
+        {frame.content, {0, frame.stored.size()}, frame.bases, head_size(frame.stored)});
     hooks.push_back(frame.hooks);
   }
   directory.hooks.length = object.emplace_back(encrypt(key, place_of(pack, "hooks"), encode(hooks))).size();

@@ -9,6 +9,7 @@
 #include "pack/frame.h"
 #include "pack/pack_directory.h"
 #include "pack/pack_error.h"
+#include "pack/strips.h"
 
 namespace varve {
 
@@ -32,9 +33,10 @@ struct SealedFrame {
   std::vector<uint64_t> hooks;
 };
 
-// Compresses and encrypts. Any thread may call these three.
+// Compresses and encrypts. Any thread may call these four.
 Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level);
 Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored);
+StripHead open_head(const Key& key, const FrameEntry& entry, ByteView head);  // Throws a plain kDamaged.
 
 // The frames are those of one pack, in order.
 Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_t kept_bytes = 0);

@@ -18,6 +18,11 @@ namespace varve {
 
 class FrameSource;
 
+enum class Fetching : uint8_t {
+  kWholeFrames,  // In one round trip, and they stay in the cache.
+  kLeastBytes,   // Only the strips that are needed, where a frame has them.
+};
+
 struct Prefetched {
   Semaphore::Permit room;
   std::vector<std::shared_ptr<const void>> cached;
@@ -32,6 +37,9 @@ class PackReader {
 
   // One result for each piece, zeros too. Ask for many at once: each frame is then fetched once.
   Task<std::vector<Bytes>> read(std::span<const Piece> pieces);
+
+  // The same for parts of pieces. Those of one piece must be neighbours.
+  Task<std::vector<Bytes>> read(std::span<const PiecePart> parts, Fetching how);
 
   // The same for any amount: in pack order, with the link kept full. Calls to `deliver` may overlap.
   Task<> stream(std::span<const Piece> pieces, std::function<Task<>(size_t index, Bytes content)> deliver);

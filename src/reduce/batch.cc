@@ -76,15 +76,18 @@ std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const 
   size_t literals = 0;
   while (!is_built() && frames.size() < kMaxFramesInPack && literals < kPackLiterals) {
     FrameBuilder builder(cache, {pack, static_cast<uint8_t>(frames.size())}, offset, plan);
+    std::vector<OwnPiece> pieces;
     for (; !is_built() && builder.has_room_for_piece(); ++built_, skip_zeros()) {
       Part& part = parts_[built_];
       part.piece.pack = pack;
       part.piece.offset = builder.end();
+      pieces.push_back(
+          {static_cast<uint32_t>(builder.end() - offset), part.piece.length, part.piece.checksum});
       for (const Block& block : part.blocks) builder.add(block);
     }
     offset = builder.end();
     CachedFrame& frame = *frames_.emplace_back(builder.cached());
-    frames.push_back(builder.finish());
+    frames.emplace_back(builder.finish()).frame.pieces = std::move(pieces);
     cache.list_packs(frame, leans_on);
     literals += frame.frame.literals.size();
   }

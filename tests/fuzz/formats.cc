@@ -1,11 +1,13 @@
 // Stored formats are fuzzed behind their encryption, which random bytes would never pass.
+#include <boost/endian/conversion.hpp>
+
 #include "base/units.h"
 #include "catalogue/catalogue.h"
 #include "fuzz/target.h"
 #include "history/point.h"
 #include "log/messages.h"
 #include "pack/frame.h"
-#include "pack/pack_directory.h"
+#include "pack/pack_file.h"
 #include "timeline/block.h"
 #include "timeline/segment.h"
 
@@ -14,6 +16,7 @@ namespace {
 
 constexpr PackId kPack{7, 1};
 constexpr uint32_t kFrameLength = 64;
+constexpr uint32_t kStripedLength = 128 * kKiB;
 constexpr std::array<uint32_t, 2> kBaseLengths{100, 4096};
 
 Bytes text(std::string content) { return Bytes(std::move(content)); }
@@ -86,6 +89,28 @@ const Registration kFrame(
            {{0, 40, 0}, {40, 8, 0, Step::kZeros}, {48, 8, 3, Step::kSelf}, {56, 8, 90, Step::kFirstBase}},
            as_view(literals)};
        return std::vector{flatten(encode_frame(frame, std::nullopt)), flatten(encode_frame(frame, 1))};
+     }});
+
+// The input is what a head holds, so its strips never pass their tags.
+const Registration kStripHead(
+    "pack_strip_head",
+    {[](const Bytes& input) {
+       const Bytes sealed = encrypt({}, "", input);
+       std::vector<uint8_t> stored(5);
+       boost::endian::store_little_u32(&stored[1], 5 + sealed.size());
+       std::ranges::copy(sealed.view(), std::back_inserter(stored));
+       const FrameEntry entry{{kPack, 0, kStripedLength},
+                              {0, stored.size() + kStripedLength + (8 * kTagSize)}};
+       const StripHead head({}, "", entry, stored);
+       const Range all{0, kStripedLength};
+       for (const size_t strip : head.strips_of({&all, 1}))
+         invariant(head.place_of(strip).end() <= entry.stored.length, "a strip lies inside its frame");
+     },
+     [] {
+       const std::vector<uint8_t> literals(kStripedLength, 1);
+       const Bytes stored =
+           seal_in_strips({}, "", {{{0, kStripedLength, 0}}, literals}, std::nullopt).value();
+       return std::vector{decrypt({}, "", stored.slice(5, head_size(stored) - 5))};
      }});
 
 const Registration kDirectory(

@@ -106,6 +106,34 @@ TEST(Restore, FetchesNothingTwice) {
   });
 }
 
+TEST(Restore, SkipsWhatIsDeadInFramesOfIncompressibleData) {
+  const auto body = [](Estate& estate) -> Task<> {
+    constexpr uint64_t kVolume = 4 * kMiB;
+    constexpr uint64_t kPage = 8 * kKiB;
+    TestHost host(estate, kVolume);
+    co_await host.protect();
+    // Each round leaves one page of the last alive, which is a part of a piece.
+    for (uint64_t round = 0; round < 8; ++round) {
+      const uint64_t kept = round * 40 * kPage;
+      co_await host.make(make_write(kept + kPage, unique_bytes(estate.world, kMiB)));
+      if (round > 0) co_await host.make(make_zero(kept - (38 * kPage), 39 * kPage));
+      co_await estate.ship();
+    }
+    estate.machines.clear();
+    const auto fetched_by_a_restore = [&]() -> Task<uint64_t> {
+      const uint64_t before = estate.store.counters().downloaded_bytes;
+      TestReader reader(estate, false);
+      MemoryTarget target(kVolume);
+      co_await restore_in_small_steps(estate, *co_await reader.open(Latest{}), target);
+      EXPECT_TRUE(Bytes(target.image) == host.primary->content());
+      co_return estate.store.counters().downloaded_bytes - before;
+    };
+    EXPECT_GT(estate.store.stored_bytes(), 8 * kMiB);
+    EXPECT_LT(co_await fetched_by_a_restore(), 2 * kMiB);
+  };
+  simulate(body, {}, 2);
+}
+
 TEST(Restore, KeepsWhatItFetchedAheadOfASlowTarget) {
   const auto body = [](Estate& estate) -> Task<> {
     TestHost host(estate, 24 * kMiB);
