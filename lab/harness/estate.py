@@ -143,10 +143,10 @@ class Lab(Cluster):
             os.kill(pid, number)
         return pids
 
-    def kill(self, *names: str) -> None:
-        """SIGKILL for all at once. Returns when they are gone."""
+    def kill(self, *names: str, how: int = signal.SIGKILL) -> None:
+        """All at once. Returns when they are gone."""
         self.stopped |= set(names)
-        pids = self._signal(names, signal.SIGKILL)
+        pids = self._signal(names, how)
         wait_until(lambda: not any(map(_is_alive, pids)), f"{names} to die", pause=0.01)
 
     def pause(self, *names: str) -> None:

@@ -33,22 +33,21 @@ class Point:
     def at(group: str, time: int) -> "Point":
         return Point(group, format_time(time), time, time)
 
+    @property
+    def is_time(self) -> bool:
+        return ":" in self.name
+
     def __str__(self) -> str:
         return f"{self.group}@{self.name}"
 
 
 def violations(
-    point: Point, images: Path, records: Iterable[Path], before: Path | None = None, clock_error: int = 0
+    point: Point, images: Path, records: Iterable[Path], before: Path | None = None
 ) -> list[dict[str, object]]:
     """What `varve-lab check` finds wrong with the images of a point."""
     result = run(
         *(VARVE_LAB, "check", point.group, images, "--json"),
-        *(
-            "--at",
-            format_time(point.earliest - clock_error),
-            "--until",
-            format_time(point.latest + clock_error),
-        ),
+        *("--at", format_time(point.earliest), "--until", format_time(point.latest)),
         *(f"--record={record}" for record in records),
         *([f"--before={before}"] if before else []),
         expect=None,

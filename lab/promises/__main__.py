@@ -13,10 +13,10 @@ from pathlib import Path
 
 from lab.harness.cluster import Cluster
 from lab.harness.estate import Lab
-from lab.harness.points import SECOND
 from lab.harness.programs import MiB, run
 from lab.promises import nemesis
 from lab.promises.aftermath import Aftermath
+from lab.promises.clocks import read_clock
 from lab.promises.faults import KINDS, OVERLOAD, UNTIL_UNDONE
 from lab.promises.verdict import Verdict
 from lab.promises.victims import Victims
@@ -63,7 +63,7 @@ def run_here(args: argparse.Namespace) -> int:
         with Witness(lab, [uri for host in hosts for uri in host.uris()], args.rate, args.seed):
             time.sleep(args.calm)
             nemesis.strike(victims, kinds, len(kinds) if args.faults is None else args.faults)
-        verdict = Verdict(lab, clock_error=0, max_wait=1, slack=args.slack)
+        verdict = Verdict(lab, max_wait=1, slack=args.slack)
         verdict.judge(gap_groups=["gappy"])
         verdict.judge_primaries(folder / "primary")
         if not verdict.broken and not args.no_aftermath:  # it would spoil the evidence
@@ -75,14 +75,18 @@ def run_here(args: argparse.Namespace) -> int:
 
 
 def watch(args: argparse.Namespace) -> int:
-    with Witness(Cluster(args.dir, args.config, args.kit), args.uri, args.rate, args.seed):
+    cluster = Cluster(args.dir, args.config, args.kit)
+    machines = {node["address"].rpartition(":")[0] for node in cluster.json("status")["nodes"]}
+    for machine in machines:  # better now than after the run
+        read_clock(machine, serial=0)
+    with Witness(cluster, args.uri, args.rate, args.seed, machines):
         time.sleep(args.seconds)
     return 0
 
 
 def judge(args: argparse.Namespace) -> int:
     cluster = Cluster(args.dir, args.config, args.kit)
-    verdict = Verdict(cluster, int(args.clock_error * SECOND), args.max_wait, args.slack)
+    verdict = Verdict(cluster, args.max_wait, args.slack)
     verdict.judge(args.gap_group)
     return conclude(verdict)
 
@@ -115,9 +119,6 @@ def main() -> int:
     here.add_argument("--scratch", type=Path, help="where the lab keeps its files (TMPDIR)")
     watching.add_argument("uri", nargs="+", help="the NBD addresses of all the groups' volumes")
     watching.add_argument("--seconds", type=float, required=True)
-    judging.add_argument(
-        "--clock-error", type=float, default=0, help="between here and the nodes, in seconds"
-    )
     judging.add_argument("--max-wait", type=float, default=2, help="outside DIR/faults.jsonl, in seconds (2)")
     judging.add_argument("--gap-group", action="append", default=[], help="a group whose policy is `gap`")
     args = parser.parse_args()

@@ -30,16 +30,14 @@ def digest_of(data: bytes | bytearray, offset: int = 0) -> int:
     return sum(map(int.from_bytes, hashes))
 
 
-def wrong_state(point: Point, image: Path, edits: list[Edit], clock_error: int) -> str:
+def wrong_state(point: Point, image: Path, edits: list[Edit]) -> str:
     """What is wrong with the image of a point, if anything."""
     digest = digest_of(image.read_bytes())
     ends = [*(edit.acknowledged for edit in edits[1:]), point.earliest]
     lives = [(edit.sent, end) for edit, end in zip(edits, ends) if edit.digest == digest]
     if not lives:
         return "the volume never held these bytes"
-    if any(
-        start <= point.latest + clock_error and point.earliest - clock_error <= end for start, end in lives
-    ):
+    if any(start <= point.latest and point.earliest <= end for start, end in lives):
         return ""
     return f"it shows the volume as of {format_time(lives[0][0])}"
 

@@ -52,6 +52,17 @@ class Sighting:
     group: str
     time: int
     epoch: int
+    lag: float
+
+
+@dataclass(frozen=True)
+class ClockReading:
+    """By how much a node's machine was ahead of this one."""
+
+    address: str
+    time: int
+    least: int
+    most: int
 
 
 @dataclass(frozen=True)
@@ -61,7 +72,7 @@ class Breach:
     what: str
 
 
-Event = TypeVar("Event", Fault, Restore, Point, Edit, Sighting, Breach)
+Event = TypeVar("Event", Fault, Restore, Point, Edit, Sighting, ClockReading, Breach)
 _appending = threading.Lock()
 
 

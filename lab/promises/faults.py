@@ -87,6 +87,15 @@ def _wipe_two(v: Victims) -> Iterator[str]:
     v.start(*nodes)
 
 
+def _lose_state(v: Victims) -> Iterator[str]:
+    """Nothing shows that the primaries are the log's own, so the host's groups may each get a gap."""
+    _settle(v)
+    host = v.host()
+    with contextmanager(v.stopped)(host):
+        yield host
+        disks.wipe(v.hosts[host].log.with_suffix(""))
+
+
 def forget(v: Victims, *, dying: list[str], unseen_by: list[str]) -> Iterator[str]:
     """Every node's disk forgets its last moments. `dying` die too, and `unseen_by` were down already."""
     _settle(v)
@@ -160,6 +169,10 @@ KINDS = [
     Kind("lose catalogue", _lose_catalogue, UNDISTURBED),
     Kind("move group", _move, AFTER_CRASH),
     Kind("drain node", _drain, AFTER_CRASH),
+    Kind("restart node", lambda v: v.stopped(v.node()), AFTER_CRASH),
+    Kind("slow node", lambda v: v.stuttering(v.node()), AFTER_SILENCE, weight=2),
+    Kind("restart splitter", lambda v: v.stopped(v.host()), UNTIL_UNDONE),
+    Kind("lose host's state", _lose_state, UNTIL_UNDONE, costs_a_copy=True, copies_lost=ALL_COPIES),
     Kind("wipe two nodes", _wipe_two, UNTIL_UNDONE, costs_a_copy=True, copies_lost=2),
     *(
         Kind(name, script, UNTIL_UNDONE, costs_a_copy=True, copies_lost=ALL_COPIES)

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+import re
 import shutil
 import time
 from collections import Counter, defaultdict
@@ -15,19 +16,26 @@ import numpy as np
 from lab.harness.cluster import Cluster
 from lab.harness.load import ACKNOWLEDGED, REFUSED, copy_record, read_record
 from lab.harness.points import SECOND, Point, format_time, parse_time, violations
+from lab.promises.clocks import Clocks
 from lab.promises.editor import wrong_state
-from lab.promises.events import Breach, Edit, Fault, Restore, Sighting, recall
+from lab.promises.events import Breach, ClockReading, Edit, Fault, Restore, Sighting, recall
 from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_restore
 from lab.promises.witness import EDITED
 
 FOREVER = 2**63 - 1
+LONGEST_LAG = 300
+
+
+def _ranges(listed: list[dict[str, str]]) -> list[tuple[int, int]]:
+    return [(parse_time(each["from"]), parse_time(each["to"]) if each["to"] else FOREVER) for each in listed]
 
 
 class Verdict:
-    def __init__(self, cluster: Cluster, clock_error: int, max_wait: float, slack: float) -> None:
+    def __init__(self, cluster: Cluster, max_wait: float, slack: float) -> None:
         """`max_wait` holds outside the faults on file. Each limit on a wait is multiplied by `slack`."""
         self.cluster = cluster
-        self.clock_error, self.max_wait, self.slack = clock_error, max_wait, slack
+        self.max_wait, self.slack = max_wait, slack
+        self.clocks = Clocks(recall(cluster.dir, ClockReading))
         self.record = cluster.dir / "load.record"
         self.faults = recall(cluster.dir, Fault)
         with self.record.open("rb") as file:
@@ -41,6 +49,8 @@ class Verdict:
         self.gaps: dict[str, list[tuple[int, int]]] = {}
         self.digests: dict[str, str] = {}
         self.broken = [breach.what for breach in recall(cluster.dir, Breach)]
+        self.sightings = recall(cluster.dir, Sighting)
+        self.longest_lag = max((seen.lag for seen in self.sightings), default=0)
         self.exact: set[Point] = set()
         self.outcomes: list[str] = []
         self.longest_waits: dict[str, float] = defaultdict(float)
@@ -49,20 +59,22 @@ class Verdict:
         for group in self.groups:
             self.cluster.wait(group, "protected")
             self.cluster.wait(group, "shipped")
-            gaps = self.cluster.group(group)["gaps"]
-            self.gaps[group] = [
-                (parse_time(g["from"]), parse_time(g["to"]) if g["to"] else FOREVER) for g in gaps
-            ]
+            self.gaps[group] = _ranges(self.cluster.group(group)["gaps"])
             self.judge_gaps(group, allowed=group in gap_groups)
         self.judge_waits()
         self.judge_stalls(gap_groups)
         self.judge_calm()
+        if self.longest_lag >= LONGEST_LAG * self.slack:
+            self.broken.append(f"the lag reached {self.longest_lag:.0f} s")
         during = recall(self.cluster.dir, Restore)
         points = [restore.point for restore in during if restore.name != "latest"]
         points += [*recall(self.cluster.dir, Point), *self.points_across_the_run(), *self.thinned_points()]
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(lambda restore: self.judge_restore(restore, healthy=False), during))
-            list(pool.map(self.restore_and_judge, points, range(len(points))))
+            after = list(pool.map(self.restore_and_judge, points, range(len(points))))
+            refusals = [restore for restore in after if restore.exit_code]
+            list(pool.map(self.judge_suggestion, self.suggestions(refusals)))
+        self.judge_listings(refusals)
         for command in (("check", "--read-data"), *(("verify", group) for group in self.groups)):
             if (result := self.cluster.varve(*command, expect=None, timeout=3600)).returncode:
                 self.broken.append(f"varve {' '.join(command)}: {result.stdout}{result.stderr}")
@@ -106,19 +118,42 @@ class Verdict:
         kept_since = restore.answered - self.policies[restore.group]["keep_all_seconds"] * SECOND
         # What was lost cannot be kept, and the record of its gap expires too.
         is_kept = self.is_pinned(restore.point) and not self.losses(restore)
-        return not is_kept and restore.earliest - self.clock_error < kept_since
+        return not is_kept and self.clocks.here(restore.point).earliest < kept_since
 
     def losses(self, restore: Restore) -> list[Fault]:
         """The faults around its point that destroyed all of its group's copies."""
         copies = self.policies[restore.group]["copies"]
-        return [f for f in self.faults_between(restore.earliest, restore.latest) if f.copies_lost >= copies]
+        point = self.clocks.here(restore.point)
+        return [f for f in self.faults_between(point.earliest, point.latest) if f.copies_lost >= copies]
 
-    def restore_and_judge(self, point: Point, turn: int) -> None:
+    def restore_and_judge(self, point: Point, turn: int) -> Restore:
         # The store need not know of idle time yet.
-        from_store = turn % 2 == 0 and bool(point.latest <= self.last_write(point.group))
-        self.judge_restore(
-            attempt_restore(self.cluster, point, from_store, served=turn % 5 == 0), healthy=True
-        )
+        from_store = turn % 2 == 0 and bool(self.clocks.here(point).latest <= self.last_write(point.group))
+        restore = attempt_restore(self.cluster, point, from_store, served=turn % 5 == 0)
+        self.judge_restore(restore, healthy=True)
+        return restore
+
+    def suggestions(self, refusals: list[Restore]) -> set[Point]:
+        """The nearest points that they name. These are the edges of gaps and of retention."""
+        points = set()
+        for refusal in refusals:
+            times = re.findall(r"\d{4}-[-\d]+T[:.\d]+Z", refusal.message.partition("The nearest")[2])
+            points |= {Point.at(refusal.group, parse_time(text)) for text in times}
+            if not times and refusal.point.is_time and refusal.exit_code in (IN_GAP, NOT_RETAINED):
+                self.broken.append(f"the refusal of {refusal.point} names no point: {refusal.message}")
+        return points
+
+    def judge_suggestion(self, point: Point) -> None:
+        restore = attempt_restore(self.cluster, point, from_store=False)
+        self.judge_restore(restore, healthy=True)
+        if restore.exit_code == IN_GAP:
+            self.broken.append(f"{point} was named as a nearest point: {restore.message}")
+
+    def judge_listings(self, refusals: list[Restore]) -> None:
+        listed = {group: _ranges(self.cluster.group(group)["restorable"]) for group in self.groups}
+        for point in (refusal.point for refusal in refusals if refusal.point.is_time):
+            if any(start <= point.earliest <= end for start, end in listed[point.group]):
+                self.broken.append(f"{point} was refused, and then listed as restorable")
 
     def last_write(self, group: str) -> int:
         return self.edits[-1].sent if group == EDITED else int(self.writes["sent"].max())
@@ -152,22 +187,29 @@ class Verdict:
         if restore.exit_code == NOT_RETAINED and self.may_have_expired(restore):
             return ""
         # While a host is away, nobody knows yet whether it has a gap to report.
-        disturbed = not self.faults or self.faults_between(restore.earliest, restore.answered)
+        disturbed = not self.faults or self.faults_between(
+            self.clocks.here(restore.point).earliest, restore.answered
+        )
         if restore.exit_code in (UNREACHABLE, IN_GAP) and not healthy and disturbed:
             return ""
         return f"exit {restore.exit_code}: {restore.message}"
 
     def wrong_images(self, restore: Restore, images: Path) -> str:
-        point = restore.point
-        gaps = self.gaps_touching(point)
+        point, labelled = self.clocks.here(restore.point), self.clocks.there(restore.point)
+        gaps = self.gaps_touching(restore.point)
         if (
-            any(start < point.earliest and point.latest < end for start, end in gaps)
+            any(start < labelled.earliest and labelled.latest < end for start, end in gaps)
             and point.name != "latest"
             and not any(restore.asked < loss.end for loss in self.losses(restore))  # it was not lost yet
         ):
             return "it was restored, though it lies inside a gap"
-        if gaps and point.name == "latest" and restore.from_store:  # the newest point outside the gap
-            point = replace(point, earliest=min(point.earliest, gaps[0][0]))
+        if point.name == "latest" and restore.from_store:
+            least, most = self.clocks.offset(point.earliest)
+            # A lag lies between two readings of the cluster's clock.
+            earliest = point.earliest - (most - least)
+            if gaps:  # the newest point outside the gap
+                earliest = min(earliest, gaps[0][0] - most)
+            point = replace(point, earliest=earliest)
         if found := self.violation(point, images):
             return f"{restore.images}: {found}"
         digest = hashlib.sha256(
@@ -180,10 +222,8 @@ class Verdict:
     def violation(self, point: Point, images: Path) -> str:
         if point.group == EDITED:
             (image,) = images.iterdir()
-            return wrong_state(point, image, self.edits, self.clock_error)
-        found = violations(
-            point, images, [self.cluster.dir / f"{point.group}.record"], clock_error=self.clock_error
-        )
+            return wrong_state(point, image, self.edits)
+        found = violations(point, images, [self.cluster.dir / f"{point.group}.record"])
         return str(found[0]) if found else ""
 
     def judge_primaries(self, folder: Path) -> None:
@@ -196,9 +236,10 @@ class Verdict:
     def judge_gaps(self, group: str, allowed: bool) -> None:
         losses = [fault for fault in self.faults if fault.copies_lost >= self.policies[group]["copies"]]
         for start, end in self.gaps[group]:
-            if any(loss.start - SECOND <= start <= loss.end for loss in losses):
+            begun = self.clocks.here(Point.at(group, start))
+            if any(loss.start - SECOND <= begun.latest and begun.earliest <= loss.end for loss in losses):
                 continue
-            stalled = any(fault.max_wait is None for fault in self.faults_between(start, end))
+            stalled = any(fault.max_wait is None for fault in self.faults_between(begun.earliest, end))
             if not allowed or (self.faults and not stalled and self.slack == 1):
                 self.broken.append(f"{group} has a gap from {format_time(start)} with no cause")
 
@@ -242,7 +283,7 @@ class Verdict:
             return
         calm_until = min((fault.start for fault in self.faults), default=FOREVER)
         logs = "".join(path.read_text() for path in self.cluster.dir.glob("lab/logs/node*.log"))
-        sightings = [seen for seen in recall(self.cluster.dir, Sighting) if seen.time < calm_until]
+        sightings = [seen for seen in self.sightings if seen.time < calm_until]
         for group in self.groups:
             epochs = [seen.epoch for seen in sightings if seen.group == group] or [0]
             if max(epochs) - min(epochs) > logs.count(f"{group}: moving to"):
@@ -252,6 +293,7 @@ class Verdict:
         return [fault for fault in self.faults if fault.start <= end and start <= fault.end]
 
     def gaps_touching(self, point: Point) -> list[tuple[int, int]]:
+        point = self.clocks.there(point)
         return [
             (start, end)
             for start, end in self.gaps[point.group]
@@ -273,5 +315,7 @@ class Verdict:
         saved = np.count_nonzero(self.writes["outcome"] == ACKNOWLEDGED)
         gaps = sum(map(len, self.gaps.values()))
         lines += ["", f"{len(self.faults)} faults, {saved} acknowledged writes, {gaps} recorded gaps"]
+        lines += [f"The longest lag that was reported is {self.longest_lag:.1f} s."]
+        lines += [self.clocks.report()] if self.clocks.offsets else []
         lines += [f"BROKEN: {problem}" for problem in self.broken] or ["Every promise held."]
         return "\n".join(lines)

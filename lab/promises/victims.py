@@ -1,11 +1,15 @@
 """The parts of a lab, and the faults that strike one of them. See faults.py for their form."""
 
 import random
+import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+
+import psutil
 
 from lab.harness.estate import Lab
 from lab.harness.exports import NbdServer
@@ -64,6 +68,32 @@ class Victims:
         self.lab.pause(*names)
         yield " ".join(names)
         self.lab.resume(*names)
+
+    def stopped(self, name: str) -> Iterator[str]:
+        """Cleanly, as for an upgrade."""
+        if name not in self.hosts:
+            self.lab.kill(name, how=signal.SIGTERM)
+        elif code := self.hosts[name].stop():
+            raise AssertionError(f"{name} stopped with exit code {code}")
+        yield name
+        self.start(name)
+
+    def stuttering(self, name: str) -> Iterator[str]:
+        """It runs for moments between pauses that may each be too short to look like silence."""
+        process, over = psutil.Process(self.lab.process(name)["pid"]), threading.Event()
+        pause = self.rng.uniform(0.1, 0.9)
+
+        def stutter() -> None:
+            while not over.wait(0.03):
+                process.suspend()
+                over.wait(pause)
+                process.resume()
+
+        thread = threading.Thread(target=stutter, daemon=True)
+        thread.start()
+        yield f"{name} for {pause:.2f} s at a time"
+        over.set()
+        thread.join()
 
     def damaged(self, name: str, damage: Callable[[Path], None]) -> Iterator[str]:
         self.kill(name)

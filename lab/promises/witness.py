@@ -7,7 +7,7 @@ import json
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from urllib.parse import urlparse
@@ -15,6 +15,7 @@ from urllib.parse import urlparse
 from lab.harness.cluster import Cluster
 from lab.harness.load import AWKWARD, Load
 from lab.harness.points import SECOND, Point
+from lab.promises.clocks import record_clock
 from lab.promises.editor import Editor
 from lab.promises.events import Sighting, note
 from lab.promises.reading import attempt_restore
@@ -27,8 +28,11 @@ EDITED = "edited"  # the group of the one volume that an `Editor` writes
 class Witness:
     """Runs while it is entered, and leaves what it saw in the cluster's folder."""
 
-    def __init__(self, cluster: Cluster, uris: list[str], rate: str, seed: int) -> None:
-        self.cluster = cluster
+    def __init__(
+        self, cluster: Cluster, uris: list[str], rate: str, seed: int, machines: Iterable[str] = ()
+    ) -> None:
+        """`machines` are the nodes' addresses, if they have clocks of their own."""
+        self.cluster, self.machines = cluster, list(machines)
         self.groups = sorted({urlparse(uri).path.split("/")[1] for uri in uris})
         self.rng = random.Random(seed)
         edited = [uri for uri in uris if urlparse(uri).path.startswith(f"/{EDITED}/")]
@@ -40,12 +44,16 @@ class Witness:
         self.started = time.time_ns()
         self.bookmarks: list[Point] = []
         self.stopping = threading.Event()
-        self.pool = ThreadPoolExecutor(6)
+        self.pool = ThreadPoolExecutor(6 + len(self.machines))
 
     def __enter__(self) -> "Witness":
         chores = {self.bookmark: 2, self.restore: 3, self.serve: 4, self.test_lag: 3, self.collect: 30}
         self.chores = [self.pool.submit(self.repeat, chore, period) for chore, period in chores.items()]
         self.chores += [self.pool.submit(editor.edit_until, self.stopping) for editor in self.editors]
+        self.chores += [
+            self.pool.submit(record_clock, self.cluster.dir, machine, self.stopping)
+            for machine in self.machines
+        ]
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
@@ -91,7 +99,7 @@ class Witness:
         asked = time.time_ns()
         result = self.cluster.varve("group", "show", group, "--json", expect=None)
         if result.returncode == 0 and (lag := json.loads(result.stdout)["lag_seconds"]) is not None:
-            note(self.cluster.dir, Sighting(group, time.time_ns(), json.loads(result.stdout)["epoch"]))
+            note(self.cluster.dir, Sighting(group, time.time_ns(), json.loads(result.stdout)["epoch"], lag))
             self.restore_latest(group, asked - int(lag * SECOND), from_store=True)
 
     def restore_latest(self, group: str, earliest: int, from_store: bool) -> None:

@@ -7,8 +7,9 @@ import pytest
 
 from lab.harness.points import Point
 from lab.harness.programs import run
+from lab.promises.clocks import MILLISECOND, Clocks
 from lab.promises.editor import PAGE, digest_of, wrong_state
-from lab.promises.events import Edit
+from lab.promises.events import ClockReading, Edit
 from lab.promises.faults import KINDS
 
 SHARES = 3
@@ -41,7 +42,31 @@ def test_the_editors_judge_takes_only_a_state_of_the_moment(tmp_path):
 
     def times_of(state):
         (image := tmp_path / "a.img").write_bytes(state)
-        return [at for at in (7, 12, 17, 22, 27) if not wrong_state(Point.at("g", at), image, edits, 0)]
+        return [at for at in (7, 12, 17, 22, 27) if not wrong_state(Point.at("g", at), image, edits)]
 
     assert [times_of(state) for state in states] == [[7, 12], [12, 17, 22], [22, 27]]
     assert times_of(nothing + two) == times_of(two + one) == []
+
+
+def clocks_ahead_by(*offsets):
+    """In milliseconds. Each reading is one millisecond wide."""
+    return Clocks(
+        [
+            ClockReading(f"machine{index}", 0, ahead * MILLISECOND, (ahead + 1) * MILLISECOND)
+            for index, ahead in enumerate(offsets)
+        ]
+    )
+
+
+def test_a_time_is_judged_by_the_clocks_that_agree():
+    clocks, at = clocks_ahead_by(98, 120, 135, 3_600_000, -5000), 1000 * MILLISECOND
+    here = clocks.here(Point.at("g", at))
+    assert (here.earliest, here.latest) == (at - 136 * MILLISECOND, at - 98 * MILLISECOND)
+    bookmark = Point("g", "mark", at, at + 5)
+    assert clocks.here(bookmark) == bookmark
+    assert clocks_ahead_by().here(Point.at("g", at)) == Point.at("g", at)
+
+
+def test_clocks_that_disagree_excuse_nothing():
+    with pytest.raises(AssertionError, match="not seen to agree"):
+        clocks_ahead_by(0, 500, 1000).here(Point.at("g", 0))
