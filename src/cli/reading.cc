@@ -20,6 +20,18 @@ constexpr uint64_t kLeastCache = 64 * kMiB;
 constexpr uint64_t kSpareWhenHurried = 32 * kMiB;
 constexpr uint64_t kSpareToStart = 2 * kMiB;
 
+Task<Key> ask_for_key(Invocation& invocation) {
+  try {
+    co_return co_await invocation.cluster().call_any(BucketKeyRequest{invocation.options().summary},
+                                                     kPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+    throw Error(error.code(),
+                "{}\nWithout the cluster, `--from-store recovery-kit.toml` reads what was shipped.",
+                error.what());
+  }
+}
+
 Task<> use_pinned(Source& source, const std::function<Task<>(Source&)>& use) {
   source.pin();
   std::exception_ptr failure;
@@ -64,9 +76,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   HedgedStore hedged(relayed, spare);
   NearbyStore nearby(hedged, cluster);
   ObjectStore& store = options.is_hurried ? static_cast<ObjectStore&>(nearby) : hedged;
-  Archive archive(
-      {store, co_await cluster.call_any(BucketKeyRequest{invocation.options().summary}, kPatience)},
-      options.cache);
+  Archive archive({store, co_await ask_for_key(invocation)}, options.cache);
   archive.packs.shelf().emplace(scratch_parent(options.scratch));
   Source source(archive, std::move(group), &cluster);
   co_await use_pinned(source, use);
