@@ -67,6 +67,8 @@ std::vector<EtcdMember> members_of(const Json& reply) {
 
 }  // namespace
 
+// It starts one revision early. Debian 12's etcd lets a watch start at the revision of a compaction, and then
+// leaves out a deletion made in it.
 class Etcd::Watch : public KvWatch {
  public:
   Watch(Gateway& gateway, size_t prefix_size, const std::string& from, Revision after)
@@ -77,7 +79,7 @@ class Etcd::Watch : public KvWatch {
                              {{"create_request",
                                {{"key", to_base64(from)},
                                 {"range_end", to_base64(end_of(from))},
-                                {"start_revision", after.value + 1}}}})) {}
+                                {"start_revision", std::max<uint64_t>(after.value, 1)}}}})) {}
 
   Task<std::vector<KvChange>> next() override {
     std::vector<KvChange> changes;
@@ -106,6 +108,7 @@ class Etcd::Watch : public KvWatch {
     std::vector<KvChange> changes;
     for (const Json& event : items(result, "events")) {
       KvEntry entry = entry_of(part(event, "kv"), prefix_size_);
+      if (entry.revision <= after_) continue;
       changes.push_back({std::move(entry.key), std::move(entry.value), entry.revision});
       if (text(event, "type") == "DELETE") changes.back().value.reset();
     }

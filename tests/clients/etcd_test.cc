@@ -170,6 +170,9 @@ TEST_F(EtcdTest, WatchesFromARevisionOrSaysThatItCannot) {
                             .body = {text(fmt::format(R"({{"revision": {}}})", *erased))}});
     EXPECT_EQ(compacted.status, 200);
     EXPECT_EQ(co_await failure_of(etcd_->watch("w/", first)->next()), ErrorCode::kUnavailable);
+    co_await put("w/b", "later");
+    EXPECT_EQ(co_await failure_of(etcd_->watch("w/", {erased->value - 1})->next()), ErrorCode::kUnavailable);
+    EXPECT_EQ((co_await etcd_->watch("w/", *erased)->next()).at(0).key, "w/b");
     EXPECT_EQ(co_await failure_of(etcd_->watch("w/", first + 1000)->next()), ErrorCode::kUnavailable);
   });
 }
