@@ -15,6 +15,7 @@ struct Host {
   Semaphore rechecking{1};
 
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
+  std::map<std::string, Instant> next_stall_warning;  // By group.
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

@@ -12,6 +12,19 @@ constexpr Duration kLookEvery = 100ms;
 // Once another volume has put the group inside a gap, a second long stall would buy nothing.
 constexpr Duration kStallInsideGap = 200ms;
 
+constexpr Duration kWorthAWarning = 5s;
+
+// Once a minute for each group.
+void warn_of_stall(Replica& replica, Duration waited) {
+  Instant& next = replica.host.next_stall_warning[replica.name.group];
+  if (waited < kWorthAWarning || now() < next) return;
+  next = now() + 1min;
+  spdlog::warn(
+      "{}: a write has waited {}: the nodes cannot be reached, or their journals are full; see `varve "
+      "status`",
+      replica.name.text(), format_rough_duration(waited));
+}
+
 }  // namespace
 
 Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
@@ -22,7 +35,11 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
        co_await sleep_for(replica.host.cluster.beat().until_next(kLookEvery))) {
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();
-    if (!since || !note.max_stall || replica.path.failure()) continue;
+    if (!since || replica.path.failure()) continue;
+    if (!note.max_stall) {
+      warn_of_stall(replica, now() - *since);
+      continue;
+    }
     const Duration limit =
         std::min(*note.max_stall, group_alone >= *since ? kStallInsideGap : Duration::max());
 

@@ -123,6 +123,16 @@ def test_a_second_splitter_is_refused_unless_the_first_is_silent(shared_lab, fol
     assert_mirrored(lab, "twice")
 
 
+def test_a_host_logs_why_its_writes_wait(lab):
+    lab.create_group("g")
+    host = lab.protect("g/v")
+    lab.pause(*lab.names("node"))
+    load = lab.load(host, bytes="64KiB")
+    wait_until(lambda: "g/v: a write has waited" in host.log.read_text(), "the warning")
+    lab.resume(*lab.names("node"))
+    load.wait()
+
+
 def test_a_gap_outlasts_a_crash_and_closes_by_itself(lab):
     lab.create_group("g", on_overload="gap", max_stall="1s")
     host = lab.protect("g/v")
