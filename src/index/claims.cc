@@ -1,7 +1,5 @@
 #include "index/claims.h"
 
-#include <algorithm>
-
 namespace varve {
 namespace {
 
@@ -10,12 +8,14 @@ constexpr size_t kMaxClaims = 200'000;
 
 }  // namespace
 
-uint32_t Claims::count_others(std::span<const Hook> hooks, Ticket ticket) {
+Holders Claims::other_holders(std::span<const Hook> hooks, Ticket ticket) {
   release_lapsed();
-  return std::ranges::count_if(hooks, [&](Hook hook) {
+  Holders holders;
+  for (const Hook hook : hooks) {
     const auto held = nodes_.find(hook);
-    return held != nodes_.end() && held->second != ticket.node;
-  });
+    if (held != nodes_.end() && held->second != ticket.node) ++holders[held->second];
+  }
+  return holders;
 }
 
 void Claims::take(std::span<const Hook> hooks, Ticket ticket) {

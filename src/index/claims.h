@@ -10,8 +10,7 @@ namespace varve {
 
 class Claims {
  public:
-  // How many of the hooks other nodes hold.
-  uint32_t count_others(std::span<const Hook> hooks, Ticket ticket);
+  Holders other_holders(std::span<const Hook> hooks, Ticket ticket);
 
   // Takes those that are free.
   void take(std::span<const Hook> hooks, Ticket ticket);

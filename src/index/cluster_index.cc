@@ -25,13 +25,15 @@ constexpr size_t kShareWorthWaiting = 32;
 // over kLongestWait, nobody here waits.
 constexpr int kDebtOfVainWait = 8;
 
+uint64_t number_of(const NodeName& node) { return checksum(as_view(node)); }
+
 // Rendezvous hashing: a node that comes or goes moves only its own share.
 class Owners {
  public:
   Owners(Directory& directory, const NodeName& self) {
     for (const auto& [name, info] : directory.nodes().all()) names_.push_back(name);
     if (names_.empty()) names_.push_back(self);
-    for (const NodeName& name : names_) seeds_.push_back(checksum(as_view(name)));
+    for (const NodeName& name : names_) seeds_.push_back(number_of(name));
   }
 
   size_t size() const { return names_.size(); }
@@ -78,7 +80,7 @@ class ClusterIndex::Parts {
     FoundHooks found = co_await ask_all(hooks, claim, true);
     const Instant began = now();
     const auto must_wait = [&](const FoundHooks& latest) {
-      return latest.claimed >= worth_waiting && now() < began + kLongestWait &&
+      return held_by_the_living(latest) >= worth_waiting && now() < began + kLongestWait &&
              in_debt_until_ < began + kLongestWait;
     };
     const size_t known_at_first = found.hits.size();
@@ -114,7 +116,17 @@ class ClusterIndex::Parts {
   }
 
  private:
-  Ticket ticket_of(uint64_t claim) const { return {checksum(as_view(self_)), claim}; }
+  Ticket ticket_of(uint64_t claim) const { return {number_of(self_), claim}; }
+
+  // A node whose shard does not answer is unlikely to store anything soon.
+  size_t held_by_the_living(const FoundHooks& found) {
+    size_t count = 0;
+    for (const auto& [name, info] : directory_.nodes().all()) {
+      const auto held = found.holders.find(number_of(name));
+      if (held != found.holders.end() && now() >= resting_until_[name]) count += held->second;
+    }
+    return count;
+  }
 
   Task<FoundHooks> ask_all(std::span<const Hook> hooks, uint64_t claim, bool claims) {
     const Owners owners(directory_, self_);
@@ -122,10 +134,10 @@ class ClusterIndex::Parts {
     for (const Hook hook : hooks) requests[owners.of(hook)].hooks.push_back(hook);
     FoundHooks all;
     co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
-      if (requests[i].hooks.empty()) co_return;
+      if (requests[i].hooks.empty() && claims) co_return;  // One who waits must learn who has died.
       const FoundHooks some = co_await ask(owners.name(i), std::move(requests[i]));
       all.hits.insert(all.hits.end(), some.hits.begin(), some.hits.end());
-      all.claimed += some.claimed;
+      for (const auto& [node, count] : some.holders) all.holders[node] += count;
     });
     co_return all;
   }

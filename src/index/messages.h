@@ -1,6 +1,8 @@
 // Calls from one node to another's shard of the index.
 #pragma once
 
+#include <map>
+
 #include "index/index.h"
 #include "net/rpc.h"
 
@@ -13,9 +15,12 @@ struct Ticket {
   auto operator<=>(const Ticket&) const = default;
 };
 
+// For each other node, how many of the hooks it is storing.
+using Holders = std::map<uint64_t, uint32_t>;
+
 struct FoundHooks {
   std::vector<Hit> hits;
-  uint32_t claimed = 0;  // Hooks that no recent pack has, and that another node is storing.
+  Holders holders;  // Of the hooks that no recent pack has.
 };
 
 struct FindHooksRequest {

@@ -19,7 +19,7 @@ Task<FoundHooks> Shard::serve(FindHooksRequest request) {
       older.push_back(hook);
     }
   }
-  found.claimed = claims_.count_others(older, request.ticket);
+  found.holders = claims_.other_holders(older, request.ticket);
   if (request.claims) claims_.take(older, request.ticket);
   std::erase_if(older, std::not_fn(is_sampled));
   const auto frames = co_await sampled_.find(older);

@@ -214,6 +214,16 @@ TEST_F(ClusterIndexTest, ANodeThatNeverStoresWhatItClaimedDelaysOthersOnce) {
   });
 }
 
+TEST_F(ClusterIndexTest, NobodyWaitsForWhatADeadNodeClaimed) {
+  run([&]() -> Task<> {
+    co_await nodes_[0]->reducer->reduce({write_at(0, noise(kPatch, 1))});
+    nodes_[0] = nullptr;
+    const Instant began = now();
+    co_await nodes_[1]->reducer->reduce({write_at(0, noise(kPatch, 1))});
+    EXPECT_LT(now() - began, 1s);
+  });
+}
+
 TEST_F(ClusterIndexTest, ASilentShardCostsLittle) {
   run([&]() -> Task<> {
     co_await send_patch(0);
