@@ -3,23 +3,27 @@
     /usr/bin/python3 -m bench.collection steady|latency|scale|idle
 
 steady   Random overwrites with short retention: stored bytes over needed bytes, and the uplink's share.
-latency  The slowest 1% of writes, in turn with constant collection and with none.
+latency  The slowest 1% of writes, during collections and between them.
 scale    Time and memory of `varve gc` with two histories, ten times apart.
 idle     What 400 idle groups upload.
 """
 
+import re
 import statistics
 import sys
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import numpy.typing as npt
 
 from bench.common import ELSEWHERE, MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
 from lab.harness.estate import Lab
 from lab.harness.load import Writes
-from lab.harness.points import SECOND
+from lab.harness.points import SECOND, parse_time
 from lab.harness.programs import MiB
 
 BLOCK, KEEP_ALL, UPLINK = 4096, 180, 50 * MB
@@ -56,22 +60,54 @@ def steady(score: Scorecard, scratch: Path | None) -> None:
         score.add("downlink used", 100 * (last["downloaded_bytes"] - first["downloaded_bytes"]) / link, "%")
 
 
+def collections_in_logs(lab: Lab) -> list[tuple[int, int]]:
+    """When each began and ended."""
+    logs = "".join(path.read_text() for path in (lab.root / "logs").glob("node*.log"))
+    spans = []
+    for ended, took, unit in re.findall(r"^(\S+) info collected in ([\d.]+)(m?s):", logs, re.MULTILINE):
+        end = parse_time(ended)
+        spans.append((end - int(float(took) * SECOND / (1000 if unit == "ms" else 1)), end))
+    return sorted(spans)
+
+
 def latency(score: Scorecard, scratch: Path | None) -> None:
-    p99s: dict[str, list[float]] = {"10s": [], "72h": []}
-    for keep_all in 3 * list(p99s):
-        with scratch_lab(scratch, ELSEWHERE) as lab:
-            for group in "abc":
-                lab.create_group(group, keep_all=keep_all, keep="none")
-            host = lab.protect(*(f"{group}/v" for group in "abc"), size=256 * MiB)
-            lab.load(host, rate="30MB/s", duration="25s").wait()
-            load = lab.load(host, rate="30MB/s", duration="45s")
-            load.wait()
-            writes = load.writes()
-            small = writes[writes["length"] <= 65536]
-            p99s[keep_all].append(float(np.percentile(small["ended"] - small["due"], 99)) / 1e6)
-            score.add(f"p99 with history kept for {keep_all}", p99s[keep_all][-1], "ms")
-    change = statistics.median(p99s["10s"]) / statistics.median(p99s["72h"]) - 1
-    score.add("collection moves the median p99 by", 100 * change, "%", most=10)
+    """Each collection is paired with the rest after it, so a machine whose speed drifts favours neither."""
+    with scratch_lab(scratch, ELSEWHERE) as lab:
+        for group in "abc":
+            lab.create_group(group, keep_all="120s", keep="none")
+        host = lab.protect(*(f"{group}/v" for group in "abc"), size=256 * MiB)
+        lab.load(host, rate="30MB/s", duration="150s").wait()
+        load = lab.load(host, rate="30MB/s", duration="15m")
+        load.wait(timeout=1200)
+        writes, spans = load.writes(), collections_in_logs(lab)
+    writes = np.sort(writes[writes["length"] <= 65536], order="due")
+    due, waits = np.ascontiguousarray(writes["due"]), (writes["ended"] - writes["due"]) / 1e6
+
+    def between(start: int, end: int) -> npt.NDArray[np.float64]:
+        first, last = np.searchsorted(due, (start, end))
+        return waits[int(first) : int(last)]
+
+    # The scrub and the store's deleting trail a collection, so the second after it counts as neither.
+    pairs = [
+        (between(began, ended), between(ended + SECOND, following))
+        for (began, ended), (following, _) in pairwise(spans)
+        if due[0] < began and following < due[-1]
+    ]
+
+    def p99s(chosen: Iterable[int]) -> list[float]:
+        return [float(np.percentile(np.concatenate(side), 99)) for side in zip(*(pairs[i] for i in chosen))]
+
+    during, resting = p99s(range(len(pairs)))
+    draws = np.random.default_rng(1).integers(len(pairs), size=(1000, len(pairs)))
+    low, high = np.percentile([100 * (on / off - 1) for on, off in map(p99s, draws)], (2.5, 97.5))
+    score.add("pairs of a collection and a rest", len(pairs))
+    for name, side in zip(("during collections", "between them"), zip(*pairs)):
+        score.add(f"writes {name}", sum(map(len, side)))
+    score.add("p99 during collections", during, "ms")
+    score.add("p99 between them", resting, "ms")
+    score.add("collection moves it by", 100 * (during / resting - 1), "%", most=10)
+    score.add("  with 95% confidence, at least", float(low), "%")
+    score.add("  and at most", float(high), "%", most=10)
 
 
 def time_collection(score: Scorecard, lab: Lab, writes: int) -> None:
