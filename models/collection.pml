@@ -3,7 +3,8 @@
  * There is one group, and a catalogue is the set of packs that it names. Pack 1 holds deltas of pack 0, and
  * the last pack is the one that a shipper may upload. Any step may be put off for ever, which stands for
  * pauses and crashes, and for a PUT or DELETE that lands late. A listing shows anything at all. No node
- * answers for its open packs, so every upload in progress looks like an orphan. There are no clocks.
+ * answers for its open packs, so every upload in progress looks like an orphan. There are no clocks. The first
+ * two packs have one writer and the last has another, and either writer may be retired at any moment.
  *
  * Checked in every state: the store has every pack, and its base, that is named by
  *   - the catalogue in etcd,
@@ -38,13 +39,20 @@
 
 /* etcd */
 byte sequence, named = DELTA, revision;
-byte condemned, generation;
+byte enrolled = ALL, listed, generation; /* The packs of writers that have a key, and what those keys hold. */
 byte pinned;
 
 /* The store. A catalogue's key is its sequence, so an older one that lands late hides nothing. */
 byte stored = BASE | DELTA;
 byte published_sequence, published = DELTA;
 bool drawn; /* The new pack's id. */
+
+#ifdef BUG_FORGET_A_RETIRED_WRITER
+#define CONDEMNED listed
+#else
+#define CONDEMNED (listed | ALL & ~enrolled)
+#endif
+#define WRITERS_OF(packs) (((packs) & (BASE | DELTA) -> BASE | DELTA : 0) | (packs) & NEW)
 
 #define IS_WHOLE(packs) (WITH_BASES(packs) & ~stored) == 0
 #define CHECK assert(IS_WHOLE(named) && IS_WHOLE(published) && IS_WHOLE(pinned))
@@ -73,7 +81,10 @@ active [SHIPPERS] proctype shipper() {
      :: d_step { !drawn -> drawn = true; stored = stored | NEW; added = added | NEW }
      :: skip
      fi;
-     d_step { seen_condemned = condemned; seen_generation = generation };
+#ifdef BUG_ENROL_AGAIN
+     d_step { enrolled = enrolled | NEW; generation++ };
+#endif
+     d_step { seen_condemned = CONDEMNED; seen_generation = generation };
      atomic {
        if
 #ifdef BUG_NO_FENCE
@@ -112,6 +123,18 @@ active [READERS] proctype reader() {
   pinned = 0
 }
 
+inline retire(packs) {
+  d_step { enrolled & (packs) -> enrolled = enrolled & ~(packs); listed = listed & ~(packs); generation++ }
+}
+
+active proctype retirer() {
+end:
+  do
+  :: retire(BASE | DELTA)
+  :: retire(NEW)
+  od
+}
+
 inline mark() {
 #ifdef BUG_READ_PINS_FIRST
   marked = marked | MARK(pinned);
@@ -138,7 +161,11 @@ active [COLLECTORS] proctype collector() {
 
   mark();
   atomic { ANY_OF(doomed, ALL & ~marked); number = 0; packs = 0 };
-  d_step { condemned = condemned | doomed; generation++ };
+#ifdef BUG_CONDEMNING_ENROLS
+  d_step { enrolled = enrolled | WRITERS_OF(doomed); listed = listed | doomed; generation++ };
+#else
+  d_step { listed = listed | doomed & enrolled; generation++ };
+#endif
 #ifdef BUG_NO_SECOND_MARK
   d_step { number = sequence; packs = named };
 #else

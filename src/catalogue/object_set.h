@@ -24,6 +24,7 @@ class ObjectSet {
   // Returns whether it is new.
   bool add(PackId id) { return serials_[id.writer].addChecked(id.serial); }
   void remove(PackId id) { serials_[id.writer].remove(id.serial); }
+  void remove_writer(uint64_t writer) { serials_.erase(writer); }
   bool contains(PackId id) const;
   uint64_t size() const;
 

@@ -2,11 +2,9 @@
 
 #include "catalogue/condemned.h"
 #include "catalogue/ownership.h"
-#include "catalogue/writer_id.h"
 #include "collect/hollow.h"
 #include "collect/mark.h"
 #include "collect/roots.h"
-#include "collect/stocktake.h"
 
 namespace varve {
 namespace {
@@ -86,7 +84,7 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
 }
 
 // The old collector deletes only what these catalogues do not name, and leaves a note before it hollows.
-Task<> condemn_what_may_vanish(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues) {
+Task<ObjectSet> find_lasting_packs(const Collector::Parts& parts, const std::vector<Catalogue>& catalogues) {
   Marks named(kMiB, 0);
   Semaphore room{kRoomForMarking};
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
@@ -100,18 +98,11 @@ Task<> condemn_what_may_vanish(const Collector::Parts& parts, const std::vector<
     }
     named.add(marks);
   });
-  Stocktake stock(parts.bucket);
-  co_await stock.list(named);
-  ObjectSet known = stock.unneeded(named, {});
-  known += named.packs();
-  known += named.objects();
-  ObjectSet condemned;
-  for (const uint64_t writer : known.writers()) condemned.add_before({writer, kObjectsOfWriter + 1});
-  condemned -= named.packs();
+  ObjectSet lasting = named.packs();
   co_await for_each_object(named.packs(), 128, [&](PackId pack) -> Task<> {
-    if (co_await parts.bucket.store.get(hollow_note_key(pack), Urgency::kMetadata)) condemned.add(pack);
+    if (co_await parts.bucket.store.get(hollow_note_key(pack), Urgency::kMetadata)) lasting.remove(pack);
   });
-  co_await Condemned(parts.kv).add(std::move(condemned));
+  co_return lasting;
 }
 
 AdoptReport describe(const std::vector<Catalogue>& catalogues) {
@@ -124,9 +115,13 @@ AdoptReport describe(const std::vector<Catalogue>& catalogues) {
   return report;
 }
 
+[[noreturn]] void throw_overtaken() {
+  throw Error(ErrorCode::kFailed, "another adoption is under way: try again when it has ended");
+}
+
 Task<> save_owner(Kv& kv, Versioned<Owner>& owner) {
   const auto saved = co_await replace(kv, std::string(kOwnerKey), owner.revision, owner.value);
-  if (!saved) throw Error(ErrorCode::kFailed, "another adoption is under way: try again when it has ended");
+  if (!saved) throw_overtaken();
   owner.revision = *saved;
 }
 
@@ -168,7 +163,8 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, bool dry_run, std:
   // An earlier attempt may have taken over older catalogues than those just found.
   const std::vector<Catalogue> adopted = (co_await load_roots(kv)).catalogues;
   doing = "finding what the history needs";
-  co_await condemn_what_may_vanish(parts, adopted);
+  const ObjectSet lasting = co_await find_lasting_packs(parts, adopted);
+  if (!co_await Condemned(kv).adopt(lasting, {std::string(kOwnerKey), owner.revision})) throw_overtaken();
   doing = "publishing the catalogues";
   co_await enrol(kv, bucket, era, {});
   co_await parallel_for(adopted.size(), kGroupsAtOnce,

@@ -39,7 +39,7 @@ Task<CollectReport> Collection::run() {
   doing_ = "marking";
   co_await ask_open_objects();
   co_await condemned_.refresh();
-  const ObjectSet condemned_before = condemned_.objects();
+  const CondemnedObjects condemned_before = condemned_.objects();
   Roots roots = co_await load_roots(kv);
   report_.pins = roots.pinned.size();
   if (settings_.dry_run) {
@@ -60,7 +60,8 @@ Task<CollectReport> Collection::run() {
   doomed -= held;
   Hollower hollower(parts_, live_nodes_, settings_.saved_up, report_);
   if (settings_.looks_inside_packs) co_await hollower.choose(frames_, needed_, open_, held);
-  ObjectSet swept_before = condemned_before;
+  ObjectSet swept_before = doomed;
+  swept_before -= condemned_before.spared(doomed);
   for (const PackId pack : (co_await load<std::vector<PackId>>(kv, std::string(kUnlistedKey))).value)
     swept_before.remove(pack);
   std::vector<StoredObject> garbage = co_await stock.find(doomed, swept_before);
@@ -95,6 +96,7 @@ Task<CollectReport> Collection::run() {
       co_await secure_roots(kv, parts_.bucket, roots);  // It mends what the store has lost of them.
     }
     co_await note_unlisted(stock);
+    co_await condemned_.retire(spent_writers(condemned_before.enrolled, stock));
     co_await prune_catalogues(kv, parts_.bucket, roots);
     for (const auto& [pack, damage] : co_await load_damage(kv)) {
       if (!needed_.contains(pack)) co_await clear_damage(kv, pack);
@@ -121,6 +123,15 @@ Task<ObjectSet> Collection::hold(const Stocktake& stock) {
         format_count(lost_.size(), "lost object"), format_rough_duration(held.left)));
   }
   co_return std::move(held.objects);
+}
+
+// Retiring any writer is safe. These have nothing left that a commit could want.
+std::vector<uint64_t> Collection::spent_writers(std::set<uint64_t> enrolled, const Stocktake& stock) const {
+  for (const ObjectSet* objects : {&needed_.packs(), &needed_.objects(), &stock.listed()}) {
+    for (const uint64_t writer : objects->writers()) enrolled.erase(writer);
+  }
+  for (const OpenObjects& node : open_) enrolled.erase(node.first.writer);
+  return {enrolled.begin(), enrolled.end()};
 }
 
 ObjectSet Collection::needed_packs() const {

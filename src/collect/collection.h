@@ -31,6 +31,7 @@ class Collection {
  private:
   Task<> ask_open_objects();
   Task<> note_unlisted(const Stocktake& stock);
+  std::vector<uint64_t> spent_writers(std::set<uint64_t> enrolled, const Stocktake& stock) const;
   Task<std::map<GroupId, Timeline>> thin();
   Task<> mark(const Roots& roots);
   template <class Request>

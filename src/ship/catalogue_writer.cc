@@ -70,7 +70,7 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
     const auto list = co_await load<BookmarkList>(parts_.kv, bookmarks_key(next.group.id));
     next.bookmarks = list.value.bookmarks;
     if (still_right && !still_right(list.value)) co_return false;
-    const ObjectSet& condemned = parts_.condemned.objects();
+    const CondemnedObjects& condemned = parts_.condemned.objects();
     if (std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); })) co_return false;
 
     next.clock = clock(next.group.policy);

@@ -122,6 +122,7 @@ Task<> GroupShipper::ship() {
     {
       const auto alone = co_await committing_.acquire();
       if (!claimed_) {
+        co_await shared_.uploader.ids().stay_enrolled();
         co_await catalogue_.claim();
         co_await after_publishing();
         co_await queue_.date_untaken();

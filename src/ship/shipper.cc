@@ -16,7 +16,8 @@ class NodeShipper : public Shipper {
       : parts_(std::move(parts)),
         tenancy_(parts_.kv, parts_.directory, parts_.bucket),
         condemned_(parts_.kv, [this](const ObjectSet& packs) { forget(packs); }),
-        uploader_(parts_.bucket, parts_.options.upload_bytes, [this](PackId) { wake_all(); }),
+        ids_(parts_.bucket.key, condemned_),
+        uploader_(parts_.bucket, ids_, parts_.options.upload_bytes, [this](PackId) { wake_all(); }),
         reducer_(parts_.bucket.store, parts_.bucket.key, parts_.index,
                  {.next_pack = [this] { return uploader_.next_pack(); },
                   .is_condemned = [this](PackId pack) { return condemned_.objects().contains(pack); },
@@ -35,7 +36,7 @@ class NodeShipper : public Shipper {
     handle_shipping();
     handle_bookmarks();
     tasks_.spawn(repeat("following the logs", kPollEvery, [this] { return poll(); }));
-    tasks_.spawn(repeat("reading the condemned list", 1s, [this] { return condemned_.refresh(); }));
+    tasks_.spawn(repeat("reading the condemned list", 1s, [this] { return read_condemned(); }));
   }
 
   ShipCounters counters() const override {
@@ -79,6 +80,11 @@ class NodeShipper : public Shipper {
     });
     shared_.wake_batcher.notify();
     co_return;
+  }
+
+  Task<> read_condemned() {
+    co_await condemned_.refresh();
+    co_await ids_.stay_enrolled();
   }
 
   void wake_all() {
@@ -177,6 +183,7 @@ class NodeShipper : public Shipper {
   ClockWitness witness_;
   Tenancy tenancy_;
   Condemned condemned_;
+  ObjectIds ids_;
   Uploader uploader_;
   Reducer reducer_;
   Bookmarks bookmarks_;

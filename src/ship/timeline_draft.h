@@ -1,7 +1,6 @@
 // A group's TimelineWriter, and the objects that it has named but that no commit has yet.
 #pragma once
 
-#include "catalogue/object_set.h"
 #include "ship/uploader.h"
 #include "timeline/writer.h"
 
@@ -20,13 +19,13 @@ class TimelineDraft {
     return *writer_;
   }
 
-  ObjectId draw() { return drawn_.emplace_back(uploader_.next_id()); }
+  ObjectId draw() { return drawn_.emplace_back(uploader_.ids().draw()); }
 
   // Every new object that the result of that call, or of a later one, may name.
   std::set<ObjectId> drawn() const { return {drawn_.begin(), drawn_.end()}; }
 
   // Background work whose objects are condemned can never be committed.
-  void drop_if_condemned(const ObjectSet& condemned) {
+  void drop_if_condemned(const CondemnedObjects& condemned) {
     if (std::ranges::none_of(drawn_, [&](ObjectId id) { return condemned.contains(id); })) return;
     writer_.reset();
     drawn_.clear();

@@ -2,44 +2,32 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalogue/writer_id.h"
 #include "pack/pack_file.h"
 
 namespace varve {
-namespace {
 
-PackId first_of_new_writer(const Key& key) { return {make_writer_id(key, runtime().random()), 1}; }
-
-}  // namespace
-
-Uploader::Uploader(Bucket bucket, uint64_t max_bytes, std::function<void(PackId)> on_stored)
+Uploader::Uploader(Bucket bucket, ObjectIds& ids, uint64_t max_bytes, std::function<void(PackId)> on_stored)
     : bucket_(bucket),
+      ids_(ids),
       max_bytes_(max_bytes),
-      on_stored_(std::move(on_stored)),
-      next_(first_of_new_writer(bucket.key)) {}
-
-PackId Uploader::next_id() {
-  const PackId id = next_;
-  if (++next_.serial > kObjectsOfWriter) next_ = first_of_new_writer(bucket_.key);
-  return id;
-}
+      on_stored_(std::move(on_stored)) {}
 
 PackId Uploader::next_pack() {
-  const PackId pack = next_id();
+  const PackId pack = ids_.draw();
   unstored_.insert(pack);
   return pack;
 }
 
 Uploader::Hold Uploader::hold() {
   first_open();
-  auto hold = std::make_shared<const PackId>(next_);
+  auto hold = std::make_shared<const PackId>(ids_.next());
   holds_.push_back(hold);
   return hold;
 }
 
 PackId Uploader::first_open() {
   while (!holds_.empty() && holds_.front().expired()) holds_.pop_front();
-  return holds_.empty() ? next_ : *holds_.front().lock();
+  return holds_.empty() ? ids_.next() : *holds_.front().lock();
 }
 
 bool Uploader::has_room(uint64_t reducing) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/scope.h"
+#include "catalogue/object_ids.h"
 #include "format/bucket.h"
 #include "reduce/reducer.h"
 #include "ship/pacing.h"
@@ -18,9 +19,9 @@ class Uploader {
   using Hold = std::shared_ptr<const PackId>;
 
   // `on_stored` is called for each pack that has arrived.
-  Uploader(Bucket bucket, uint64_t max_bytes, std::function<void(PackId)> on_stored);
+  Uploader(Bucket bucket, ObjectIds& ids, uint64_t max_bytes, std::function<void(PackId)> on_stored);
 
-  PackId next_id();
+  ObjectIds& ids() const { return ids_; }
   PackId next_pack();
   Hold hold();
   PackId first_open();
@@ -49,9 +50,9 @@ class Uploader {
   Task<> send(NewPack pack);
 
   Bucket bucket_;
+  ObjectIds& ids_;
   uint64_t max_bytes_;
   std::function<void(PackId)> on_stored_;
-  PackId next_;
   std::deque<std::weak_ptr<const PackId>> holds_;
   std::set<PackId> unstored_;
   uint64_t pending_bytes_ = 0;

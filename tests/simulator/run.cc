@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/messages.h"
+#include "catalogue/condemned.h"
 #include "collect/jobs.h"
 #include "simulator/auditor.h"
 #include "simulator/nemesis.h"
@@ -90,6 +91,7 @@ class Run {
     prober.spawn([&]() -> Task<> {
       while (true) {
         co_await sleep_for(world_.between({}, 1s));
+        if (world_.chance(0.03)) probes.spawn(retire_a_writer());
         if (probes.size() < 4) probes.spawn(world_.chance(0.1) ? collect() : pick(world_, auditors_).probe());
       }
     });
@@ -104,6 +106,21 @@ class Run {
     // Nobody waits long: writes go on meanwhile, and would make each collection longer than the last.
     auto collection = with_timeout(10s, "a collection", await_job(estate_.admin, CollectRequest{}, 5s));
     if (co_await estate_.attempt(std::move(collection))) ++estate_.tally.collections;
+  }
+
+  // As a collector may that was paused for long, whatever the writer has done since.
+  Task<> retire_a_writer() {
+    const auto kv = estate_.kv.attach("admin");
+    Condemned condemned(*kv);
+    const auto retire = [&]() -> Task<Done> {
+      co_await condemned.refresh();
+      const std::vector writers(condemned.objects().enrolled.begin(), condemned.objects().enrolled.end());
+      if (writers.empty()) co_return Done{};
+      spdlog::info("FAULT: a writer is retired");
+      co_await condemned.retire({pick(world_, writers)});
+      co_return Done{};
+    };
+    co_await estate_.attempt(retire());
   }
 
   Task<> collect_and_check() {

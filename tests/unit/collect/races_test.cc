@@ -1,4 +1,5 @@
 // Collection against everything else that touches the bucket.
+#include "catalogue/condemned.h"
 #include "collect/checker.h"
 #include "unit/ship/rig.h"
 
@@ -104,6 +105,52 @@ TEST(Collection, APausedWriterCannotCommitItsSweptPacks) {
     gate.open();
     site.machines.at(gate.held->node).process.resume();
     co_await sleep_for(10s);
+    co_await expect_whole(site);
+  });
+}
+
+TEST(Collection, ACommitOfARetiredWriterFailsAndItsNodeShipsOnUnderAnother) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.ship("g");
+    co_await site.write("g", 0, noise(kVolumeSize, 1));
+    site.hook = gate.before("commit catalogues/g");
+    Scope waiter;
+    waiter.spawn([&]() -> Task<> { co_await site.ship("g"); });
+    co_await gate.reached();
+    const auto kv = site.kv.attach();
+    Condemned condemned(*kv);
+    const std::string pack = store.objects().lower_bound("packs/")->first;
+    co_await condemned.retire({parse_pack_key(pack).value().writer});
+    store.objects().erase(pack);
+    gate.open();
+    co_await waiter.join();
+    co_await expect_whole(site);
+  });
+}
+
+TEST(Collection, TheCondemnedListKeepsOnlyWritersThatRunOrHaveObjects) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    co_await site.fill("g", 1);
+    const PackId swept = parse_pack_key(store.objects().lower_bound("packs/")->first).value();
+    for (uint64_t seed = 2; seed <= 12; ++seed) {
+      co_await site.restart_each();
+      co_await site.fill("g", seed);
+    }
+    co_await sleep_for(3s);
+    for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+    const auto kv = site.kv.attach();
+    Condemned condemned(*kv);
+    co_await condemned.refresh();
+    EXPECT_LE(condemned.objects().enrolled.size(), site.machines.size() + 3);
+    EXPECT_FALSE(condemned.objects().enrolled.contains(swept.writer));
+
+    ObjectSet again;
+    again.add(swept);
+    co_await condemned.add(again);
+    for (const PackId id : {swept, PackId{swept.writer, 1000}}) EXPECT_TRUE(condemned.objects().contains(id));
     co_await expect_whole(site);
   });
 }
