@@ -46,7 +46,7 @@ Task<Mended> GroupShipper::mend_now() {
     if (mending.timeline) next.timeline = *mending.timeline;
     if ((!relists && !mending.timeline) || co_await catalogue_.commit(next, timeline_.drawn()))
       co_return mended;
-    timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
+    co_await after_refusal();
   }
 }
 

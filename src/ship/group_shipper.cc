@@ -186,8 +186,8 @@ Task<> GroupShipper::commit_windows(size_t count) {
     for (const PackId pack : packs) {
       if (shared_.catalogue.condemned.objects().contains(pack)) shared_.reducer.forget(pack);
     }
+    co_await after_refusal();
     queue_.rewind(last.state);
-    timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
     hurry();
     co_return;
   }
@@ -203,6 +203,11 @@ Task<> GroupShipper::commit_windows(size_t count) {
     std::exchange(records, {});
     std::exchange(recipes, {});
   });
+}
+
+Task<> GroupShipper::after_refusal() {
+  timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
+  co_await shared_.uploader.ids().stay_enrolled();
 }
 
 Task<> GroupShipper::after_publishing() {
@@ -250,7 +255,7 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
     const auto same_pins = [&](const BookmarkList& list) { return pinned_times(list) == pinned; };
     if (dry_run || co_await catalogue_.commit(next, timeline_.drawn(), same_pins)) co_return next.timeline;
-    timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
+    co_await after_refusal();
   }
 }
 

@@ -71,6 +71,7 @@ class GroupShipper {
   size_t ready_windows() const;
   bool is_commit_due() const;
   Task<> commit_windows(size_t count);
+  Task<> after_refusal();
   Task<> after_publishing();
   Task<> between_commits(std::function<Task<>()> edit);
   Task<Timeline> thin_now(bool dry_run);

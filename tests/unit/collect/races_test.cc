@@ -121,12 +121,13 @@ TEST(Collection, ACommitOfARetiredWriterFailsAndItsNodeShipsOnUnderAnother) {
     co_await gate.reached();
     const auto kv = site.kv.attach();
     Condemned condemned(*kv);
-    const std::string pack = store.objects().lower_bound("packs/")->first;
+    const std::string pack = std::prev(store.objects().lower_bound("timelines/"))->first;
     co_await condemned.retire({parse_pack_key(pack).value().writer});
     store.objects().erase(pack);
     gate.open();
     co_await waiter.join();
     co_await expect_whole(site);
+    EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 11 / 10) << "it should be stored again only once";
   });
 }
 
@@ -144,7 +145,11 @@ TEST(Collection, TheCondemnedListKeepsOnlyWritersThatRunOrHaveObjects) {
     const auto kv = site.kv.attach();
     Condemned condemned(*kv);
     co_await condemned.refresh();
-    EXPECT_LE(condemned.objects().enrolled.size(), site.machines.size() + 3);
+    std::set<uint64_t> without_objects = condemned.objects().enrolled;
+    for (const auto& [key, content] : store.objects()) {
+      if (const auto id = parse_pack_key("packs" + key.substr(key.find('/')))) without_objects.erase(id->writer);
+    }
+    EXPECT_LE(without_objects.size(), site.machines.size());
     EXPECT_FALSE(condemned.objects().enrolled.contains(swept.writer));
 
     ObjectSet again;
