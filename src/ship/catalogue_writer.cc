@@ -61,15 +61,16 @@ RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
 }
 
 Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs,
-                                   std::function<bool(const BookmarkList&)> still_right) {
+                                   std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right) {
   co_await parts_.tenancy.confirm();
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);
-  next.group = (co_await load_group()).value;
   while (true) {
+    const auto group = co_await load_group();
+    next.group = group.value;
     const auto list = co_await load<BookmarkList>(parts_.kv, bookmarks_key(next.group.id));
     next.bookmarks = list.value.bookmarks;
-    if (still_right && !still_right(list.value)) co_return false;
+    if (still_right && !still_right(next.group.policy, list.value)) co_return false;
     const CondemnedObjects& condemned = parts_.condemned.objects();
     if (std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); })) co_return false;
 
@@ -77,6 +78,7 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
     const auto clock_read_before = std::exchange(clock_read_, now());
     const auto committed =
         co_await parts_.kv.commit({.expect = {{key, revision_},
+                                              {group_key(next.group.name), group.revision},
                                               {bookmarks_key(next.group.id), list.revision},
                                               parts_.condemned.expectation()},
                                    .changes = {{key, encode(CatalogueRecord{log_.term(), next})},

@@ -27,9 +27,9 @@ class CatalogueWriter {
   Task<> claim();
 
   // Commits and publishes `next`, with today's policy and bookmarks. Returns false, having done nothing,
-  // if one of `packs` is condemned, or if `still_right` rejects those bookmarks.
+  // if one of `packs` is condemned, or if `still_right` rejects that policy or those bookmarks.
   Task<bool> commit(Catalogue next, const std::set<PackId>& packs,
-                    std::function<bool(const BookmarkList&)> still_right = {});
+                    std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right = {});
 
   // The newest that is known to be in the bucket. After claim() or commit() returns, it is the committed one.
   const std::optional<Catalogue>& published() const { return published_; }

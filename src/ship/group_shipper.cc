@@ -253,8 +253,10 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
         plan_retention(group.policy, next.state, kept, catalogue_.clock(group.policy).now, pinned);
     if (plan == kept) co_return next.timeline;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
-    const auto same_pins = [&](const BookmarkList& list) { return pinned_times(list) == pinned; };
-    if (dry_run || co_await catalogue_.commit(next, timeline_.drawn(), same_pins)) co_return next.timeline;
+    const auto same_rules = [&](const GroupPolicy& policy, const BookmarkList& list) {
+      return policy == group.policy && pinned_times(list) == pinned;
+    };
+    if (dry_run || co_await catalogue_.commit(next, timeline_.drawn(), same_rules)) co_return next.timeline;
     co_await after_refusal();
   }
 }

@@ -345,6 +345,25 @@ TEST(Collection, ABookmarkPinnedDuringThinningIsKeptOrRefused) {
   });
 }
 
+TEST(Collection, RetentionThatIsLengthenedDuringThinningKeepsWhatIsStillThere) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    const KnownPoint point = co_await site.fill("g", 1);
+    co_await site.fill("g", 2);
+    co_await sleep_for(3s);
+    site.hook = gate.before("commit catalogues/g");
+    Scope collector;
+    collector.spawn([&]() -> Task<> { co_await site.collect(); });
+    co_await gate.reached();
+    const GroupInfo group = (co_await site.admin.call_any(CatalogueRequest{"g"}, kPatience)).group;
+    co_await site.admin.call_any(SetPolicyRequest{group, {.keep_all = 1h}}, kPatience);
+    gate.open();
+    co_await collector.join();
+    co_await site.expect_exact(point);
+  });
+}
+
 TEST(Collection, AClockThatJumpsForwardExpiresNothing) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g", {.keep_all = 5min, .keep = {}});
