@@ -76,13 +76,20 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
 
 Task<StoredHistory> AdminService::stored_history(std::string group) {
   const Catalogue catalogue = co_await parts_.catalogues.get(group);
+  StoredHistory history{catalogue.state, {.all_since = catalogue.timeline.all_since}};
   try {
-    co_return StoredHistory{
-        catalogue.state,
-        co_await with_timeout(2s, "reading the store", load_retention(parts_.bucket, catalogue.timeline))};
+    history.retention =
+        co_await with_timeout(2s, "reading the store", load_retention(parts_.bucket, catalogue.timeline));
   } catch (const Error&) {
-    co_return StoredHistory{catalogue.state, {.all_since = catalogue.timeline.all_since}, false};
+    history.complete = false;
   }
+  for (const auto& [key, record] : damage_.all()) {
+    const Damage& damage = record.second;
+    history.has_unchecked_damage = history.has_unchecked_damage || !damage.is_checked;
+    std::ranges::copy_if(damage.spoils, std::back_inserter(history.spoiled),
+                         [&](const SpoiledPoints& spoiled) { return spoiled.group == group; });
+  }
+  co_return history;
 }
 
 Task<> AdminService::require_nodes_for(uint32_t copies) {

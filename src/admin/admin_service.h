@@ -3,6 +3,7 @@
 
 #include "admin/messages.h"
 #include "catalogue/catalogue_service.h"
+#include "collect/damage.h"
 #include "log/log_service.h"
 
 namespace varve {
@@ -31,6 +32,7 @@ class AdminService {
   Task<> require_nodes_for(uint32_t copies);
 
   Parts parts_;
+  Mirror<DamageRecord> damage_{parts_.kv, std::string(kDamagePrefix)};
 };
 
 }  // namespace varve

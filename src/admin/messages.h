@@ -1,6 +1,7 @@
 // What commands ask of any node about the cluster as a whole. All are safe to repeat.
 #pragma once
 
+#include "collect/messages.h"
 #include "control/directory.h"
 #include "net/rpc.h"
 #include "timeline/retention.h"
@@ -29,6 +30,8 @@ struct StoredHistory {
   GroupState state;  // After the last shipped record.
   Retention retention;
   bool complete = true;  // False if the store did not give the list of thinned points.
+  std::vector<SpoiledPoints> spoiled;
+  bool has_unchecked_damage = false;  // An object is lost, and it is not known yet whose points need it.
 };
 
 struct StoredHistoryRequest {

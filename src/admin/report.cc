@@ -102,11 +102,28 @@ std::vector<Outage> GroupReport::gaps() const {
   return gaps;
 }
 
+std::vector<RestorableRange> GroupReport::spoiled() const {
+  std::vector<RestorableRange> ranges;
+  if (!stored) return ranges;
+  std::vector<SpoiledPoints> all = stored->spoiled;
+  std::ranges::sort(all, {}, &SpoiledPoints::from);
+  for (const SpoiledPoints& each : all) {
+    const Timestamp from = std::max(each.from, state().first_point.value_or(Timestamp{}));
+    if (each.until && *each.until < from) continue;
+    if (ranges.empty() || ranges.back().to.value_or(from) < from) ranges.push_back({from, from});
+    std::optional<Timestamp>& to = ranges.back().to;
+    to = to && each.until ? std::max(to, each.until) : std::nullopt;
+  }
+  return ranges;
+}
+
 std::vector<RestorableRange> GroupReport::restorable() const {
   const GroupState& known = state();
   if (!known.first_point || !stored) return {};
   std::vector<Outage> outages = known.gaps;
   outages.insert(outages.end(), known.first_copies.begin(), known.first_copies.end());
+  for (const auto& [from, to] : spoiled())
+    outages.push_back({from - 1ns, to ? std::optional(*to + 1ns) : std::nullopt});
   std::ranges::sort(outages, {}, &Outage::from);
 
   std::vector<RestorableRange> ranges;

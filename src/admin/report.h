@@ -41,6 +41,9 @@ struct GroupReport {
 
   // The recorded gaps, and an open one while a splitter that may have gone on alone is overdue.
   std::vector<Outage> gaps() const;
+
+  // The times whose points may need an object that is known to be lost. Both ends count.
+  std::vector<RestorableRange> spoiled() const;
   std::vector<RestorableRange> restorable() const;
 };
 

@@ -131,6 +131,8 @@ json describe(const GroupReport& group, const ClusterReport& cluster) {
                  {"full_in_seconds", seconds_or_null(forecast.full_in)},
                  {"trouble", group.ship.trouble},
                  {"gaps", describe_ranges(group.gaps())},
+                 {"spoiled", describe_ranges(group.spoiled())},
+                 {"unchecked_damage", group.stored && group.stored->has_unchecked_damage},
                  {"restorable", describe_ranges(group.restorable())},
                  {"volumes", describe_volumes(group.state())}};
   if (const auto& log = group.log) {

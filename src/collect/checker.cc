@@ -164,8 +164,7 @@ Taint& Checker::taint_of(PackId pack) {
   return taints_.try_emplace(pack, frames_, std::set{pack}, unreadable_).first->second;
 }
 
-Task<RangesByVolume> Checker::spoiled_ranges(std::string group, PackId pack) {
-  Source source(archive_, std::move(group));
+Task<RangesByVolume> Checker::spoiled_ranges(Source& source, PackId pack) {
   const auto moment = co_await Moment::open(source, {(co_await source.catalogue())->state.time});
   RangesByVolume by_volume;
   co_await moment->scan_all({}, [&](Extents extents) -> Task<> {

@@ -5,7 +5,7 @@
 #include "catalogue/catalogue.h"
 #include "collect/messages.h"
 #include "collect/taint.h"
-#include "history/archive.h"
+#include "history/source.h"
 #include "ship/messages.h"
 
 namespace varve {
@@ -28,8 +28,9 @@ class Checker {
   const std::set<PackId>& unreadable_packs() const { return unreadable_; }  // Those rightly gone too.
   const ObjectSet& needed() const { return needed_; }                       // Of both kinds.
 
-  // By volume: the ranges of the newest shipped moment that may need `pack`.
-  Task<RangesByVolume> spoiled_ranges(std::string group, PackId pack);
+  // By volume: the ranges of the newest moment of `source` that may need `pack`.
+  Task<RangesByVolume> spoiled_ranges(Source& source, PackId pack);
+  Archive& archive() { return archive_; }
 
  private:
   struct Wanted {

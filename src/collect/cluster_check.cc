@@ -17,11 +17,19 @@ constexpr size_t kMaxRebuilds = 32;
 constexpr int kMaxRounds = 10;  // A page hides segments, those hide packs, and packs hide their bases.
 constexpr Duration kPatience = 15s;
 
+std::optional<Timestamp> end_of(const Damage& damage, const std::string& group) {
+  const auto spoiled = std::ranges::find(damage.spoils, group, &SpoiledPoints::group);
+  return spoiled == damage.spoils.end() ? std::nullopt : spoiled->until;
+}
+
 class ClusterCheck {
  public:
-  ClusterCheck(const Collector::Parts& parts, ClusterClient& cluster, std::string& doing)
+  // With `after_repair`, an object has just been made readable again.
+  ClusterCheck(const Collector::Parts& parts, ClusterClient& cluster, bool after_repair, std::string& doing)
       : parts_(parts),
         cluster_(cluster),
+        after_repair_(after_repair),
+        condemned_(parts.kv),
         doing_(doing),
         checker_(parts.bucket, parts.options.read_memory, doing) {}
 
@@ -34,6 +42,7 @@ class ClusterCheck {
       for (const GroupInfo& group : co_await load_all<GroupInfo>(parts_.kv, group_key("")))
         groups.push_back(group.name);
     }
+    co_await condemned_.refresh();
     renewals_.spawn(
         repeat("renewing pins", kPinLifetime / 10, [this] { return for_each_pin<RenewPinRequest>(); }));
     co_await parallel_for(groups.size(), kGroupsAtOnce,
@@ -51,6 +60,9 @@ class ClusterCheck {
 
   // What it has made readable may name more that is damaged.
   bool has_uncovered_more() const { return has_uncovered_more_; }
+
+  // Until a pack was condemned, commits that this check has not seen may have begun to lean on it.
+  bool was_overtaken() const { return was_overtaken_; }
 
   Task<> unpin() {
     renewals_.cancel();
@@ -94,11 +106,15 @@ class ClusterCheck {
     doing_ = "healing";
     ObjectSet unusable;
     for (const PackId pack : checker_.unreadable_packs()) unusable.add(pack);
-    for (const auto& [pack, damage] : checker_.damaged_packs()) unusable.add(pack);
-    co_await Condemned(parts_.kv).add(std::move(unusable));
+    for (const auto& [pack, damage] : checker_.damaged_packs()) {
+      unusable.add(pack);
+      was_overtaken_ = was_overtaken_ || !condemned_.objects().contains(pack);
+    }
+    co_await condemned_.add(std::move(unusable));
+    for (const auto& [object, damage] : known) after_repair_ = after_repair_ || is_back(object);
     const std::vector<std::string> checked = checker_.report().groups;
     const auto save = [&](PackId object, Damage damage) {
-      damage.is_checked = covers_all;
+      damage.is_checked = covers_all && !was_overtaken_;
       return save_damage(parts_.kv, object, std::move(damage), checked);
     };
     std::map<std::string, SpoiledPoints> mended;
@@ -118,20 +134,27 @@ class ClusterCheck {
     for (auto& [pack, damage] : checker_.damaged_packs()) {
       spdlog::error("{}", damage.what);
       if (co_await cure(pack, damage, known)) continue;
-      for (SpoiledPoints& spoiled : damage.spoils) co_await heal_pack(cluster_, checker_, pack, spoiled);
+      for (SpoiledPoints& spoiled : damage.spoils) {
+        // An end that was found earlier holds, unless what was lost then hid more that needs this pack.
+        if (known.contains(pack) && !after_repair_) spoiled.until = end_of(known.at(pack), spoiled.group);
+        co_await heal_pack(cluster_, checker_, pack, spoiled);
+      }
       co_await save(pack, damage);
     }
     for (const auto& [object, damage] : known) {
-      const bool is_sound = !checker_.damaged_packs().contains(object) &&
-                            !checker_.unreadable_packs().contains(object) &&
-                            !checker_.lost_timeline_objects().contains(object);
-      if (is_sound && checker_.needed().contains(object)) {
+      if (is_back(object)) {
         co_await clear_damage(parts_.kv, object);
-      } else if (is_sound) {
+      } else if (is_sound(object)) {
         co_await save(object, {damage.key, damage.what});
       }
     }
   }
+
+  bool is_sound(PackId object) {
+    return !checker_.damaged_packs().contains(object) && !checker_.unreadable_packs().contains(object) &&
+           !checker_.lost_timeline_objects().contains(object);
+  }
+  bool is_back(PackId object) { return is_sound(object) && checker_.needed().contains(object); }
 
   // Stores the object again, if the cluster still has what that takes. Time only makes that less likely.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
@@ -152,12 +175,15 @@ class ClusterCheck {
 
   const Collector::Parts& parts_;
   ClusterClient& cluster_;
+  bool after_repair_;
+  Condemned condemned_;
   std::string& doing_;
   Checker checker_;
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
   size_t rebuilds_ = 0;
   bool has_uncovered_more_ = false;
+  bool was_overtaken_ = false;
   std::vector<PinId> pins_;
   Scope renewals_;
 };
@@ -182,10 +208,12 @@ void add_earlier(CheckReport& report, const std::vector<Damage>& earlier) {
 Task<CheckReport> check_and_heal(const Collector::Parts& parts, ClusterClient& cluster, std::string group,
                                  bool read_data, std::set<PackId> suspects, std::string& doing) {
   std::vector<Damage> earlier;
+  uint64_t read_bytes = 0;
+  bool after_repair = false;
   for (int round = 1;; ++round) {
-    ClusterCheck check(parts, cluster, doing);
+    ClusterCheck check(parts, cluster, after_repair, doing);
     const Promise<CheckReport> outcome;
-    co_await deliver(check.run(group, read_data, suspects), outcome);
+    co_await deliver(check.run(group, read_data && (round == 1 || after_repair), suspects), outcome);
     try {
       co_await check.unpin();
     } catch (const Error& error) {
@@ -193,7 +221,9 @@ Task<CheckReport> check_and_heal(const Collector::Parts& parts, ClusterClient& c
     }
     CheckReport report = co_await outcome.get();
     add_earlier(report, earlier);
-    if (!check.has_uncovered_more() || round == kMaxRounds) co_return report;
+    report.read_bytes = read_bytes = std::max(read_bytes, report.read_bytes);
+    after_repair = check.has_uncovered_more();
+    if ((!after_repair && !check.was_overtaken()) || round == kMaxRounds) co_return report;
     earlier = std::move(report.damage);
   }
 }

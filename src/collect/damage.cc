@@ -5,16 +5,14 @@
 namespace varve {
 namespace {
 
-constexpr std::string_view kPrefix = "collection/damage/";
-
-std::string key_of(PackId pack) { return fmt::format("{}{}", kPrefix, pack); }
+std::string key_of(PackId pack) { return fmt::format("{}{}", kDamagePrefix, pack); }
 
 }  // namespace
 
 Task<std::map<PackId, Damage>> load_damage(Kv& kv) {
   std::map<PackId, Damage> all;
-  for (const KvEntry& entry : (co_await kv.list(std::string(kPrefix))).entries)
-    all.insert(decode<std::pair<PackId, Damage>>(entry.value));
+  for (const KvEntry& entry : (co_await kv.list(std::string(kDamagePrefix))).entries)
+    all.insert(decode<DamageRecord>(entry.value));
   co_return all;
 }
 
@@ -31,7 +29,7 @@ Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
 }
 
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
-  const auto before = co_await load<std::pair<PackId, Damage>>(kv, key_of(pack));
+  const auto before = co_await load<DamageRecord>(kv, key_of(pack));
   damage.is_checked = damage.is_checked || before.value.second.is_checked;
   std::ranges::copy_if(
       before.value.second.spoils, std::back_inserter(damage.spoils),

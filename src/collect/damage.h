@@ -8,6 +8,9 @@
 
 namespace varve {
 
+constexpr std::string_view kDamagePrefix = "collection/damage/";
+using DamageRecord = std::pair<PackId, Damage>;
+
 Task<std::map<PackId, Damage>> load_damage(Kv& kv);
 // Those that exist, and whose present is still spoiled. One empty name stands for all.
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv);

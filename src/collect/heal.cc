@@ -44,6 +44,7 @@ Task<> describe(SpoiledPoints& spoiled, std::string if_none, Task<uint64_t> heal
                                  format_size(bytes));
   } catch (const Error& error) {
     spoiled.is_unhealed = true;
+    spoiled.until.reset();
     spoiled.healing =
         fmt::format("new points are spoiled too, and each collection or check tries again to heal them: {}",
                     error.what());
@@ -70,7 +71,15 @@ Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId p
   } catch (const Error& error) {
     spdlog::info("healing {}: {}", spoiled.group, error.what());
   }
-  co_return co_await copy_again(cluster, spoiled, co_await checker.spoiled_ranges(spoiled.group, pack));
+  // The pack is condemned, so no commit after this one can begin to need it.
+  Source source(checker.archive(), spoiled.group, &cluster);
+  const uint64_t bytes = co_await copy_again(cluster, spoiled, co_await checker.spoiled_ranges(source, pack));
+  if (bytes > 0) {
+    spoiled.until = (co_await source.status()).state.time;
+  } else if (!spoiled.until) {
+    spoiled.until = (co_await source.catalogue())->state.time;
+  }
+  co_return bytes;
 }
 
 }  // namespace

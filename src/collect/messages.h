@@ -28,7 +28,7 @@ struct SpoiledPoints {
   Timestamp from;                    // No earlier point needs the damaged part.
   std::vector<std::string> volumes;  // Those whose newest point needs it too.
   std::string healing;               // What was done about those.
-  std::optional<Timestamp> until;    // No later point needs it. Known only for a timeline's objects.
+  std::optional<Timestamp> until;    // No later point needs it. Not set while the present may.
   bool is_unhealed = false;
 };
 

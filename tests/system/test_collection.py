@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from lab.harness.points import Point
+from lab.harness.points import Point, parse_time
 from lab.harness.programs import MiB, wait_until
 
 FAST_STORE = {"store_latency": "2ms-10ms"}
@@ -30,6 +30,13 @@ def pack_bytes(lab):
 def overwrite(lab, host, group, size, **options):
     lab.load(host, bytes=size, data="random", sizes="4KiB", **options).wait()
     lab.wait(group, "shipped")
+
+
+def lists(ranges, point):
+    return any(
+        parse_time(each["from"]) <= point.earliest and (not each["to"] or point.latest <= parse_time(each["to"]))
+        for each in ranges
+    )
 
 
 def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
@@ -104,7 +111,7 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     pack = objects(lab, "packs")[0]
     flip_a_bit(pack)
 
-    (damage,) = lab.json("check", "g", "--read-data", expect=6)["damage"]
+    (damage,) = lab.json("check", "--read-data", expect=6)["damage"]
     assert damage["key"].removeprefix("packs/") in pack.name
     assert [(each["group"], each["volumes"]) for each in damage["spoils"]] == [("g", ["v"])]
     lab.try_restore(spoiled, lab.fresh_path("to"), True, expect=6)
@@ -113,6 +120,14 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     healed = lab.bookmark("g", "healed")
     lab.wait("g", "shipped")
     lab.assert_exact(healed, from_store=True)
+
+    shown = lab.group("g")
+    assert lists(shown["spoiled"], spoiled) and not lists(shown["restorable"], spoiled)
+    assert lists(shown["restorable"], healed) and not shown["unchecked_damage"]
+    lab.varve("check", expect=6)
+    assert lab.group("g")["spoiled"] == shown["spoiled"]
+    assert "May be spoiled" in lab.varve("group", "show", "g").stdout
+    lab.assert_exact(Point.at("g", parse_time(shown["restorable"][-1]["from"])))
 
 
 @pytest.mark.parametrize("harm", [Path.unlink, flip_a_bit])
@@ -154,6 +169,7 @@ def test_a_lost_timeline_object_is_named_and_healed_and_can_be_put_back(make_lab
     content = victim.read_bytes()
     victim.unlink()
     assert "nothing was collected" in lab.varve("gc", expect=6).stderr
+    assert lab.group("g")["unchecked_damage"]
     assert "missing" in lab.varve("check", "--from-store", lab.kit, expect=6).stdout
 
     (damage,) = lab.json("check", expect=6)["damage"]
@@ -166,9 +182,11 @@ def test_a_lost_timeline_object_is_named_and_healed_and_can_be_put_back(make_lab
     for point in (early, healed):
         lab.assert_exact(point, from_store=True)
     lab.try_restore(spoiled, lab.fresh_path("to"), True, expect=6)
+    assert [lists(lab.group("g")["restorable"], point) for point in (spoiled, healed)] == [False, True]
 
     victim.write_bytes(content)
     lab.varve("check", "--read-data")
+    assert lists(lab.group("g")["restorable"], spoiled)
     assert lab.json("gc")["problems"] == []
     lab.assert_exact(spoiled, from_store=True)
     lab.varve("check", "nobody", expect=1)

@@ -86,6 +86,7 @@ export function timeline({ from, to, group, bookmarks, activity, picked, onPick,
     bars("random", "incompressible_bytes"),
     group.restorable.map(stretch("restorable", "Restorable")),
     group.gaps.map(stretch("gap", "A gap")),
+    group.spoiled.map(stretch("gap", "Damage may spoil these points")),
     [...byPlace.values()].map((bookmark) => mark("bookmark", bookmark.time, bookmark.name, `${bookmark.name}: ${bookmark.time}`)),
     activity.volumes.map((volume) => volume.suspicious.map(({ last_before: time }) =>
       mark("suspicion", time, time, `${volume.name} began to fill with what looks encrypted, after ${time}`))),

@@ -48,7 +48,7 @@ function picker(name, session, onPicked) {
 }
 
 function legend() {
-  const keys = { writes: "writes", random: "writes that do not compress", restorable: "restorable", gap: "gap" };
+  const keys = { writes: "writes", random: "writes that do not compress", restorable: "restorable", gap: "gap or damage" };
   return html("div", { class: "row faint" },
     Object.entries(keys).map(([kind, text]) => html("span", {}, html("span", { class: kind }, "■ "), text)),
     html("span", {}, "▼ bookmark"), html("span", {}, html("span", { class: "suspicion" }, "▼ "), "suspected encryption"));

@@ -1,6 +1,7 @@
 // Each kind of object in the bucket, damaged or lost under a running cluster.
 #include "catalogue/layout.h"
 #include "collect/hold.h"
+#include "collect/hollower.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -84,6 +85,30 @@ TEST(Damage, APackIsStoredAgainFromTheJournalsAndItsDeltasStillWork) {
       EXPECT_TRUE((co_await site.check()).damage.empty());
     });
   }
+}
+
+TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("late");
+    co_await site.create("g");
+    const LogStatus log = co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience);
+    co_await site.admin.call_leader("late", MoveLogRequest{.copies = log.copies}, kPatience);
+    const auto etcd = site.kv.attach();
+    for (const auto& [key, content] : co_await added_by(site.fill("g", 1), store, "packs/")) {
+      store.objects().erase(key);
+      co_await allot_first_version(*etcd, parse_pack_key(key).value());  // So the journals cannot cure it.
+    }
+    site.hook = gate.before("commit collection/generation");
+    CheckReport report;
+    Scope checking;
+    checking.spawn([&]() -> Task<> { report = co_await site.check(); });
+    co_await gate.reached();
+    co_await site.fill("late", 1);
+    gate.open();
+    co_await checking.join();
+    EXPECT_EQ(report.damage.at(0).spoils.size(), 2U);
+  });
 }
 
 TEST(Damage, ALostListOfPointsIsMadeAgain) {
