@@ -91,7 +91,8 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   add_ranges(rows, "Gaps", group.gaps());
   if (!group.spoiled().empty()) add_ranges(rows, "May be spoiled", group.spoiled());
   if (group.stored && group.stored->has_unchecked_damage)
-    rows.push_back({"Damage", "a stored object is lost, and may spoil any of these points: run `varve check`"});
+    rows.push_back(
+        {"Damage", "a stored object is lost, and may spoil any of these points: run `varve check`"});
 
   Table volumes = {{"VOLUME", "SIZE", "HOST", "STATE"}};
   for (const auto& [id, volume] : group.state().volumes) {

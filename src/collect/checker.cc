@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "collect/hollow.h"
 #include "collect/mark.h"
+#include "collect/read_back.h"
 #include "collect/trace.h"
 #include "history/moment.h"
 #include "timeline/walk.h"
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kGroupsAtOnce = 8;
 constexpr size_t kMarkMemory = 64 * kMiB;
 constexpr size_t kPiecesInRead = 500'000;
+constexpr size_t kPacksInVerify = 256;
+constexpr uint64_t kLeastInShare = 64 * kMiB;
+constexpr uint64_t kMostInShare = 4 * kGiB;
 
 PackRange range_of(const Piece& piece) { return {piece.pack, piece.offset, piece.length}; }
 
@@ -22,29 +26,25 @@ PackRange range_of(const Piece& piece) { return {piece.pack, piece.offset, piece
 Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<PackId> suspects) {
   doing_ = "reading timelines";
   Marks named(kMarkMemory, 0);
-  std::vector<const Catalogue*> walked;
+  std::vector<uint32_t> walked;
   Semaphore adding{1};
-  Semaphore room{kGroupsAtOnce * kCostOfLongMark};
-  co_await parallel_for(catalogues.size(), kGroupsAtOnce * kCostOfLongMark, [&](size_t index) -> Task<> {
-    const Catalogue& catalogue = catalogues[index];
-    const auto turn = co_await room.acquire(cost_of_marking(catalogue.timeline));
+  const size_t most = std::max(kGroupsAtOnce, helpers_.size()) * kCostOfLongMark;
+  Semaphore room{most};
+  co_await parallel_for(catalogues.size(), most, [&](size_t index) -> Task<> {
+    const auto turn = co_await room.acquire(cost_of_marking(catalogues[index].timeline));
     Marks marks(kMarkMemory / kGroupsAtOnce, 0);
-    try {
-      co_await mark_timeline(
-          archive_.bucket, catalogue.timeline, {}, marks,
-          {.reads_all = true, .lost = [&](const Loss& loss) { note_loss(catalogue.group.name, loss); }});
-      walked.push_back(&catalogue);
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kDamaged) throw;
-      note_loss(catalogue.group.name, {catalogue.timeline.points.value_or(ObjectId{}), error.what()});
-    }
+    if (co_await mark_group(catalogues[index], index, marks)) walked.push_back(static_cast<uint32_t>(index));
     const auto alone = co_await adding.acquire();
     co_await offload(Pool::kCompute, [&] { named.add(marks); });
   });
   for (const Catalogue& catalogue : catalogues) report_.groups.push_back(catalogue.group.name);
 
   doing_ = "reading the directories of packs";
-  const Trace trace = co_await trace_bases(archive_.bucket, frames_, named, {});
+  const auto ask = [&](TraceRequest request, size_t helper) {
+    return helpers_.ask(helper, std::move(request), std::bind_front(answer_trace, archive_.bucket, memory_));
+  };
+  const Trace trace =
+      co_await trace_bases(archive_.bucket, frames_, named, {.ask = ask, .helpers = helpers_.size()});
   needed_ = trace.needed.packs();
   report_.packs = needed_.size() - trace.unreadable.size();
   report_.timeline_objects = named.objects().size();
@@ -58,94 +58,165 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
   for (const PackId pack : suspects) {
     if (needed_.contains(pack)) whole.add(pack);
   }
-  co_await verify_packs(whole, named.packs());
+  co_await verify_packs(std::move(whole), named.packs());
   needed_ += named.objects();
 
   std::set<PackId> doubted = unreadable_;
   for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
   if (!read_data && doubted.empty()) co_return;
   Taint taint(frames_, std::move(doubted), unreadable_);
-  for (const Catalogue* catalogue : walked) co_await read_group(*catalogue, read_data ? nullptr : &taint);
+  co_await read_groups(catalogues, walked, read_data ? nullptr : &taint);
+}
+
+// Returns whether the timeline can be walked.
+Task<bool> Checker::mark_group(const Catalogue& catalogue, size_t turn, Marks& marks) {
+  const std::string& group = catalogue.group.name;
+  try {
+    const MarkRequest request{.timeline = catalogue.timeline, .reads_all = true};
+    if (const auto marked = co_await helpers_.try_ask(turn, request); marked && marked->lost.empty()) {
+      co_await offload(Pool::kCompute, [&] { marks.add(marked->marks); });
+    } else {
+      co_await mark_timeline(archive_.bucket, catalogue.timeline, {}, marks,
+                             {.reads_all = true, .lost = [&](const Loss& loss) { note_loss(group, loss); }});
+    }
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    note_loss(group, {catalogue.timeline.points.value_or(ObjectId{}), error.what()});
+  }
+  co_return false;
 }
 
 // A base that no needed byte copies from is rightly gone, and may go or come back at any moment. Only reading
 // the pieces can tell whether it is such a one.
-Task<> Checker::verify_packs(const ObjectSet& packs, const ObjectSet& named) {
-  Semaphore memory{128 * kMiB};
-  co_await for_each_object(packs, 32, [&](PackId pack) -> Task<> {
-    if (unreadable_.contains(pack) && !named.contains(pack) && co_await is_pack_absent(archive_.bucket, pack))
-      co_return;
-    std::string failure;
-    try {
-      const auto room = co_await memory.acquire((co_await frames_.tail(pack))->directory.stored_size);
-      co_return co_await frames_.verify(pack);
-    } catch (const PackError& error) {
-      failure = error.what();
-    }
-    if (named.contains(pack) || !co_await is_pack_absent(archive_.bucket, pack)) {
-      note_damage(pack, std::move(failure));
-    } else {
-      unreadable_.insert(pack);
+Task<> Checker::verify_packs(ObjectSet packs, const ObjectSet& named) {
+  const auto is_gone = [&](PackId pack) -> Task<bool> {
+    co_return !named.contains(pack) && co_await is_pack_absent(archive_.bucket, pack);
+  };
+  co_await for_each_object(ObjectSet(packs), 32, [&](PackId pack) -> Task<> {
+    if (unreadable_.contains(pack) && co_await is_gone(pack)) packs.remove(pack);
+  });
+  const auto shares = packs.split(std::min<size_t>(packs.size() / helpers_.size() + 1, kPacksInVerify));
+  Semaphore verifying{1};
+  const auto here = [&](VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
+    const auto alone = co_await verifying.acquire();
+    co_return co_await answer_verify(archive_.bucket, std::move(request));
+  };
+  co_await parallel_for(shares.size(), 2 * helpers_.size(), [&](size_t turn) -> Task<> {
+    const auto failures = co_await helpers_.ask(turn, VerifyPacksRequest{shares[turn].encode()}, here);
+    for (const auto& [pack, why] : failures) {
+      if (co_await is_gone(pack)) {
+        unreadable_.insert(pack);
+      } else {
+        note_damage(pack, why);
+      }
     }
   });
 }
 
-Task<> Checker::read_group(const Catalogue& catalogue, Taint* only) {
-  const std::string& group = catalogue.group.name;
+// Groups share packs, so their pieces are read together.
+Task<> Checker::read_groups(const std::vector<Catalogue>& catalogues, const std::vector<uint32_t>& walked,
+                            Taint* only) {
   std::vector<Wanted> wanted;
-  const auto on_pieces = [&](std::vector<Piece> pieces, Timestamp from) -> Task<> {
-    for (const Piece& piece : pieces) {
-      if (only == nullptr || co_await only->touches(range_of(piece))) wanted.push_back({piece, from});
-    }
-    co_await yield();
-    if (wanted.size() >= kPiecesInRead) co_await read_pieces(group, std::exchange(wanted, {}));
+  Semaphore adding{1};
+  Semaphore room{kGroupsAtOnce * kCostOfLongMark};
+  co_await parallel_for(walked.size(), kGroupsAtOnce * kCostOfLongMark, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = catalogues[walked[index]];
+    const auto turn = co_await room.acquire(cost_of_marking(catalogue.timeline));
+    const auto on_pieces = [&](std::vector<Piece> pieces, Timestamp from) -> Task<> {
+      const auto alone = co_await adding.acquire();
+      for (const Piece& piece : pieces) {
+        if (only == nullptr || co_await only->touches(range_of(piece)))
+          wanted.push_back({piece, walked[index], from});
+      }
+      co_await yield();
+      if (wanted.size() >= kPiecesInRead) co_await share_pieces(std::exchange(wanted, {}));
+    };
+    const auto on_loss = [&](const Loss& loss) { note_loss(catalogue.group.name, loss); };
+    co_await walk_timeline(archive_.bucket, catalogue.timeline, {.pieces = on_pieces, .lost = on_loss});
+  });
+  co_await share_pieces(std::move(wanted));
+}
+
+Task<> Checker::share_pieces(std::vector<Wanted> wanted) {
+  struct Share {
+    std::vector<Wanted> wanted;
+    ReadBackRequest request;
+    uint64_t bytes = 0;
   };
-  co_await walk_timeline(archive_.bucket, catalogue.timeline,
-                         {.pieces = on_pieces, .lost = [&](const Loss& loss) { note_loss(group, loss); }});
-  co_await read_pieces(group, std::move(wanted));
+  std::vector<Share> shares;
+  co_await offload(Pool::kCompute, [&, helpers = helpers_.size()] {
+    std::ranges::sort(wanted);
+    const auto identity = [](const Wanted& each) { return std::pair(each.piece, each.group); };
+    wanted.erase(std::ranges::unique(wanted, {}, identity).begin(), wanted.end());
+    uint64_t bytes = 0;
+    for (const Wanted& each : wanted) bytes += each.piece.length;
+    const uint64_t in_share = std::clamp(bytes / helpers + 1, kLeastInShare, kMostInShare);
+    for (const Wanted& each : std::exchange(wanted, {})) {
+      if (shares.empty() || shares.back().bytes >= in_share) shares.emplace_back();
+      shares.back().wanted.push_back(each);
+      shares.back().request.pieces.push_back(each.piece);
+      shares.back().bytes += each.piece.length;
+    }
+  });
+  Semaphore reading{1};
+  co_await parallel_for(shares.size(), 2 * helpers_.size(), [&](size_t turn) -> Task<> {
+    Share& share = shares[turn];
+    if ((co_await helpers_.try_ask(turn, std::move(share.request))).value_or(false))
+      co_return note_read(share.bytes);
+    const auto alone = co_await reading.acquire();
+    co_await read_pieces(std::move(share.wanted));
+  });
 }
 
 // Each failure names a pack. What may need that pack is set aside as spoiled, and the rest is read again.
-Task<> Checker::read_pieces(const std::string& group, std::vector<Wanted> wanted) {
-  co_await offload(Pool::kCompute, [&] {
-    std::ranges::sort(wanted);
-    wanted.erase(std::ranges::unique(wanted, {}, &Wanted::piece).begin(), wanted.end());
-  });
+Task<> Checker::read_pieces(std::vector<Wanted> wanted) {
   while (!wanted.empty()) {
     std::vector<Piece> pieces(wanted.size());
     std::ranges::transform(wanted, pieces.begin(), &Wanted::piece);
     std::vector<bool> is_read(wanted.size());
     PackId culprit;
     try {
+      uint64_t bytes = 0;
       co_await archive_.packs.stream(pieces, [&](size_t index, Bytes content) -> Task<> {
         is_read[index] = true;
-        report_.read_bytes += content.size();
-        if (index % 256 == 0)
-          doing_ = fmt::format("reading {}: {} so far", group, format_size(report_.read_bytes));
+        if ((bytes += content.size()) >= kMiB) note_read(std::exchange(bytes, 0));
         co_return;
       });
-      co_return;
+      co_return note_read(bytes);
     } catch (const PackError& error) {
       culprit = error.pack();
       note_damage(culprit, error.what());
     }
     std::vector<Wanted> left;
-    std::optional<Timestamp> from;
+    std::map<uint32_t, Timestamp> spoiled_from;
     for (size_t index = 0; index < wanted.size(); ++index) {
       if (index % 4096 == 0) co_await yield();
+      const Wanted& each = wanted[index];
       if (is_read[index]) continue;
-      if (co_await taint_of(culprit).touches(range_of(wanted[index].piece))) {
-        from = std::min(from.value_or(Timestamp::max()), wanted[index].from);
+      if (co_await taint_of(culprit).touches(range_of(each.piece))) {
+        Timestamp& from = spoiled_from.try_emplace(each.group, each.from).first->second;
+        from = std::min(from, each.from);
       } else {
-        left.push_back(wanted[index]);
+        left.push_back(each);
       }
     }
-    if (!from) throw Error(ErrorCode::kDamaged, "{} cannot be read: {}", group, damaged_.at(culprit).what);
-    auto& spoils = damaged_.at(culprit).spoils;
-    if (spoils.empty() || spoils.back().group != group) spoils.push_back({.group = group, .from = *from});
-    spoils.back().from = std::min(spoils.back().from, *from);
+    Damage& damage = damaged_.at(culprit);
+    if (spoiled_from.empty()) throw Error(ErrorCode::kDamaged, "the history cannot be read: {}", damage.what);
+    for (const auto& [group, from] : spoiled_from) {
+      const std::string& name = report_.groups[group];
+      auto spoiled = std::ranges::lower_bound(damage.spoils, name, {}, &SpoiledPoints::group);
+      if (spoiled == damage.spoils.end() || spoiled->group != name)
+        spoiled = damage.spoils.insert(spoiled, {.group = name, .from = from});
+      spoiled->from = std::min(spoiled->from, from);
+    }
     wanted = std::move(left);
   }
+}
+
+void Checker::note_read(uint64_t bytes) {
+  report_.read_bytes += bytes;
+  doing_ = fmt::format("reading data back: {} so far", format_size(report_.read_bytes));
 }
 
 void Checker::note_loss(const std::string& group, const Loss& loss) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalogue/catalogue.h"
+#include "collect/helpers.h"
 #include "collect/messages.h"
 #include "collect/taint.h"
 #include "history/source.h"
@@ -13,8 +14,13 @@ namespace varve {
 class Checker {
  public:
   // `doing` is kept up to date.
-  Checker(Bucket bucket, size_t memory, std::string& doing)
-      : archive_(bucket, memory), frames_(bucket, memory / 2, Urgency::kBackground), doing_(doing) {}
+  // `helpers` do the reading. Whatever they find wrong is looked into here.
+  Checker(Bucket bucket, size_t memory, std::string& doing, Helpers helpers = {})
+      : archive_(bucket, memory),
+        frames_(bucket, memory / 2, Urgency::kBackground),
+        memory_(memory),
+        doing_(doing),
+        helpers_(std::move(helpers)) {}
 
   // Reads the timelines, the directories of their packs, and all of the packs in `suspects`. With
   // `read_data`, it also checks every byte of every pack, and rebuilds every piece. Call it once.
@@ -35,20 +41,27 @@ class Checker {
  private:
   struct Wanted {
     Piece piece;
+    uint32_t group = 0;  // In the report's list.
     Timestamp from;
     auto operator<=>(const Wanted&) const = default;
   };
 
-  Task<> verify_packs(const ObjectSet& packs, const ObjectSet& named);
-  Task<> read_group(const Catalogue& catalogue, Taint* only);
-  Task<> read_pieces(const std::string& group, std::vector<Wanted> wanted);
+  Task<bool> mark_group(const Catalogue& catalogue, size_t turn, Marks& marks);
+  Task<> verify_packs(ObjectSet packs, const ObjectSet& named);
+  Task<> read_groups(const std::vector<Catalogue>& catalogues, const std::vector<uint32_t>& walked,
+                     Taint* only);
+  Task<> share_pieces(std::vector<Wanted> wanted);
+  Task<> read_pieces(std::vector<Wanted> wanted);
+  void note_read(uint64_t bytes);
   void note_loss(const std::string& group, const Loss& loss);
   Damage& note_damage(PackId pack, std::string what);
   Taint& taint_of(PackId pack);
 
   Archive archive_;
   FrameSource frames_;
+  size_t memory_;
   std::string& doing_;
+  Helpers helpers_;
   CheckReport report_;
   ObjectSet needed_;
   std::set<PackId> unreadable_;

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "catalogue/condemned.h"
-#include "catalogue/ownership.h"
 #include "collect/checker.h"
 #include "collect/damage.h"
 #include "collect/heal.h"
 #include "collect/rebuild.h"
+#include "collect/roots.h"
 
 namespace varve {
 namespace {
@@ -31,7 +31,8 @@ class ClusterCheck {
         after_repair_(after_repair),
         condemned_(parts.kv),
         doing_(doing),
-        checker_(parts.bucket, parts.options.read_memory, doing) {}
+        helpers_(cluster, parts.directory.addresses()),
+        checker_(parts.bucket, parts.options.read_memory, doing, helpers_) {}
 
   Task<CheckReport> run(std::string only, bool read_data, std::set<PackId> suspects) {
     doing_ = "reading catalogues";
@@ -45,8 +46,8 @@ class ClusterCheck {
     co_await condemned_.refresh();
     renewals_.spawn(
         repeat("renewing pins", kPinLifetime / 10, [this] { return for_each_pin<RenewPinRequest>(); }));
-    co_await parallel_for(groups.size(), kGroupsAtOnce,
-                          [&](size_t index) { return pin(groups[index], only.empty()); });
+    co_await parallel_for(groups.size(), kCataloguesForHelper * helpers_.size(),
+                          [&](size_t index) { return pin(groups[index], only.empty(), index); });
     std::ranges::sort(catalogues_, {}, [](const Catalogue& catalogue) { return catalogue.group.name; });
 
     const auto known = co_await load_damage(parts_.kv);
@@ -78,7 +79,7 @@ class ClusterCheck {
   }
 
   // It also makes sure that a reader of the store alone finds the group.
-  Task<> pin(std::string group, bool may_be_gone) {
+  Task<> pin(std::string group, bool may_be_gone, size_t turn) {
     const PinId pin{runtime().random() | 1};
     Catalogue catalogue;
     try {
@@ -90,7 +91,7 @@ class ClusterCheck {
     pins_.push_back(pin);
     catalogues_.push_back(catalogue);
     // The committed one may be on its way, so only what came before it can be said to be lost.
-    const Series::Survey stored = co_await mend_catalogue(parts_.kv, parts_.bucket, group);
+    const Series::Survey stored = co_await secure_catalogue(parts_.kv, parts_.bucket, group, helpers_, turn);
     const uint64_t readable = stored.readable ? stored.readable->sequence : 0;
     const bool has_predecessor = catalogue.sequence % kEraLength > 1;
     const bool lacks_copy = stored.readable && stored.readable->later == Series::Later::kPossible;
@@ -178,6 +179,7 @@ class ClusterCheck {
   bool after_repair_;
   Condemned condemned_;
   std::string& doing_;
+  Helpers helpers_;
   Checker checker_;
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;

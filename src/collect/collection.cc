@@ -79,7 +79,7 @@ Task<CollectReport> Collection::run() {
         throw Error(ErrorCode::kDamaged, "nothing was collected, as an object was lost meanwhile: try again");
       std::erase_if(garbage, [&](const StoredObject& object) { return needed_.contains(object.id); });
       co_await hollower.prepare(doomed);
-      co_await secure_roots(kv, parts_.bucket, roots);
+      co_await secure_roots(kv, parts_.bucket, roots, helpers_);
       doing_ = "sweeping";
       std::vector<std::string> keys = stock.superseded_versions();
       std::vector<std::string> notes;
@@ -93,7 +93,7 @@ Task<CollectReport> Collection::run() {
       doing_ = "hollowing half-dead packs";
       co_await hollower.hollow(needed_);
     } else {
-      co_await secure_roots(kv, parts_.bucket, roots);  // It mends what the store has lost of them.
+      co_await secure_roots(kv, parts_.bucket, roots, helpers_);  // It mends what the store has lost of them.
     }
     co_await note_unlisted(stock);
     co_await condemned_.retire(spent_writers(condemned_before.enrolled, stock));
@@ -153,8 +153,7 @@ Task<> Collection::note_unlisted(const Stocktake& stock) {
 }
 
 Task<> Collection::ask_open_objects() {
-  std::vector<Address> nodes;
-  for (const auto& [name, node] : parts_.directory.nodes().all()) nodes.push_back(node.address);
+  const std::vector<Address> nodes = parts_.directory.addresses();
   live_nodes_.clear();
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
@@ -164,6 +163,7 @@ Task<> Collection::ask_open_objects() {
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): what it has open counts as orphans, safely.
     }
   });
+  helpers_ = Helpers(cluster_, live_nodes_);
 }
 
 // A group that cannot be thinned now only keeps more than it must.

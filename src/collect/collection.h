@@ -34,8 +34,6 @@ class Collection {
   std::vector<uint64_t> spent_writers(std::set<uint64_t> enrolled, const Stocktake& stock) const;
   Task<std::map<GroupId, Timeline>> thin();
   Task<> mark(const Roots& roots);
-  template <class Request>
-  Task<Marked> ask_node(size_t turn, Request request, std::function<Task<Marked>(Request)> here);
   Task<ObjectSet> hold(const Stocktake& stock);
   Task<bool> is_sparse(PackId pack, const Marks& named);
   Task<std::map<PackId, Damage>> find_lost_packs(const Trace& trace, const Marks& named,
@@ -50,6 +48,7 @@ class Collection {
   Condemned condemned_;
   FrameSource frames_;
   std::vector<Address> live_nodes_;
+  Helpers helpers_;
   std::vector<OpenObjects> open_;
   std::map<GroupId, Position> marked_until_;
   std::set<std::string> marked_;  // Encoded timelines.

@@ -18,23 +18,6 @@ constexpr uint64_t kMarksForOneScrub = 24;
 
 }  // namespace
 
-template <class Request>
-Task<Marked> Collection::ask_node(size_t turn, Request request, std::function<Task<Marked>(Request)> here) {
-  if (!live_nodes_.empty()) {
-    const Address node = live_nodes_[turn % live_nodes_.size()];
-    const auto watch = [&]() -> Task<Marked> {
-      co_await cluster_.watch_alive(node);
-      co_return Marked{};
-    };
-    try {
-      co_return co_await race(parts_.rpc.call(node, request, 24h, Lane::kBulk), watch());
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) throw;
-    }
-  }
-  co_return co_await here(std::move(request));
-}
-
 Task<> Collection::mark(const Roots& roots) {
   std::vector<std::pair<std::string, MarkRequest>> requests;
   const auto want = [&](const GroupInfo& group, const Timeline& timeline, Position after) {
@@ -53,14 +36,14 @@ Task<> Collection::mark(const Roots& roots) {
   std::map<PackId, Damage> lost;
   Marks named = needed_.fresh();
   Semaphore adding{1};
-  const size_t most = std::max(kLongMarksAtOnce, live_nodes_.size()) * kCostOfLongMark;
+  const size_t most = std::max(kLongMarksAtOnce, helpers_.size()) * kCostOfLongMark;
   Semaphore room{most};
   co_await parallel_for(requests.size(), most, [&](size_t index) -> Task<> {
     const auto turn = co_await room.acquire(cost_of_marking(requests[index].second.timeline));
     Marked marked;
     try {
-      marked = co_await ask_node<MarkRequest>(index, requests[index].second,
-                                              std::bind_front(answer_mark, parts_.bucket));
+      marked =
+          co_await helpers_.ask(index, requests[index].second, std::bind_front(answer_mark, parts_.bucket));
       for (const auto& [object, what] : marked.lost) lost.emplace(object, Damage{timeline_key(object), what});
     } catch (const Error& error) {
       throw Error(error.code(), "nothing was collected, as the history of {} cannot be read: {}",
@@ -76,11 +59,11 @@ Task<> Collection::mark(const Roots& roots) {
     co_return co_await is_sparse(base, named);
   };
   const auto ask = [&](TraceRequest request, size_t helper) {
-    return ask_node<TraceRequest>(helper, std::move(request),
-                                  std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
+    return helpers_.ask(helper, std::move(request),
+                        std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
   };
   const TraceOptions options{wants_exact, settings_.looks_inside_packs ? kMaxOpenedBytes : 0, ask,
-                             std::max<size_t>(live_nodes_.size(), 1), parts_.options.packs_in_share};
+                             helpers_.size(), parts_.options.packs_in_share};
   const Trace trace = co_await trace_bases(parts_.bucket, frames_,
                                            co_await offload(Pool::kCompute, [&] { return named; }), options);
   lost.merge(co_await find_lost_packs(trace, named, damaged));

@@ -10,6 +10,7 @@
 #include "collect/hollower.h"
 #include "collect/jobs.h"
 #include "collect/mark.h"
+#include "collect/read_back.h"
 #include "collect/turn.h"
 
 namespace varve {
@@ -24,7 +25,7 @@ constexpr int kCollectionsInRetention = 10;
 
 constexpr Duration kScrubCycle = 30 * 24h;
 constexpr size_t kMaxProblemsKept = 20;
-constexpr size_t kMarksAtOnce = 3;
+constexpr size_t kRoomForMarks = 3 * kCostOfLongMark;
 
 class NodeCollector : public Collector {
  public:
@@ -52,12 +53,25 @@ class NodeCollector : public Collector {
       return load_collector_status(parts_.kv);
     });
     server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<Marked> {
-      const auto room = co_await marking_.acquire();
+      const auto room = co_await marking_.acquire(cost_of_marking(request.timeline));
       co_return co_await answer_mark(parts_.bucket, std::move(request));
     });
     server.handle<TraceRequest>({Role::kNode}, [this](Identity, TraceRequest request) -> Task<Marked> {
-      const auto room = co_await marking_.acquire(kMarksAtOnce);
+      const auto room = co_await marking_.acquire(kRoomForMarks);
       co_return co_await answer_trace(parts_.bucket, parts_.options.read_memory, std::move(request));
+    });
+    server.handle<SecureCatalogueRequest>(
+        {Role::kNode}, [this](const Identity&, SecureCatalogueRequest request) {
+          return mend_catalogue(parts_.kv, parts_.bucket, std::move(request.group));
+        });
+    server.handle<VerifyPacksRequest>(
+        {Role::kNode}, [this](Identity, VerifyPacksRequest request) -> Task<VerifyPacksRequest::Reply> {
+          const auto alone = co_await reading_.acquire();
+          co_return co_await answer_verify(parts_.bucket, std::move(request));
+        });
+    server.handle<ReadBackRequest>({Role::kNode}, [this](Identity, ReadBackRequest request) -> Task<bool> {
+      const auto alone = co_await reading_.acquire();
+      co_return co_await answer_read_back(parts_.bucket, parts_.options.read_memory, std::move(request));
     });
     server.handle<SalvageRequest>({Role::kNode}, [this](const Identity&, SalvageRequest request) {
       return parts_.journal.salvage(request.group, request.from, std::min(request.max_bytes, 16 * kMiB));
@@ -195,7 +209,8 @@ class NodeCollector : public Collector {
   ClusterClient cluster_;
   PinReaper pins_;
   Semaphore collecting_{1};
-  Semaphore marking_{kMarksAtOnce};
+  Semaphore marking_{kRoomForMarks};
+  Semaphore reading_{1};
   Versioned<CollectorStatus> last_;
   Instant last_seen_ = now();
   Jobs<CollectReport> collections_;

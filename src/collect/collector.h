@@ -14,7 +14,7 @@ struct CollectOptions {
   bool automatic = true;
   size_t mark_memory = 128 * kMiB;
   size_t read_memory = 192 * kMiB;
-  size_t packs_in_share = 8192;  // Of those whose directories another node is asked to read.
+  size_t packs_in_share = kPacksInShare;
 };
 
 class Collector {

@@ -85,8 +85,7 @@ Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId p
 }  // namespace
 
 Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::string key) {
-  std::vector<Address> nodes;
-  for (const auto& [name, node] : parts.directory.nodes().all()) nodes.push_back(node.address);
+  const std::vector<Address> nodes = parts.directory.addresses();
   const ReadRecentRequest request{{.key = key}};
   std::optional<Bytes> kept;
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {

@@ -1,6 +1,7 @@
 // Collections, checks and adoption. Any node runs them.
 #pragma once
 
+#include "catalogue/series.h"
 #include "collect/marks.h"
 #include "format/record.h"
 #include "net/rpc.h"
@@ -125,6 +126,8 @@ struct MarkRequest {
   bool reads_all = false;  // As TimelineVisitor's.
 };
 
+constexpr size_t kPacksInShare = 8192;
+
 // To share the work: marks the bases of packs that are wholly needed.
 struct TraceRequest {
   static constexpr std::string_view kMethod = "collect.trace";
@@ -133,6 +136,27 @@ struct TraceRequest {
   ObjectSet::Encoded dense;  // Bases for which no frame is worth fetching.
   uint64_t max_opened_bytes = 0;
   uint64_t seed = 0;
+};
+
+// To share the work: mend_catalogue().
+struct SecureCatalogueRequest {
+  static constexpr std::string_view kMethod = "collect.secure_catalogue";
+  using Reply = Series::Survey;
+  std::string group;
+};
+
+// To share the work: which of these packs fail verify_pack().
+struct VerifyPacksRequest {
+  static constexpr std::string_view kMethod = "collect.verify_packs";
+  using Reply = std::map<PackId, std::string>;
+  ObjectSet::Encoded packs;
+};
+
+// To share the work: whether all of these pieces can be read.
+struct ReadBackRequest {
+  static constexpr std::string_view kMethod = "collect.read_back";
+  using Reply = bool;
+  std::vector<Piece> pieces;
 };
 
 // Journal::salvage().

@@ -31,7 +31,7 @@ class Rebuild {
 
   Task<bool> run() {
     if (co_await parts_.bucket.store.get(hollow_note_key(pack_), Urgency::kMetadata)) co_return false;
-    for (const auto& [name, node] : parts_.directory.nodes().all()) nodes_.push_back(node.address);
+    nodes_ = parts_.directory.addresses();
     catalogues_ = (co_await load_roots(parts_.kv)).catalogues;
     co_await parallel_for(catalogues_.size(), kGroupsAtOnce,
                           [&](size_t i) { return gather(catalogues_[i]); });

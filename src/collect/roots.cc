@@ -57,12 +57,21 @@ Task<std::vector<std::string>> bury_deleted_groups(Kv& kv, Bucket bucket, uint32
   co_return buried;
 }
 
-Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots) {
+Task<Series::Survey> secure_catalogue(Kv& kv, Bucket bucket, std::string group, Helpers& helpers,
+                                      size_t turn) {
+  const auto here = [&](SecureCatalogueRequest request) {
+    return mend_catalogue(kv, bucket, std::move(request.group));
+  };
+  co_return co_await helpers.ask(turn, SecureCatalogueRequest{std::move(group)}, here);
+}
+
+Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots, Helpers& helpers) {
   const uint32_t era = co_await confirm_ownership(kv, bucket);
   co_await enrol(kv, bucket, era, {});
-  co_await parallel_for(roots.catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    co_await mend_catalogue(kv, bucket, roots.catalogues[index].group.name);
-  });
+  co_await parallel_for(
+      roots.catalogues.size(), kCataloguesForHelper * helpers.size(), [&](size_t index) -> Task<> {
+        co_await secure_catalogue(kv, bucket, roots.catalogues[index].group.name, helpers, index);
+      });
   // A cluster that adopts the bucket after this finds these catalogues, or later ones.
   co_await confirm_ownership(kv, bucket);
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "catalogue/ownership.h"
+#include "collect/helpers.h"
+#include "collect/messages.h"
 
 namespace varve {
 
@@ -19,7 +21,12 @@ Task<std::vector<std::string>> bury_deleted_groups(Kv& kv, Bucket bucket, uint32
 // Returns once the bucket has these catalogues or later ones, whole, so that no reader of the store alone is
 // sent to what they do not name. Throws kFailed unless the bucket is this cluster's, and etcd knows all of
 // it.
-Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots);
+Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots, Helpers& helpers);
+
+// mend_catalogue(), by a helper. It is a dozen small requests, so this many at once keep one helper busy.
+Task<Series::Survey> secure_catalogue(Kv& kv, Bucket bucket, std::string group, Helpers& helpers,
+                                      size_t turn);
+constexpr size_t kCataloguesForHelper = 16;
 
 // Deletes the versions of catalogues that no reader needs to find these.
 Task<> prune_catalogues(Kv& kv, Bucket bucket, const Roots& roots);

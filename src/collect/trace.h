@@ -22,7 +22,7 @@ struct TraceOptions {
   // store's. `helper` counts from 0, and has one request at a time.
   std::function<Task<Marked>(TraceRequest, size_t helper)> ask;
   size_t helpers = 1;
-  size_t packs_in_share = 0;
+  size_t packs_in_share = kPacksInShare;
 };
 
 Task<Trace> trace_bases(Bucket bucket, FrameSource& frames, Marks named, TraceOptions options);

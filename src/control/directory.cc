@@ -15,6 +15,12 @@ Address Directory::address_of(const NodeName& node) const {
   return info->address;
 }
 
+std::vector<Address> Directory::addresses() const {
+  std::vector<Address> addresses;
+  for (const auto& [name, node] : nodes_.all()) addresses.push_back(node.address);
+  return addresses;
+}
+
 std::vector<NodeName> Directory::sample(size_t count) const {
   std::vector<NodeName> nodes;
   for (const auto& [name, info] : nodes_.all()) nodes.push_back(name);

@@ -31,6 +31,8 @@ class Directory {
   // Throws kUnavailable for an unknown node.
   Address address_of(const NodeName& node) const;
 
+  std::vector<Address> addresses() const;
+
   // Up to `count` of the listed nodes, at random.
   std::vector<NodeName> sample(size_t count) const;
 

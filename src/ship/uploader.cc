@@ -7,10 +7,7 @@
 namespace varve {
 
 Uploader::Uploader(Bucket bucket, ObjectIds& ids, uint64_t max_bytes, std::function<void(PackId)> on_stored)
-    : bucket_(bucket),
-      ids_(ids),
-      max_bytes_(max_bytes),
-      on_stored_(std::move(on_stored)) {}
+    : bucket_(bucket), ids_(ids), max_bytes_(max_bytes), on_stored_(std::move(on_stored)) {}
 
 PackId Uploader::next_pack() {
   const PackId pack = ids_.draw();

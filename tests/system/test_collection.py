@@ -34,7 +34,8 @@ def overwrite(lab, host, group, size, **options):
 
 def lists(ranges, point):
     return any(
-        parse_time(each["from"]) <= point.earliest and (not each["to"] or point.latest <= parse_time(each["to"]))
+        parse_time(each["from"]) <= point.earliest
+        and (not each["to"] or point.latest <= parse_time(each["to"]))
         for each in ranges
     )
 

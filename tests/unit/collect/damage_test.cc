@@ -111,6 +111,27 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
   });
 }
 
+TEST(Check, FindsTheSameWhicheverNodeFallsSilent) {
+  for (const std::string silent : {"", "n1", "n2", "n3"}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(silent);
+      std::vector<std::string> packs;
+      for (uint64_t seed = 1; seed <= 6; ++seed) {
+        const std::string group = fmt::format("g{}", seed);
+        co_await site.create(group);
+        packs.push_back((co_await added_by(site.fill(group, seed), store, "packs/")).rbegin()->first);
+      }
+      co_await site.forget_released_records();
+      if (!silent.empty()) site.machines.at(silent).process.pause();
+      EXPECT_EQ((co_await site.check()).read_bytes, 6 * kVolumeSize);
+      for (const size_t index : {1, 4}) store.damage(packs[index], 100);
+      std::set<std::string> spoiled;
+      for (const Damage& damage : (co_await site.check()).damage) spoiled.insert(damage.spoils.at(0).group);
+      EXPECT_EQ(spoiled, (std::set<std::string>{"g2", "g5"}));
+    });
+  }
+}
+
 TEST(Damage, ALostListOfPointsIsMadeAgain) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);

@@ -147,7 +147,8 @@ TEST(Collection, TheCondemnedListKeepsOnlyWritersThatRunOrHaveObjects) {
     co_await condemned.refresh();
     std::set<uint64_t> without_objects = condemned.objects().enrolled;
     for (const auto& [key, content] : store.objects()) {
-      if (const auto id = parse_pack_key("packs" + key.substr(key.find('/')))) without_objects.erase(id->writer);
+      if (const auto id = parse_pack_key("packs" + key.substr(key.find('/'))))
+        without_objects.erase(id->writer);
     }
     EXPECT_LE(without_objects.size(), site.machines.size());
     EXPECT_FALSE(condemned.objects().enrolled.contains(swept.writer));

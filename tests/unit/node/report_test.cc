@@ -30,9 +30,12 @@ TEST(Report, GapsAndFirstCopiesSplitWhatIsRestorable) {
 TEST(Report, PointsThatDamageMaySpoilAreNotRestorable) {
   GroupReport report = healthy();
   report.stored->retention = {at(40), {at(15), at(20), at(30)}};
-  report.stored->spoiled = {{.from = at(45), .until = at(60)}, {.from = at(20), .until = at(20)}, {.from = at(50), .until = at(55)}};
+  report.stored->spoiled = {{.from = at(45), .until = at(60)},
+                            {.from = at(20), .until = at(20)},
+                            {.from = at(50), .until = at(55)}};
   EXPECT_EQ(report.spoiled(), (Ranges{{at(20), at(20)}, {at(45), at(60)}}));
-  EXPECT_EQ(report.restorable(), (Ranges{{at(15), at(15)}, {at(30), at(30)}, {at(40), at(45) - 1ns}, {at(60) + 1ns, {}}}));
+  EXPECT_EQ(report.restorable(),
+            (Ranges{{at(15), at(15)}, {at(30), at(30)}, {at(40), at(45) - 1ns}, {at(60) + 1ns, {}}}));
   report.stored->spoiled.push_back({});
   EXPECT_EQ(report.spoiled(), (Ranges{{at(10), {}}}));
   EXPECT_TRUE(report.restorable().empty());
