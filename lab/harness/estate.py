@@ -4,9 +4,11 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import tempfile
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -136,6 +138,26 @@ class Lab(Cluster):
 
     def data_dir(self, name: str) -> Path:
         return Path(self.process(name)["data_dir"])
+
+    def etcd_status(self, name: str) -> Any:
+        """What that member says of itself, such as its `raftTerm`."""
+        tls = self.data_dir(name) / "tls"
+        context = ssl.create_default_context(cafile=tls / "ca.pem")
+        context.load_cert_chain(tls / "member.pem")
+        flag = "--advertise-client-urls=https://"
+        words = psutil.Process(self.process(name)["pid"]).cmdline()
+        address = next(word.removeprefix(flag) for word in words if word.startswith(flag))
+        with closing(HTTPSConnection(address, context=context, timeout=60)) as member:
+            member.request("POST", "/v3/maintenance/status", "{}")
+            return json.load(member.getresponse())
+
+    def etcd_leader(self) -> str:
+        """Every member must be running."""
+        while True:
+            for name in self.names("etcd"):
+                status = self.etcd_status(name)
+                if status.get("leader") == status["header"]["member_id"]:
+                    return name
 
     def _signal(self, names: Iterable[str], number: int) -> list[int]:
         pids = [p["pid"] for p in self.processes() if p["name"] in names and p["pid"]]

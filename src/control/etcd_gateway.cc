@@ -11,7 +11,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kHeadStart = 100ms;  // Before a read goes to the next member too.
-constexpr Duration kRoundPause = 50ms;
+constexpr int kHeadStartsToBeSilent = 4;
+constexpr Duration kShortestPause = 10ms;
 constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
 constexpr const char* kRange = "kv/range";
@@ -64,52 +65,69 @@ Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
     throw Error(ErrorCode::kUnavailable, "etcd at {} answered {}: {:.200}", address, response.status,
                 response.body.text());
   }
-  if (response.status != 200 || !reply.contains("header")) {
+  if (response.status != 200 || !reply["header"].is_object()) {
     throw Error(code_of_grpc(reply.value("code", 0)), "etcd at {}: {}", address, reply.value("message", ""));
   }
   answered_[member] = now();
+  term_ = reply["header"].value("raft_term", Json());
   return reply;
 }
 
+Duration Etcd::Gateway::head_start() const { return std::max(kHeadStart, 3 * usual_); }
+
 Task<Json> Etcd::Gateway::read(std::string path, Json request) {
-  const Instant deadline = now() + patience_;
+  const Instant began = now();
   const auto turn = co_await with_timeout(patience_, "asking etcd", reads_.acquire());
-  const size_t first = member_;
   std::optional<Json> reply;
   Error complaint(ErrorCode::kUnavailable, "no member of etcd answered in time");
-  size_t unreachable_in_a_row = 0;
+  std::set<size_t> unreachable;
+  size_t asking = 0;
   Signal ended;
-  std::set<size_t> asking;
+  // Each member is asked at its own pace, so that one that hangs delays no retry at another.
+  const auto keep_asking = [&](size_t member) -> Task<> {
+    while (!reply) {
+      const auto [asked, term] = std::pair(now(), term_);
+      ++asking;
+      const HttpResponse response = co_await http_.send(request_to(member, path, request));
+      --asking;
+      unreachable.erase(member);
+      if (response.outcome == HttpOutcome::kNotSent || response.outcome == HttpOutcome::kUntrusted)
+        unreachable.insert(member);
+      try {
+        reply = parse(member, response);
+        member_ = member;
+        if (term == term_) usual_ += (now() - asked - usual_) / 4;
+      } catch (const Error& error) {
+        complaint = error;
+      }
+      ended.notify();
+      co_await sleep_for(std::max<Duration>(kShortestPause, (now() - began) / 8));
+    }
+  };
   Scope attempts;
-  for (size_t attempt = 0; !reply && now() < deadline && unreachable_in_a_row < endpoints_.size();
-       ++attempt) {
-    const size_t next = (first + attempt) % endpoints_.size();
-    if (asking.insert(next).second)
-      attempts.spawn([&, member = next, began = now()]() -> Task<> {
-        const HttpResponse response = co_await http_.send(request_to(member, path, request));
-        asking.erase(member);
-        const bool sent =
-            response.outcome == HttpOutcome::kAnswered || response.outcome == HttpOutcome::kBroken;
-        unreachable_in_a_row = sent || attempts.size() > 1 ? 0 : unreachable_in_a_row + 1;
-        try {
-          reply = parse(member, response);
-          member_ = member;
-          usual_ += (now() - began - usual_) / 4;
-        } catch (const Error& error) {
-          complaint = error;
-        }
-        ended.notify();
-      });
-    if (!reply)
-      co_await ended.wait_for(std::min<Duration>(std::max(kHeadStart, 3 * usual_), deadline - now()));
-    if (!reply && (attempt + 1) % endpoints_.size() == 0) co_await ended.wait_for(kRoundPause);
+  const size_t first = member_;
+  for (size_t next = 0; !reply && now() < began + patience_ && unreachable.size() < endpoints_.size();
+       ++next) {
+    if (next < endpoints_.size()) attempts.spawn(keep_asking((first + next) % endpoints_.size()));
+    co_await ended.wait_for(std::min<Duration>(head_start(), began + patience_ - now()));
   }
-  if (!reply && !asking.empty()) usual_ = std::min(2 * usual_ + kHeadStart / 3, patience_ / 6);
+  if (!reply && asking > 0) usual_ = std::min(2 * usual_ + kHeadStart / 3, patience_ / 6);
   if (!reply) throw std::move(complaint);
   co_return std::move(*reply);
 }
 
 Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
+
+// A member passes a change to the leader once, and if that has died it says nothing for five seconds.
+Task<HttpResponse> Etcd::Gateway::give_up_when_stranded(size_t member) {
+  const auto [sent, term] = std::pair(now(), term_);
+  while (term == term_ && now() - std::max(sent, answered_[member]) < kHeadStartsToBeSilent * head_start()) {
+    co_await sleep_for(head_start());
+    co_await choose_member();
+  }
+  throw Error(ErrorCode::kUnavailable, "etcd lost its leader, or the member at {}, during a change",
+              endpoints_[member]);
+}
 
 Task<Json> Etcd::Gateway::send_once(const std::string& path, const Json& request) {
   const auto turn = co_await writes_.acquire();
@@ -119,7 +137,7 @@ Task<Json> Etcd::Gateway::send_once(const std::string& path, const Json& request
     const size_t member = member_;
     HttpRequest call = request_to(member, path, request);
     call.once = true;
-    const HttpResponse response = co_await http_.send(std::move(call));
+    const HttpResponse response = co_await race(http_.send(std::move(call)), give_up_when_stranded(member));
     if (response.outcome != HttpOutcome::kNotSent) co_return parse(member, response);
     answered_[member] = {};
   }

@@ -38,6 +38,8 @@ class Etcd::Gateway {
  private:
   HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
   Json parse(size_t member, const HttpResponse& response);
+  Duration head_start() const;
+  Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 
   std::vector<Address> endpoints_;
@@ -45,6 +47,7 @@ class Etcd::Gateway {
   HttpClient http_;
   size_t member_ = 0;
   std::vector<Instant> answered_;  // By member.
+  Json term_;                      // In the last answer. It changes with etcd's leader.
 
   // How long reads have been taking. Losing a race costs a connection, so racing a member that is no slower
   // than usual would bury a busy etcd in handshakes.

@@ -193,6 +193,27 @@ TEST_F(EtcdTest, GoesOnWithoutAnyOneMember) {
   });
 }
 
+// Whichever leads is paused in its turn, as is the member that the client uses.
+TEST_F(EtcdTest, AChangeThatASilentMemberStrandsIsGivenUpWithoutATimeout) {
+  start(3);
+  loop_.run([&]() -> Task<> {
+    for (const size_t distance : {0, 1}) {
+      for (size_t paused = 0; paused < 3; ++paused) {
+        EtcdOptions patient = options();
+        patient.patience = 1min;
+        std::swap(patient.endpoints[0], patient.endpoints[(paused + distance) % 3]);
+        Etcd etcd(patient);
+        while (!(co_await etcd.silent_members()).empty()) co_await sleep_for(50ms);
+        co_await etcd.get("k");
+        members_[paused]->signal(SIGSTOP);
+        while (const auto error = co_await error_of(etcd.commit({.changes = {{"k", text("v")}}})))
+          EXPECT_THAT(error->what(), testing::Not(testing::HasSubstr("timed out")));
+        members_[paused]->signal(SIGCONT);
+      }
+    }
+  });
+}
+
 TEST_F(EtcdTest, AWatchBreaksWhenItsMemberIsPausedOrAlone) {
   start(3);
   loop_.run([&]() -> Task<> {
