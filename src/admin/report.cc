@@ -90,7 +90,7 @@ std::vector<Outage> GroupReport::gaps() const {
   const Timestamp settled = known.settled_until();
   const bool overdue = known.time - settled > std::max<Duration>(group.policy.max_stall, 2s);
   const bool in_doubt = std::ranges::any_of(known.volumes, [&](const auto& entry) {
-    return entry.second.doubt == Doubt::kStrong || (overdue && entry.second.vouched_until);
+    return entry.second.must_vouch() || (overdue && entry.second.vouched_until);
   });
   if (!in_doubt || settled == known.time) return gaps;
   Outage open{.from = settled};

@@ -5,9 +5,6 @@
 namespace varve {
 namespace {
 
-// How long a slight doubt holds restores back: enough for a running splitter to reconnect and object.
-constexpr Duration kSlightDoubtLasts = 10s;
-
 // Past this, the oldest two outages become one, which only ever refuses more.
 constexpr size_t kMaxOutages = 2000;
 
@@ -39,15 +36,19 @@ void close_finished_outages(GroupState& state) {
 }
 
 // The last moment at which the volume's history is known to have been whole.
-Timestamp last_trusted(const VolumeState& volume, Timestamp otherwise) {
-  const Timestamp vouched = volume.vouched_until.value_or(otherwise);
-  return volume.doubt == Doubt::kNone ? vouched : std::min(vouched, volume.doubted_since);
+Timestamp last_trusted(const VolumeState& volume, Timestamp time) {
+  const Timestamp vouched = volume.vouched_until.value_or(time);
+  return volume.is_held_at(time) ? std::min(vouched, volume.held_since) : vouched;
 }
 
-void lapse(GroupState& state, VolumeState& volume, Timestamp since) {
+// Only a finding takes back moments that were settled.
+void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
   if (volume.phase != VolumePhase::kFirstCopy) {
     volume.phase = VolumePhase::kResync;
-    open_outage(state.gaps, last_trusted(volume, since));
+    Timestamp from = last_trusted(volume, time);
+    if (details.found_loss && volume.doubt != Doubt::kNone) from = std::min(from, volume.doubted_since);
+    if (details.found_by_recheck) from = std::min(from, volume.rechecked_since.value_or(from));
+    open_outage(state.gaps, from);
   }
   volume.doubt = Doubt::kNone;
 }
@@ -88,7 +89,7 @@ bool vouch(VolumeState& volume, const Record& record) {
 // A volume that leaves without vouching leaves its unsettled moments unknown for good.
 void retire(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
-  if (volume.vouched_until || volume.doubt == Doubt::kStrong) lapse(state, volume, record.time - 1ns);
+  if (volume.vouched_until || volume.must_vouch()) lapse(state, volume, record.time - 1ns);
   state.volumes.erase(record.volume);
   close_finished_outages(state);
 }
@@ -110,9 +111,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       close_finished_outages(state);
       break;
     case RecordKind::kLapse:
-      lapse(state, volume, record.time - 1ns);
-      if (volume.rechecked_since && volume.phase == VolumePhase::kResync && lapse_of(record).found_by_recheck)
-        open_outage(state.gaps, *volume.rechecked_since);
+      lapse(state, volume, record.time - 1ns, lapse_of(record));
       break;
     case RecordKind::kVouch:
       return vouch(volume, record);
@@ -158,17 +157,13 @@ void GroupState::apply(const Record& record) {
 
 Timestamp GroupState::settled_until() const {
   Timestamp settled = time;
-  for (const auto& [id, volume] : volumes) {
-    const bool doubt_expired = volume.doubt == Doubt::kSlight && time > volume.doubted_at + kSlightDoubtLasts;
-    settled =
-        std::min(settled, doubt_expired ? volume.vouched_until.value_or(time) : last_trusted(volume, time));
-  }
+  for (const auto& [id, volume] : volumes) settled = std::min(settled, last_trusted(volume, time));
   return settled;
 }
 
 bool GroupState::is_protected() const {
   return !volumes.empty() && std::ranges::all_of(volumes, [](const auto& entry) {
-    return entry.second.phase == VolumePhase::kProtected && entry.second.doubt != Doubt::kStrong;
+    return entry.second.phase == VolumePhase::kProtected && !entry.second.must_vouch();
   });
 }
 
@@ -197,7 +192,7 @@ void GroupState::lose_volume(VolumeId volume) {
     lost.phase = VolumePhase::kResync;
     lost.doubt = Doubt::kStrong;
   }
-  lapse(*this, lost, time);
+  lapse(*this, lost, time, {.found_loss = true});
   lost.session = {};
   lost.attached = false;
 }

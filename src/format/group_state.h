@@ -18,7 +18,7 @@ enum class VolumePhase : uint8_t { kFirstCopy, kProtected, kResync };
 // Whether a recovery may have lost writes that this volume's splitter saw acknowledged.
 enum class Doubt : uint8_t {
   kNone,
-  kSlight,  // Every copy restarted, and all came back. Only if all had old disks is anything lost.
+  kSlight,  // Every copy restarted, and two came back. Only if all had old disks is anything lost.
   kStrong,  // A copy is gone, and the others restarted. Only a splitter that knows its last write may vouch.
 };
 
@@ -32,10 +32,16 @@ struct VolumeState {
   WriteId last_write;
   std::optional<Timestamp> vouched_until;  // Set while the splitter may go on alone.
   Doubt doubt = Doubt::kNone;
-  Timestamp doubted_since;  // The last moment before the doubt.
-  Timestamp doubted_at;     // When the recovery took place.
+  Timestamp doubted_since;                 // The last moment before the first recovery that it was away for.
+  std::optional<Timestamp> doubt_expires;  // After this, only proof of a loss refuses any moment.
   Position session_began;
   std::optional<Timestamp> rechecked_since;  // Set while its splitter may yet find later moments wrong.
+  Timestamp held_since;                      // As `doubted_since`, without the doubts that have expired.
+
+  bool is_held_at(Timestamp time) const {
+    return doubt != Doubt::kNone && time <= doubt_expires.value_or(time);
+  }
+  bool must_vouch() const { return is_held_at(Timestamp::max()); }
 };
 
 // Moments after `from` and before `to` cannot be restored. Both ends can, unless another outage has them.

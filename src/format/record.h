@@ -80,9 +80,10 @@ struct Vouch {
   bool rechecks = false;
 };
 
-// The gap begins at the last moment vouched for, or else where the recheck's doubt did.
+// The gap begins at the last settled moment, unless the splitter has found that a recovery lost writes.
 struct Lapse {
-  bool found_by_recheck = false;
+  bool found_by_recheck = false;  // It begins where the recheck's doubt did.
+  bool found_loss = false;        // It begins where the volume's doubt did, even if that has expired.
 };
 
 inline Record make_record(RecordKind kind, Bytes payload = {}) {

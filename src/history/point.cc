@@ -24,7 +24,7 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
 std::string unsettled_volumes(const GroupState& state, Timestamp time) {
   std::string names;
   for (const auto& [id, volume] : state.volumes) {
-    if (volume.vouched_until.value_or(time) < time || volume.doubt != Doubt::kNone)
+    if (volume.vouched_until.value_or(time) < time || volume.is_held_at(state.time))
       names += fmt::format("{}{} on {}", names.empty() ? "" : ", ", volume.name, volume.host);
   }
   return names;

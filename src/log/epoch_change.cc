@@ -13,15 +13,20 @@ constexpr Duration kOpenTimeout = 3s;
 // Where committed records may be missing, their positions may be in the store already, so none is used again.
 constexpr uint64_t kPositionJump = uint64_t{1} << 32;
 
-void cast_doubt(GroupState& state, Doubt doubt, const Placement& placement, Timestamp recovered) {
+// Enough for a running splitter to reconnect and object.
+constexpr Duration kTimeToObject = 10s;
+
+void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered) {
   for (auto& [id, volume] : state.volumes) {
     const auto announced = placement.announced.find(id);
     const bool attached_since =
         announced != placement.announced.end() && announced->second.attachments > state.attachments;
     if (!volume.attached && !attached_since) continue;
     if (volume.doubt == Doubt::kNone) volume.doubted_since = state.time;
-    volume.doubt = std::max(volume.doubt, doubt);
-    volume.doubted_at = recovered;
+    if (!volume.is_held_at(state.time)) volume.held_since = state.time;
+    const bool expires = end.copies_agree && !volume.must_vouch();
+    volume.doubt_expires = expires ? std::optional(recovered + kTimeToObject) : std::nullopt;
+    volume.doubt = std::max(volume.doubt, end.doubt);
   }
 }
 
@@ -33,7 +38,7 @@ void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& pla
     if (attach.attachments <= state.attachments || state.volumes.contains(id)) continue;
     if (const auto namesake = state.find_volume(attach.volume)) state.volumes.erase(*namesake);
     state.add_volume(id, attach, state.time);
-    state.volumes.at(id).doubted_since = state.time;
+    state.volumes.at(id).doubted_since = state.volumes.at(id).held_since = state.time;
     if (end.believable == 0) state.lose_volume(id);
   }
 }
@@ -44,7 +49,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp end_time = state.time;
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   if (end.doubt != Doubt::kNone) {
-    cast_doubt(state, end.doubt, placement, time);
+    cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
   }
 

@@ -113,15 +113,12 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     co_return LogEnd{.tail = std::move(*answer.live)};
   }
 
-  size_t believable = 0;
-  std::optional<Position> shortest;  // Of the believable copies.
+  std::multiset<Position> believable;  // Where each such copy ends.
   std::optional<NodeName> awaited;
   for (const Holder& holder : open.holders) {
     if (const auto answer = answers.find(holder.node); answer != answers.end()) {
       if (!is_believable(holder, answer->second, open, released.position)) continue;
-      ++believable;
-      const Position last = answer->second.extent ? answer->second.extent->last : released.position;
-      shortest = std::min(shortest.value_or(last), last);
+      believable.insert(answer->second.extent ? answer->second.extent->last : released.position);
     } else if (!co_await context.was_removed(holder.node)) {
       awaited = holder.node;
     }
@@ -140,14 +137,16 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   const Served served = (co_await load<Served>(context.kv, served_key(group))).value;
   const Position last = end.tail.committed.position + end.tail.records.size();
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
-  const bool met_damage =
-      std::exchange(end.cut_short, end.cut_short && (awaited || !shortest || last < *shortest));
+  const bool met_damage = std::exchange(
+      end.cut_short, end.cut_short && (awaited || believable.empty() || last < *believable.begin()));
   const Position reached = (co_await load<Reached>(context.kv, reached_key(placement.leader()))).value[group];
-  end.cut_short = end.cut_short || last < std::max(served.news, reached) || is_outdated;
+  const Position committed = std::max({served.news, reached, end.tail.committed.position});
+  end.cut_short = end.cut_short || last < committed || is_outdated;
   end.served_until = std::max(served.time, (co_await load<Timestamp>(context.kv, shipped_key(group))).value);
-  end.believable = believable;
+  end.believable = believable.size();
   if (!awaited) {
-    end.doubt = believable >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;
+    end.doubt = believable.size() >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;
+    end.copies_agree = end.doubt == Doubt::kSlight && *std::next(believable.rbegin()) >= committed;
   } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, testimonies)) {
     throw keep_waiting();
   }

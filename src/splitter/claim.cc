@@ -42,9 +42,10 @@ Task<VolumeView> Claim::attach(bool knows_last_write, Duration patience) {
 }
 
 Task<> Claim::judge(const VolumeView& view, bool knows_last_write, Duration patience) {
-  if (const Objection objection = object_to_log(note_, view, knows_last_write)) {
+  if (const auto objection = object_to_log(note_, view, knows_last_write)) {
     co_await replica_.salvage(view, patience);
     replica_.distrust(*objection);
+    note_.acknowledged = {};
   } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {
     spdlog::info("{} stopped together with its nodes, and will be compared with its history",
                  replica_.name.text());

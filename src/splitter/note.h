@@ -49,6 +49,7 @@ struct Note {
   Position flushed;  // Every write that the application has flushed is at or before this.
   std::string boot;  // The primary's, at `synced`.
   std::optional<Recheck> recheck;
+  bool found_loss = false;  // As in Lapse, until the copy has ended.
 
   bool is_ours(Session session) const { return std::ranges::count(sessions, session) > 0; }
 };
@@ -58,15 +59,19 @@ Bytes seal_note(const Note& note);
 // Throws kDamaged, or kFailed for a later release's note.
 Note open_note(const Bytes& sealed);
 
-// Each says why history cannot be taken for a mirror of this primary, or nothing if it can.
-using Objection = std::optional<std::string_view>;
-constexpr std::string_view kChangedMeanwhile = "its primary was changed while no splitter ran";
-Objection object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp);
+// Why history cannot be taken for a mirror of this primary.
+struct Objection {
+  std::string_view text;
+  bool shows_loss = false;  // The primary has had writes that the log lacks.
+};
+
+constexpr Objection kChangedMeanwhile{"its primary was changed while no splitter ran", true};
+std::optional<Objection> object_to_primary(const Note& note, const Primary& primary, const Stamp& stamp);
 
 // Whether the volume's last records in the log are this primary's, even if later ones are lost.
 bool log_ends_with_ours(const Note& note, const VolumeView& view);
 
 // `knows_last_write` says that no write was acknowledged after `note.acknowledged`.
-Objection object_to_log(const Note& note, const VolumeView& view, bool knows_last_write);
+std::optional<Objection> object_to_log(const Note& note, const VolumeView& view, bool knows_last_write);
 
 }  // namespace varve::splitter

@@ -126,7 +126,7 @@ bool Protection::admit_differences(VolumeView& view) {
 }
 
 void Protection::lapse() {
-  const Lapse details{.found_by_recheck = note_.recheck && note_.recheck->found_difference};
+  const Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss};
   log_->append(make_record(RecordKind::kLapse, encode(details)));
 }
 
@@ -180,6 +180,7 @@ Task<> Protection::keep_copying() {
         }
       });
       co_await Copier(replica_.primary, ledger, replica_.path, *log_, replica_.host.throttle).run();
+      note_.found_loss = note_.found_loss && ledger.dirty().any();
       // A note that still had dirty ranges would open a needless gap after a crash.
       co_await ledger.save();
       if (ledger.dirty().any()) continue;

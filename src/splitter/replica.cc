@@ -39,7 +39,7 @@ Task<> Replica::open() {
     const bool written_alone = note.ahead && ledger.dirty().touches(pages[i]);
     if (stamp.pages[i] != note.stamp.pages[i] && !written_alone) changed_pages_.push_back(pages[i]);
   }
-  if (const Objection objection = object_to_primary(note, primary, stamp)) {
+  if (const auto objection = object_to_primary(note, primary, stamp)) {
     distrust(*objection);
     note.resizing_to.reset();
     note.rolling_back_to.reset();
@@ -49,11 +49,11 @@ Task<> Replica::open() {
   reconciled_ = reconciled_ || (note.stopped && !note.ahead) || (note.ahead && ledger.dirty().all());
 }
 
-void Replica::distrust(std::string_view why) {
-  if (!ledger.dirty().all()) spdlog::info("{} will be copied in full: {}", name.text(), why);
+void Replica::distrust(Objection why) {
+  if (!ledger.dirty().all()) spdlog::info("{} will be copied in full: {}", name.text(), why.text);
   ledger.mark_dirty({0, primary.size()});
   ledger.note().ahead = true;
-  ledger.note().acknowledged = {};
+  ledger.note().found_loss = ledger.note().found_loss || why.shows_loss;
   ledger.note().flushed = {};
   ledger.note().recheck.reset();
   reconciled_ = true;
@@ -83,7 +83,7 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     const bool is_unexplained = changed == 0 && written_since_checkpoint_ && !note.resizing_to;
     if (is_unexplained || !changed_pages_.empty()) co_return distrust(kChangedMeanwhile);
     if (changed > 0 && !co_await has_all_flushed(view, request, patience))
-      co_return distrust("the cluster has lost writes that were flushed");
+      co_return distrust({"the cluster has lost writes that were flushed", true});
     if (changed > 0)
       co_await host.read_history(request, patience, std::bind_front(&Replica::roll_forward, this));
   } catch (const Error& error) {
@@ -91,7 +91,7 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     // If the moment of this attachment has been thinned away meanwhile, that of the next one will do.
     if (error.code() == ErrorCode::kNotRetained && ++thinned_ < kTriesWhenThinned)
       throw Error(ErrorCode::kInGap, "{}", error.what());
-    distrust(fmt::format("its last writes cannot be read back: {}", error.what()));
+    distrust({fmt::format("its last writes cannot be read back: {}", error.what())});
     co_return;
   }
   if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
@@ -106,8 +106,9 @@ Task<uint64_t> Replica::survey(ReadVolumeRequest changes, Duration patience) {
   co_await host.read_history(changes, patience, [&](const VolumeRuns& reply) -> Task<> {
     for (const VolumeRun& run : reply.runs) {
       changed += run.length;
-      std::erase_if(changed_pages_,
-                    [&](Range page) { return page.within({run.offset, run.length}).length > 0; });
+      std::erase_if(changed_pages_, [&](Range page) {
+        return page.within({run.offset, run.length}).length > 0;
+      });
     }
     co_return;
   });

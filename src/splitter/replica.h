@@ -22,7 +22,7 @@ class Replica {
   Task<> open();
 
   // Makes everything dirty: history is not to be taken for a mirror of this primary.
-  void distrust(std::string_view why);
+  void distrust(Objection why);
 
   // After a crash the log may have changes that the primary lacks. They are rolled forward, or, if the
   // primary may have newer bytes, marked dirty. `view` is of our own attachment.

@@ -84,8 +84,6 @@ void Application::before_start() {
 void Application::after_start() {
   if (may_lapse_at_start())
     estate_.excuses.lapses[group.name].push_back({down_since_.value(), world_.true_time()});
-  if (estate_.excuses.may_doubt_a_log())
-    estate_.excuses.unvouched[group.name].push_back({down_since_.value(), world_.true_time()});
   down_since_.reset();
   const Image found = primary_content();
   if (std::exchange(has_started_, true)) {

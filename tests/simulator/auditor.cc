@@ -156,10 +156,9 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
   const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
-  // A splitter that comes back unsure of its primary also reopens a doubt that had expired.
-  const bool may_be_withdrawn = is_harmed_beyond(estate_) ||
-                                std::ranges::any_of(volumes_, &Application::is_confused) ||
-                                Excuses::meets(estate_.excuses.unvouched, group_.name, at(label).window);
+  // A primary that seems changed cannot be told from one that has writes which the log lost.
+  const bool may_be_withdrawn =
+      is_harmed_beyond(estate_) || std::ranges::any_of(volumes_, &Application::is_confused);
   require(!was_a_point || !(in_gap || too_early) || may_be_withdrawn,
           "{}@{} was a point, and is none any more", group_.name, target.name);
 

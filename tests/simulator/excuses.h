@@ -36,9 +36,6 @@ struct Excuses {
   std::set<std::string> gap_groups;       // At any time.
   std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.
 
-  // By group: when a splitter was down that may have come back to strong doubt. Nobody vouched for that time.
-  std::map<std::string, Windows> unvouched;
-
   bool etcd_upset = false;
 };
 

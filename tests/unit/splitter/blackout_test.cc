@@ -161,6 +161,72 @@ TEST(Blackout, AWriteThatOnlyTheFilesTimeGivesAwayIsAGapFromThatWrite) {
   });
 }
 
+TEST(Blackout, AHostThatReturnsUnsureTakesBackNoPoint) {
+  for (const bool has_lost_its_state : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      const Bytes saved = co_await site.write(kFirst);
+      site.host.power_cut();
+      co_await site.restart_nodes();
+      co_await sleep_for(30s);
+      const Timestamp between = co_await Estate::moment();
+      EXPECT_TRUE(co_await site.estate.restore(between, kFirst) == saved);
+      if (has_lost_its_state) {
+        site.host.state.wipe();
+      } else {
+        site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
+        co_await site.restart_nodes();
+      }
+      co_await sleep_for(30s);
+      co_await site.host.start();
+      co_await site.host.expect_mirrored();
+      EXPECT_EQ((co_await site.estate.state()).gaps.size(), 1);
+      EXPECT_TRUE(co_await site.estate.restore(between, kFirst) == saved);
+    });
+  }
+}
+
+TEST(Blackout, AHostThatReturnsLateWithProofOfALossOpensTheGapAtThatLoss) {
+  for (const bool has_another_primary : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      site.copy_disks();
+      co_await site.write(kFirst);
+      const Timestamp lost = runtime().wall_time();
+      co_await site.host.volume().flush();
+      site.host.power_cut();
+      co_await site.restart_nodes();
+      co_await sleep_for(30s);
+      site.disks.clear();
+      co_await site.restart_nodes();
+      if (has_another_primary)
+        site.host.primary = std::make_unique<sim::SimPrimary>(site.estate.world, kSize);
+      co_await site.host.start();
+      co_await site.expect_gap_at(lost);
+    });
+  }
+}
+
+TEST(Blackout, OnceADiskIsSeenToBeOldNoLaterMomentIsRestoredUntilTheHostHasSpoken) {
+  for (const bool is_one_current : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      const NodeName leader = (co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader;
+      site.copy_disks();
+      for (int i = 0; i < 2; ++i) co_await site.write(kFirst);
+      site.disks[leader] = site.estate.machines.at(leader).journal.take_copy();
+      if (is_one_current) site.disks.erase(leader);
+      const Bytes last = co_await site.write(kFirst);
+      const Timestamp after = co_await Estate::moment();
+      site.host.kill();
+      co_await site.restart_nodes();
+      co_await sleep_for(1min);
+      EXPECT_EQ(co_await failure_of(site.estate.restore(after)), ErrorCode::kInGap);
+      co_await site.host.start();
+      if (!is_one_current) co_return co_await site.expect_gap_at(after);
+      EXPECT_TRUE(co_await site.estate.restore(after, kFirst) == last);
+      EXPECT_THAT((co_await site.estate.state()).gaps, IsEmpty());
+    });
+  }
+}
+
 TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
   at_site([](Site& site) -> Task<> {
     site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
