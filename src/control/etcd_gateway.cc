@@ -96,7 +96,7 @@ Task<Json> Etcd::Gateway::read(std::string path, Json request) {
       try {
         reply = parse(member, response);
         member_ = member;
-        if (term == term_) usual_ += (now() - asked - usual_) / 4;
+        if (term == term_) usual_ += (std::min<Duration>(now() - asked, 2 * head_start()) - usual_) / 4;
       } catch (const Error& error) {
         complaint = error;
       }

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kLeastCopies = 2;
 constexpr Duration kOpenTimeout = 3s;
+constexpr int kTriesToSwap = 3;
 
 // Where committed records may be missing, their positions may be in the store already, so none is used again.
 constexpr uint64_t kPositionJump = uint64_t{1} << 32;
@@ -92,6 +93,20 @@ Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& 
   co_return co_await choose_nodes(context, {count, {context.self}, open.nodes(), change.avoid});
 }
 
+// If etcd's leader fails meanwhile the answer is lost, and a mirror may take seconds to show what happened.
+Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next) {
+  for (int tries = 1;; ++tries) {
+    try {
+      if (co_await kv.commit(swap)) co_return true;
+      if (tries == 1) co_return false;
+      break;
+    } catch (const Error&) {
+      if (tries == kTriesToSwap) throw;
+    }
+  }
+  co_return (co_await load<Placement>(kv, placement_key(group))).value.open.epoch == next;
+}
+
 }  // namespace
 
 Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group, EpochChange change) {
@@ -134,10 +149,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   next.placement.closed =
       close_spans(old.value, end.tail, open.holders, released.value.position, change.loss);
 
-  const auto swapped = co_await context.kv.commit(
-      {.expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
-       .changes = {{placement_key(group.id), encode(next.placement)}}});
-  if (!swapped) throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
+  const KvTransaction swap{
+      .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
+      .changes = {{placement_key(group.id), encode(next.placement)}}};
+  if (!co_await swap_placement(context.kv, group.id, swap, open.epoch))
+    throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
 
   next.state.apply(snapshot);
   next.continues = change.stop_leading && !change.loss;

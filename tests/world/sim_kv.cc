@@ -170,6 +170,10 @@ class SimKv::Client : public Kv {
     }
     const auto revision = co_await server_->submit(std::move(transaction), server_->latency()).get();
     co_await server_->travel(machine_);
+    if (server_->faults.answers_to_lose > 0) {
+      --server_->faults.answers_to_lose;
+      throw Error(ErrorCode::kUnavailable, "etcd lost its leader");
+    }
     co_return revision;
   }
 

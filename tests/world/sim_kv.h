@@ -14,6 +14,7 @@ struct KvFaults {
   bool down = false;        // No quorum: calls time out, and watches break.
   double errors = 0;        // The share of calls that throw. Half of such commits land all the same...
   Duration late = 5s;       // ...up to this much later.
+  int answers_to_lose = 0;  // So many commits land, and throw.
   double watch_breaks = 0;  // The chance that a watch breaks instead of delivering.
   Duration watch_lag{};     // The longest extra delay of a delivery.
 };

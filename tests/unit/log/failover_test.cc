@@ -15,6 +15,12 @@ using Node = const NodeName&;
 const std::vector<Fault> kFaults = {
     {"LeaderKilled", 250ms, [](LogCluster& c, Node leader, Node) { c.kill(leader); }},
     {"FollowerKilled", 250ms, [](LogCluster& c, Node, Node follower) { c.kill(follower); }},
+    {"LeaderKilledWhileEtcdLosesAnswersAndWatchesLag", 500ms,
+     [](LogCluster& c, Node leader, Node) {
+       c.etcd.faults().watch_lag = 1min;
+       c.etcd.faults().answers_to_lose = 2;
+       c.kill(leader);
+     }},
     {"LeaderPaused", 1500ms, [](LogCluster& c, Node leader, Node) { c.machine(leader).process.pause(); }},
     {"FollowerPaused", 1500ms,
      [](LogCluster& c, Node, Node follower) { c.machine(follower).process.pause(); }},
