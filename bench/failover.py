@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from bench.common import ELSEWHERE, Scorecard, parser_for, scratch_lab
+from lab.harness.points import format_time
 from lab.harness.programs import MiB
 from lab.promises.victims import Victims
 
@@ -70,12 +71,18 @@ def main() -> int:
         due, waits = writes["due"], (writes["ended"] - writes["due"]) / 1e6
         for name, (_, limit) in FAULTS.items():
             longest = [float(waits[(due >= began) & (due < ended)].max()) for began, ended in windows[name]]
+            worst = windows[name][longest.index(max(longest))][0]
+            print(f"The worst began at {format_time(worst)}.", file=sys.stderr)
             score.add(f"{name}: median", statistics.median(longest), "ms")
             score.add(f"{name}: longest", max(longest), "ms", most=limit)
         images = {group: lab.restore(f"{group}@latest") / "v.img" for group in GROUPS}
         differ = sum(image.read_bytes() != lab.primary(f"{g}/v").read_bytes() for g, image in images.items())
         score.add("volumes that restore wrongly", differ, most=0)
-    return int(score.missed)
+        slowed = sum(log.read_text().count("slowing its hosts") for log in lab.root.rglob("node*.log"))
+        score.add("times that a full journal slowed a group", slowed)
+        if score.missed:
+            raise AssertionError("a limit was missed")  # which keeps the logs
+    return 0
 
 
 if __name__ == "__main__":
