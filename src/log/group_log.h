@@ -36,6 +36,9 @@ class GroupLog {
   // Throws kNotRetained if `from` is released, and kUnavailable while no copy can be reached.
   virtual Task<std::vector<Record>> read(Position from, size_t max_bytes) = 0;
 
+  // The shipper has what it needs up to `through`, so reading that again may be slower.
+  virtual void note_taken(Position through) = 0;
+
   // Commits a tick, and returns its time: after every write acknowledged before the call.
   virtual Task<Timestamp> tick() = 0;
 

@@ -18,6 +18,15 @@ constexpr Duration kTickPatience = 10s;
 
 bool expand(Record& record) { return expand_payload_into(record, short_lived_buffer); }
 
+// Leaves it sharing no memory with RecentRecords, which can then use that again. False if it is damaged.
+bool take_out(Record& record) {
+  if (record.expanded_checksum) return expand(record);
+  Buffer copy = short_lived_buffer(record.payload.size());
+  std::ranges::copy(record.payload.view(), copy.data());
+  record.payload = copy.share();
+  return record.is_intact();
+}
+
 }  // namespace
 
 Leader::Leader(LogContext& context, GroupInfo group, const NewEpoch& first)
@@ -147,7 +156,6 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
-  context_.recent.trim(group_.id, from - 1);
   if (auto kept = co_await read_recent(*span, from, max_bytes); !kept.empty()) co_return kept;
   if (read_ahead_.empty() || read_ahead_.front().position != from) {
     std::vector<Record> stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
@@ -170,10 +178,7 @@ Task<std::vector<Record>> Leader::read_recent(LogSpan span, Position from, size_
   if (records.empty()) co_return records;
   read_ahead_.clear();
   co_await offload(Pool::kBrief, [&] {
-    const auto is_sound = [](Record& record) {
-      return record.expanded_checksum ? expand(record) : record.is_intact();
-    };
-    records.erase(std::ranges::find_if_not(records, is_sound), records.end());
+    records.erase(std::ranges::find_if_not(records, take_out), records.end());
   });
   co_return records;
 }

@@ -19,6 +19,7 @@ class Leader : public GroupLog {
   const GroupState& released() const override { return released_; }
   LogStatus status() const override;
   Task<std::vector<Record>> read(Position from, size_t max_bytes) override;
+  void note_taken(Position through) override { context_.recent.trim(group_.id, through); }
   Task<Timestamp> tick() override;
   Task<> release(GroupState shipped) override;
 

@@ -76,6 +76,7 @@ Task<std::shared_ptr<Window>> WindowQueue::take(uint64_t max_bytes, Position unt
       size += record.payload.size() + kRecordMemory;
       append(*window, std::move(record));
     }
+    log_.note_taken(window->state.position);
     co_await yield();
   }
   if (rewinds != rewinds_ || window->records.empty()) co_return nullptr;
