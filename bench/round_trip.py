@@ -4,14 +4,13 @@ comes back the same way. There is no encryption and no disk.
     /usr/bin/python3 -m bench.round_trip PORT NEXT_HOST     # on each node's machine
 """
 
-import random
 import socket
 import socketserver
 import sys
 import time
 
 SIZE = 8192
-PAUSE = 0.01
+PERIOD = 10_000_000  # nanoseconds
 LAST, RELAYED = 0, 1
 
 
@@ -28,14 +27,18 @@ def exchange(link: socket.socket, kind: int) -> None:
 
 
 def time_round_trips(relay: str, until: int) -> list[tuple[int, int]]:
-    """When each began and how long it took. `relay` is HOST:PORT, and times are in Unix nanoseconds."""
+    """When each began and how long it took. `relay` is HOST:PORT, and times are in Unix nanoseconds.
+
+    Hosts go on writing during a stall, so the trips that one kept from starting count, and end with it.
+    """
     host, port = relay.rsplit(":", 1)
     trips = []
     with connect(host, int(port)) as link:
         while (began := time.time_ns()) < until:
             exchange(link, RELAYED)
-            trips.append((began, time.time_ns() - began))
-            time.sleep(random.expovariate(1 / PAUSE))
+            ended = time.time_ns()
+            trips += [(due, ended - due) for due in range(began, ended, PERIOD)]
+            time.sleep((began - ended) % PERIOD / 1e9)
     return trips
 
 

@@ -177,9 +177,8 @@ Task<std::vector<Record>> Leader::read_recent(LogSpan span, Position from, size_
   std::erase_if(records, [&](const Record& record) { return record.position > span.last; });
   if (records.empty()) co_return records;
   read_ahead_.clear();
-  co_await offload(Pool::kBrief, [&] {
-    records.erase(std::ranges::find_if_not(records, take_out), records.end());
-  });
+  co_await offload(Pool::kBrief,
+                   [&] { records.erase(std::ranges::find_if_not(records, take_out), records.end()); });
   co_return records;
 }
 
