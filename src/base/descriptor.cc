@@ -62,10 +62,14 @@ void Descriptor::write(uint64_t offset, const Chain& content) const {
   }
 }
 
+void Descriptor::truncate(uint64_t size) const {
+  if (ftruncate(number_, static_cast<off_t>(size)) != 0) fail("resize");
+}
+
 void Descriptor::resize(uint64_t size) const {
   const uint64_t before = this->size();
   if (size <= before) {
-    if (size < before && ftruncate(number_, static_cast<off_t>(size)) != 0) fail("shorten");
+    if (size < before) truncate(size);
     return;
   }
   if (const int error =

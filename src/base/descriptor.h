@@ -24,7 +24,8 @@ class Descriptor {
   Bytes read(uint64_t offset, size_t length) const;
   size_t read_into(std::span<uint8_t> room, uint64_t offset) const;
   void write(uint64_t offset, const Chain& content) const;
-  void resize(uint64_t size) const;
+  void resize(uint64_t size) const;    // What it adds is allocated,
+  void truncate(uint64_t size) const;  // or is a hole.
 
   // The range then reads as zeros. Its space is given back where that is possible, unless `keep_allocated`.
   void zero(Range range, bool keep_allocated) const;

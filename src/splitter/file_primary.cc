@@ -157,7 +157,7 @@ class FilePrimary : public Primary {
     } else if (record.kind == RecordKind::kZero) {
       file_.zero({record.offset, record.length}, edit.keep_allocated);
     } else {
-      if (!is_device_) file_.resize(record.length);
+      if (!is_device_) file_.truncate(record.length);
       size_ = record.length;
     }
   }

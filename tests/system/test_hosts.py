@@ -201,7 +201,8 @@ def test_resizing_adding_moving_and_retiring_keep_history(shared_lab):
 
 def test_a_huge_volume_and_huge_trims(shared_lab):
     """ext4 allows no larger file; the simulator's test has 64 TiB."""
-    lab, host = shared_lab, protect(shared_lab, "huge", size=15 * TiB)
+    lab, host = shared_lab, protect(shared_lab, "huge", size=MiB)
+    lab.varve("volume", "resize", "huge/v", "15TiB")
     client = connect(host, "huge/v")
     client.pwrite(b"gone|kept", 14 * TiB - 5)
     for gibibytes in range(0, 14 * 1024, 2):
