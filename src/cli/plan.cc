@@ -21,6 +21,10 @@ Task<> measure(Invocation& invocation, Workload& workload) {
   for (const GroupReport& group : report.groups) {
     if (!group.ship.lag)
       throw Error(ErrorCode::kUnavailable, "cannot measure {}: {}", group.group.name, group.ship.trouble);
+    if (workload.rate == 0 && group.condition() == "first-copy") {
+      throw Error(ErrorCode::kUsage, "the first copy of {} would count as writes: wait, or give --rate",
+                  group.group.name);
+    }
     rate += group.ship.write_rate;
     for (const auto& [id, volume] : group.state().volumes) data += volume.size;
   }
@@ -43,7 +47,9 @@ Json describe(const Workload& workload, const Plan& plan) {
                  {"first_copy_seconds", to_seconds(plan.first_copy_time)},
                  {"stored_bytes_a_day", plan.stored_each_day},
                  {"store_size", plan.store_size}};
-  if (!plan.keeps_up) std::ranges::fill(result, nullptr);
+  if (!plan.keeps_up) {
+    for (Json& figure : result) figure = nullptr;
+  }
   result.update({{"keeps_up", plan.keeps_up},
                  {"drain_rate", plan.drain_rate},
                  {"least_reduction", plan.least_reduction},

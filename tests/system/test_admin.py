@@ -149,6 +149,14 @@ def test_a_drain_does_not_wait_for_idle_groups_to_ship_by_themselves(lab):
     assert all(holder not in group["journal_nodes"] for group in lab.json("group", "list"))
 
 
+def test_a_plan_says_when_the_uplink_cannot_keep_up(shared_lab):
+    workload = ("plan", "--rate", "600MB/s", "--reduction", "4", "--uplink")
+    assert shared_lab.json(*workload, "400MB/s")["peak_lag_seconds"] == 15
+    short = shared_lab.json(*workload, "100MB/s", expect=1)
+    assert (short["keeps_up"], short["journal_size"], short["least_reduction"]) == (False, None, 6)
+    assert "must be over 150 MB/s" in shared_lab.varve(*workload, "100MB/s", expect=1).stderr
+
+
 def test_uploads_stay_under_the_clusters_cap(make_lab):
     lab = make_lab(uplink="2MB/s", store_errors=0)
     for group in "ab":
