@@ -76,6 +76,32 @@ TEST(Gap, DoesNotOpenForAShortStallOrAnIdleCut) {
   });
 }
 
+TEST(Gap, DoesNotOpenBecauseTheHostWasSuspended) {
+  simulate_gap_group([](Estate& estate) -> Task<> {
+    sim::Process& machine = estate.world.add_process("suspended");
+    Promise<> done;
+    bool writing = false;
+    const auto live = [&]() -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      writing = true;
+      co_await host.scribble(300);
+      co_await host.expect_mirrored();
+    };
+    Scope life;
+    machine.enter([&] { life.spawn(deliver(live(), done)); });
+    while (!writing) co_await sleep_for(1ms);
+    for (int round = 0; round < 5; ++round) {
+      co_await sleep_for(1ms);
+      machine.pause();
+      co_await sleep_for(10s);
+      machine.resume();
+    }
+    co_await done.get();
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
 TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
   simulate_gap_group([](Estate& estate) -> Task<> {
     TestHost host(estate, 64 * kMiB);
