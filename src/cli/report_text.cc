@@ -62,11 +62,11 @@ std::string format_groups(const ClusterReport& cluster) {
           {group.group.name, std::string(group.condition()), "?", "none", "?", "unknown", "?", "?"});
       continue;
     }
-    rows.push_back(
-        {group.group.name, std::string(group.condition()), std::to_string(group.state().volumes.size()),
-         group.log->leader, format_rate(group.ship.write_rate), format_lag(group),
-         group.ship.lag ? format_size(group.ship.backlog_bytes) : "?", std::to_string(group.gaps().size()),
-         group.ship.trouble.empty() ? format_outlook(group, cluster) : group.ship.trouble});
+    rows.push_back({group.group.name, std::string(group.condition()),
+                    std::to_string(group.state().volumes.size()), group.log->leader,
+                    format_rate(group.ship.write_rate), format_lag(group),
+                    group.ship.lag ? format_size(group.ship.backlog_bytes) : "?",
+                    std::to_string(group.gaps().size()), format_outlook(group, cluster), group.ship.trouble});
   }
   return format_table(rows);
 }
