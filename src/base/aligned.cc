@@ -1,7 +1,5 @@
 #include "base/aligned.h"
 
-#include <algorithm>
-
 #include "base/pages.h"
 
 namespace varve {
@@ -12,7 +10,7 @@ Bytes aligned_copy(const Chain& content) {
   const size_t size = size_of(content);
   Buffer memory = size <= kHugePage ? stack.borrow() : allocate_pages(size);
   uint8_t* out = memory.data();
-  for (const Bytes& piece : content) out = std::copy_n(piece.data(), piece.size(), out);
+  for (const Bytes& piece : content) out = copy_bytes(piece, out);
   return memory.share(0, size);
 }
 

@@ -27,7 +27,7 @@ Bytes::Bytes(std::string content) {
 
 Bytes Bytes::copy_of(ByteView content) {
   Buffer buffer(content.size());
-  std::ranges::copy(content, buffer.data());
+  copy_bytes(content, buffer.data());
   return buffer.share();
 }
 
@@ -52,7 +52,7 @@ Bytes flatten(const Chain& chain) {
   if (chain.size() == 1) return chain.front();
   Buffer buffer(size_of(chain));
   uint8_t* out = buffer.data();
-  for (const Bytes& piece : chain) out = std::copy_n(piece.data(), piece.size(), out);
+  for (const Bytes& piece : chain) out = copy_bytes(piece, out);
   return buffer.share();
 }
 

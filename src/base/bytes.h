@@ -1,6 +1,7 @@
 // Buffers that are shared and sliced without copying.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -19,6 +20,10 @@ using ByteView = std::span<const uint8_t>;
 inline ByteView as_view(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }
+
+// Returns the end of the copy. Use this and not std::ranges::copy, which before libstdc++ 15 makes no memmove
+// of constant bytes.
+inline uint8_t* copy_bytes(ByteView from, uint8_t* to) { return std::copy_n(from.data(), from.size(), to); }
 
 // Immutable, and safe to hand to another thread. A slice keeps its whole buffer alive.
 class Bytes {

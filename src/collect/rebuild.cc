@@ -181,7 +181,7 @@ class Rebuild {
       for (auto piece = found_.lower_bound(range.offset); piece != found_.lower_bound(range.end()); ++piece) {
         if (piece->first + piece->second.size() > range.end())
           throw PackError(pack_, "a piece of it does not lie in one frame");
-        std::ranges::copy(piece->second.view(), &content[piece->first - range.offset]);
+        copy_bytes(piece->second.view(), &content[piece->first - range.offset]);
       }
       const Frame frame{.steps = {{.length = static_cast<uint32_t>(range.length)}}, .literals = content};
       sealed.push_back({range, {}, seal_frame(parts_.bucket.key, range, frame, kCompressionLevel)});

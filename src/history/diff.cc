@@ -28,7 +28,7 @@ class Side {
   std::vector<uint8_t> take(const Extent& range) {
     std::vector<uint8_t> content(range.length);
     for (; next_ < parts_.size() && parts_[next_].spot < range.limit(); ++next_)
-      std::ranges::copy(parts_[next_].content.view(), &content[parts_[next_].spot.offset - range.offset]);
+      copy_bytes(parts_[next_].content.view(), &content[parts_[next_].spot.offset - range.offset]);
     return content;
   }
 

@@ -89,7 +89,7 @@ void Image::write_run(uint64_t offset, const Chain& run, std::unique_lock<std::m
   Buffer memory(size + kPage);
   const size_t start = (offset - reinterpret_cast<uintptr_t>(memory.data())) % kPage;
   uint8_t* out = memory.data() + start;
-  for (const Bytes& part : run) out = std::copy_n(part.data(), part.size(), out);
+  for (const Bytes& part : run) out = copy_bytes(part, out);
   const Bytes whole = memory.share(start, size);
   const size_t head = (kPage - (offset % kPage)) % kPage;
   const size_t body = (size - head) / kPage * kPage;

@@ -91,7 +91,7 @@ Chain build_batch(uint64_t salt, uint64_t offset, SyncMark synced, std::span<con
     const auto head = heads.span().subspan(filled, sizeof(EntryHeader) + entry.fields.size());
     store_fixed(head, EntryHeader{0, static_cast<uint32_t>(entry.fields.size()),
                                   static_cast<uint32_t>(entry.payload.size())});
-    std::ranges::copy(entry.fields.view(), head.data() + sizeof(EntryHeader));
+    copy_bytes(entry.fields.view(), head.data() + sizeof(EntryHeader));
     stamp(head, salt + offset + size);
     chain.push_back(heads.share(filled, head.size()));
     chain.push_back(entry.payload);

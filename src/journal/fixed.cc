@@ -26,7 +26,7 @@ void check_version(uint32_t version) {
 Bytes wrap(ByteView content, uint64_t seed) {
   Buffer buffer(kEnvelopeOverhead + content.size());
   store_fixed(buffer.span(), Envelope{0, kFormatVersion, static_cast<uint32_t>(content.size())});
-  std::ranges::copy(content, buffer.data() + kEnvelopeOverhead);
+  copy_bytes(content, buffer.data() + kEnvelopeOverhead);
   stamp(buffer.span(), seed);
   return buffer.share();
 }

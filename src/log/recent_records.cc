@@ -35,7 +35,7 @@ void RecentRecords::add(StreamId stream, const Record& record) {
     spare_wanted_.notify();
   }
   Buffer copy = page_.cut_front(size + kRecordSize);
-  std::ranges::copy(record.payload.view(), copy.data());
+  copy_bytes(record.payload.view(), copy.data());
   streams_[stream].emplace_back(record).payload = copy.share(0, size);
 }
 

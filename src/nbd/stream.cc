@@ -67,7 +67,7 @@ Task<Bytes> Stream::read(size_t length) {
   if (length > buffered() && length <= input_.size() / 2) co_await buffer_at_least(length);
   Buffer content(length);
   size_t filled = std::min(length, buffered());
-  std::ranges::copy(take(filled), content.data());
+  copy_bytes(take(filled), content.data());
   while (filled < length) filled += co_await read_some(content, filled);
   co_return content.share();
 }

@@ -114,7 +114,7 @@ size_t HttpTransfer::fill(std::span<char> buffer) {
   }
   for (size_t filled = 0; filled < wanted;) {
     const std::string_view part = request_.body[piece_].text().substr(offset_, wanted - filled);
-    std::ranges::copy(part, buffer.data() + filled);
+    part.copy(buffer.data() + filled, part.size());
     filled += part.size();
     offset_ += part.size();
     if (offset_ == request_.body[piece_].size()) {

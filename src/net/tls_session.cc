@@ -77,7 +77,7 @@ Bytes TlsSession::next_record(std::deque<Bytes>& pieces) {
   size_t size = 0;
   while (!pieces.empty() && size < kRecordSize) {
     const Bytes piece = take_front(pieces, kRecordSize - size);
-    std::ranges::copy(piece.view(), gathered_.data() + size);
+    copy_bytes(piece.view(), gathered_.data() + size);
     size += piece.size();
   }
   return gathered_.share(0, size);

@@ -199,7 +199,7 @@ Frame StripHead::open_all(ByteView stored) const {
 
 Frame StripHead::open_some(std::span<const size_t> strips, const std::map<uint64_t, Bytes>& fetched) const {
   Buffer literals(literal_count_);
-  std::ranges::copy(frame_.literals, literals.data());
+  copy_bytes(frame_.literals, literals.data());
   NumberedCipher cipher(strip_key_);
   StripExpander expander(frame_.literals);
   Buffer plain(strip_length_);
