@@ -26,6 +26,9 @@ constexpr Duration kPeriod = 3s;
 constexpr double kTooBusy = 0.75;
 constexpr double kComfortable = 0.6;
 
+constexpr int kLeastRefiningEffort = 3;
+constexpr double kCostOfRefining = 1.5;
+
 constexpr int kFastLevel = 1;
 constexpr size_t kSamples = 4;
 constexpr size_t kSampleSize = 32 * kKiB;
@@ -68,7 +71,9 @@ void EffortDial::end(Instant moment, Duration lag) {
   const Duration period = moment - period_start_.value_or(moment);
   if (is_fixed_ || period < kPeriod) return;
   const double busy = to_seconds(std::exchange(busy_, {})) / to_seconds(period);
+  const double matching = to_seconds(std::exchange(matching_, {})) / to_seconds(period);
   period_start_ = moment;
+  can_refine_ = can_refine_ ? matching <= kTooBusy : matching * kCostOfRefining < kComfortable;
   const int ceiling = lag >= kBacklog ? kHighestEffort : kUsualEffort;
   if (busy > kTooBusy || effort_ > ceiling) {
     effort_ = std::max(effort_ - 1, kLowestEffort);
@@ -76,6 +81,8 @@ void EffortDial::end(Instant moment, Duration lag) {
     ++effort_;
   }
 }
+
+bool EffortDial::refines() const { return can_refine_ && effort_ >= kLeastRefiningEffort; }
 
 uint64_t anchor_thinning(int effort) { return effort == kLowestEffort ? 4 : 1; }
 

@@ -18,6 +18,10 @@ class EffortDial {
 
   int effort() const { return effort_; }
 
+  // Whether to use fine anchors. Matching has only one core, so it can run short while compression does not.
+  bool refines() const;
+  void matched(Duration took) { matching_ += took; }
+
   // Call these around the compression of each batch. `lag` is the age of its oldest write.
   void begin(Instant moment);
   void end(Instant moment, Duration lag);
@@ -31,6 +35,8 @@ class EffortDial {
   std::optional<Instant> period_start_;
   Instant counted_until_;
   Duration busy_{};
+  Duration matching_{};
+  bool can_refine_ = true;
 };
 
 // One anchor in so many is looked up and remembered.

@@ -23,7 +23,8 @@ constexpr int kMaxTrips = kMaxDepth;
 uint32_t size32(ByteView content) { return static_cast<uint32_t>(content.size()); }
 
 // A part of a block goes to the disk cache if it cost at least this share of its length. So a page goes when
-// it is new, and again once it has drifted so far from what the cache has.
+// it is new, and again once it has drifted so far from what the cache has. The cache could not find the
+// source of a fine match, so that counts as drift.
 constexpr uint32_t kWorthASlice = 16;
 constexpr uint32_t kCostOfMatch = 8;
 
@@ -47,7 +48,7 @@ void extend(std::vector<Step>& steps, Step step) {
 
 FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan)
     : cache_(cache),
-      matcher_(cache),
+      matcher_(cache, plan.refines),
       plan_(plan),
       literals_(cache.slabs().reserve(plan.literal_limit + kMaxPiece)) {
   built_->name = {id, {id.pack, offset}};
@@ -200,7 +201,7 @@ void FrameBuilder::cut_slices(const Block& block, uint32_t start, std::span<cons
     size = std::min(size32(block.content) - at, SliceCutter::kMaxPart);
     uint32_t cost = 0;
     for (; !matches.empty() && matches.front().begin < at + size; matches = matches.subspan(1))
-      cost += kCostOfMatch;
+      cost += matches.front().is_fine ? matches.front().size() : kCostOfMatch;
     built_->frame.for_each_step(start + at, size, [&](const Step& step) {
       if (step.source == Step::kLiteral) cost += step.length;
       return true;

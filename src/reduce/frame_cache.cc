@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMemoryPerSlot = 4 * kKiB;
 constexpr size_t kAnchorShare = 12;
+constexpr size_t kFineAnchorShare = 24;
 constexpr size_t kAddressShare = 48;
 constexpr size_t kMaxForgotten = 4096;  // Past it every slice goes.
 constexpr size_t kMaxSlots = 1 << 20;
@@ -33,8 +34,9 @@ Place PlaceTable::get(uint64_t key, std::span<CachedFrame* const> slots) const {
 
 FrameCache::FrameCache(size_t memory)
     : anchors_(memory / kAnchorShare),
+      fine_anchors_(memory / kFineAnchorShare),
       addresses_(memory / kAddressShare),
-      capacity_(memory - memory / kAnchorShare - memory / kAddressShare),
+      capacity_(memory - memory / kAnchorShare - memory / kFineAnchorShare - memory / kAddressShare),
       slots_(std::clamp<size_t>(memory / kMemoryPerSlot, 16, kMaxSlots)) {}
 
 bool FrameCache::make_room(size_t bytes) {

@@ -74,6 +74,7 @@ class FrameCache {
 
   Slabs& slabs() { return slabs_; }
   PlaceTable& anchors() { return anchors_; }
+  PlaceTable& fine_anchors() { return fine_anchors_; }
   PlaceTable& addresses() { return addresses_; }
   Place find(const PlaceTable& table, uint64_t key) const { return table.get(key, slots_); }
 
@@ -83,6 +84,7 @@ class FrameCache {
   void remove(CachedFrame& frame);
 
   PlaceTable anchors_;
+  PlaceTable fine_anchors_;
   PlaceTable addresses_;
   Slabs slabs_;
   size_t capacity_;

@@ -146,27 +146,26 @@ void Matcher::try_previous_versions(const Block& block) {
 }
 
 // Anchors inside runs that are already known are passed over: they would seldom find a closer version.
-void Matcher::try_anchors(const Block& block) {
+void Matcher::try_anchors(ByteView content, std::span<const Anchor> anchors, const PlaceTable& table,
+                          size_t span, size_t first_run) {
   covered_.clear();
-  size_t seen = 0;
-
-  for (const Anchor& anchor : block.anchors) {
+  size_t seen = first_run;
+  for (const Anchor& anchor : anchors) {
     for (; seen < runs_.size(); ++seen) {
-      if (runs_[seen].size() < kAnchorSpan || runs_[seen].end <= anchor.offset) continue;
+      if (runs_[seen].size() < span || runs_[seen].end <= anchor.offset) continue;
       covered_.insert(std::ranges::upper_bound(covered_, runs_[seen].begin, std::greater{}, &Match::begin),
                       runs_[seen]);
     }
     while (!covered_.empty() && covered_.back().end <= anchor.offset) covered_.pop_back();
     if (!covered_.empty() && covered_.back().begin <= anchor.offset) continue;
-    Place place = cache_.find(cache_.anchors(), anchor.key);
+    Place place = cache_.find(table, anchor.key);
     place.offset -= anchor.offset;
-
-    align(block.content, place, anchor.offset, 0);
+    align(content, place, anchor.offset, 0);
   }
 }
 
 // Gives an alignment what the better ones left, if that pays for naming one more place.
-void Matcher::take(ByteView content, const Alignment& alignment) {
+void Matcher::take(ByteView content, const Alignment& alignment, bool is_fine) {
   gained_.clear();
   int64_t gain = 0;
   for (size_t i = alignment.first_run; i < alignment.last_run; ++i) {
@@ -175,7 +174,7 @@ void Matcher::take(ByteView content, const Alignment& alignment) {
          ++taken) {
       const uint32_t free_end = taken == chosen_.end() ? rest.end : std::min(rest.end, taken->begin);
       if (free_end >= rest.begin + kShortestRun) {
-        gained_.push_back({rest.begin, free_end, rest.origin});
+        gained_.push_back({rest.begin, free_end, rest.origin, is_fine});
         gain += int64_t{worth_of(content, gained_.back())} - kCostOfRun;
       }
       if (taken == chosen_.end()) break;
@@ -187,24 +186,44 @@ void Matcher::take(ByteView content, const Alignment& alignment) {
   std::ranges::inplace_merge(chosen_, added, {}, &Match::begin);
 }
 
-std::span<const Match> Matcher::match(const Block& block) {
-  runs_.clear();
-  alignments_.clear();
-  chosen_.clear();
-  for (const Anchor& anchor : block.anchors) cache_.anchors().prefetch(anchor.key);
-  if (!block.may_copy) return chosen_;
-  align(block.content, carried_, 0, 0);
-  try_previous_versions(block);
-  try_anchors(block);
-
-  // Long runs first: the pages of a table agree in many short ones, which would hide each one's ancestor.
+// Long runs first: the pages of a table agree in many short ones, which would hide each one's ancestor.
+void Matcher::choose(ByteView content, bool is_fine) {
   std::erase_if(alignments_, [](const Alignment& alignment) { return alignment.worth < kCostOfAlignment; });
   std::ranges::stable_sort(alignments_, std::greater{}, [](const Alignment& alignment) {
     return alignment.worth / (alignment.last_run - alignment.first_run + 1);
   });
-  for (const Alignment& alignment : alignments_) take(block.content, alignment);
-  if (are_chance(chosen_, block.content.size())) chosen_.clear();
+  for (const Alignment& alignment : alignments_) take(content, alignment, is_fine);
+  if (are_chance(chosen_, content.size())) chosen_.clear();
+  alignments_.clear();
+}
 
+void Matcher::try_fine_anchors(ByteView content) {
+  size_t begin = 0;
+  for (const Match& match : chosen_) {
+    find_fine_anchors(content.first(match.begin), begin, fine_anchors_);
+    begin = match.end;
+  }
+  find_fine_anchors(content, begin, fine_anchors_);
+  for (const Anchor& anchor : fine_anchors_) cache_.fine_anchors().prefetch(anchor.key);
+  try_anchors(content, fine_anchors_, cache_.fine_anchors(), kFineAnchorSpan, runs_.size());
+}
+
+std::span<const Match> Matcher::match(const Block& block) {
+  runs_.clear();
+  chosen_.clear();
+  fine_anchors_.clear();
+  for (const Anchor& anchor : block.anchors) cache_.anchors().prefetch(anchor.key);
+  if (!block.may_copy) return chosen_;
+  align(block.content, carried_, 0, 0);
+  try_previous_versions(block);
+  try_anchors(block.content, block.anchors, cache_.anchors(), kAnchorSpan, 0);
+  choose(block.content, false);
+
+  // A long write that resembles nothing is a new file, whose lines zstd finds at less cost.
+  if (refines_ && (block.content.size() < kMaxBlock || !chosen_.empty())) {
+    try_fine_anchors(block.content);
+    choose(block.content, true);
+  }
   carried_ = chosen_.empty() ? Place{} : chosen_.back().origin;
   carried_.offset += std::ssize(block.content);
   return chosen_;
@@ -213,6 +232,9 @@ std::span<const Match> Matcher::match(const Block& block) {
 void Matcher::remember(const Block& block, Place place) {
   for (const Anchor& anchor : block.anchors) {
     cache_.anchors().put(anchor.key, {place.frame, place.offset + anchor.offset});
+  }
+  for (const Anchor& anchor : fine_anchors_) {
+    cache_.fine_anchors().put(anchor.key, {place.frame, place.offset + anchor.offset});
   }
   for (uint64_t page = block.address / kPage; page * kPage < block.address + block.content.size(); ++page) {
     const auto shift = static_cast<int64_t>(page * kPage - block.address);

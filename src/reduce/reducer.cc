@@ -135,7 +135,8 @@ class Reducer::Pipeline {
       matching_ = false;
       for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
     });
-    const FramePlan plan{frame_size_, admission_, uses_disk() ? disk_->seed() : std::nullopt};
+    const FramePlan plan{frame_size_, admission_, uses_disk() ? disk_->seed() : std::nullopt,
+                         dial_.refines()};
     co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
     std::vector<OldFrame> recalled;
     if (uses_disk()) {
@@ -155,6 +156,7 @@ class Reducer::Pipeline {
     });
     if (disk_) disk_->keep(std::move(parcels));
     std::vector<std::vector<BuiltFrame>> packs;
+    const Instant began = now();
     while (!batch.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
       packs.push_back(co_await offload(
@@ -163,6 +165,7 @@ class Reducer::Pipeline {
         if (disk_) disk_->keep(std::move(built.parcels));
       }
     }
+    dial_.matched(now() - began);
     reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
     co_return packs;
   }

@@ -43,6 +43,27 @@ TEST_F(DeltaTest, AMovedAndEditedPageIsFoundByItsContent) {
   });
 }
 
+TEST_F(DeltaTest, RowsThatWereLoggedCostLittleWhenTheirPagesFollow) {
+  world_.run([&]() -> Task<> {
+    constexpr size_t kRow = 320;
+    constexpr size_t kRowsInPage = 25;
+    const auto node = start_node(nullptr);
+    std::vector<HostWrite> log;
+    std::vector<Content> pages(100);
+    for (size_t row = 0; row < pages.size() * kRowsInPage; ++row) {
+      const Content content = noise(kRow, row);
+      log.push_back(write_at(row * kRow, content));
+      std::ranges::copy(content, std::back_inserter(pages[row % pages.size()]));
+    }
+    const Shipped logged = co_await ship(*node, log);
+    std::vector<HostWrite> writes;
+    for (const Content& page : pages) writes.push_back(write_at(kGiB + writes.size() * kPage, page));
+    const Shipped shipped = co_await ship(*node, writes);
+    EXPECT_LT(shipped.uploaded, logged.uploaded / 20);
+    co_await expect_exact_from_what_it_names(shipped);
+  });
+}
+
 TEST_F(DeltaTest, APageRewrittenThousandsOfTimesIsReadInFewRequests) {
   world_.run([&]() -> Task<> {
     const auto node = start_node(nullptr);
@@ -92,6 +113,23 @@ int settled_effort(EffortDial& dial, Instant& moment, Duration work, Duration la
     moment += std::max<Duration>(took, 1s);
   }
   return dial.effort();
+}
+
+TEST(EffortDial, DropsFineAnchorsWhileMatchingIsTheLimit) {
+  EffortDial dial({});
+  Instant moment;
+  const auto refines_after = [&](Duration matching) {
+    for (int second = 0; second < 10; ++second, moment += 1s) {
+      dial.matched(matching);
+      dial.begin(moment);
+      dial.end(moment + 10ms, {});
+    }
+    return dial.refines();
+  };
+  EXPECT_TRUE(refines_after(500ms));
+  EXPECT_FALSE(refines_after(900ms));
+  EXPECT_FALSE(refines_after(600ms));
+  EXPECT_TRUE(refines_after(200ms));
 }
 
 TEST(EffortDial, SpendsSpareCpuOnABacklogAndGivesItBack) {

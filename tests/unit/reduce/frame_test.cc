@@ -44,6 +44,10 @@ TEST(Anchors, EveryVectorCodeFindsTheSame) {
     for (const VectorCode code : {VectorCode::kAvx2, VectorCode::kAvx512}) {
       if (code > best_vector_code()) continue;
       EXPECT_EQ(find_anchors(part, code), find_anchors(part, VectorCode::kPortable));
+      std::vector<Anchor> fine, portable;
+      find_fine_anchors(part, size / 3, fine, code);
+      find_fine_anchors(part, size / 3, portable, VectorCode::kPortable);
+      EXPECT_EQ(fine, portable);
     }
   }
   EXPECT_NEAR(find_anchors(content).size(), 3460, 300);
