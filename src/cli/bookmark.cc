@@ -31,8 +31,9 @@ Task<typename Request::Reply> ask(Invocation& invocation, const Options& options
 void print_bookmark(Invocation& invocation, const Options& options, const Bookmark& bookmark) {
   Json result = describe(bookmark);
   result["group"] = options.group;
-  invocation.print(result, fmt::format("{}@{} is {}{}.", options.group, bookmark.name,
-                                       format_time(bookmark.time), bookmark.pinned ? ", pinned" : ""));
+  invocation.print(result,
+                   fmt::format("{}@{} is {}{}.", options.group, bookmark.name, format_time(bookmark.time),
+                               bookmark.pinned ? ", pinned" : ", not pinned"));
 }
 
 Task<> create(Invocation& invocation, const Options& options) {

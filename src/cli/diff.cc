@@ -58,6 +58,7 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
     table.push_back({volume.name, describe_sizes(size_in(from, id), size_in(to, id)),
                      format_size(difference.bytes), std::to_string(difference.count)});
   }
+  sort_rows(table);
   // The list of ranges alone is the result, so that other programs can read it.
   if (!options.summary && !invocation.json()) {
     std::ignore = std::fflush(stdout);

@@ -12,6 +12,8 @@ namespace varve::cli {
 
 constexpr std::string_view kClearLine = "\r\033[K";
 
+void sort_rows(Table& rows) { std::sort(rows.begin() + 1, rows.end()); }
+
 std::string format_table(const Table& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 // Aligns the columns. The first row is the heading.
 using Table = std::vector<std::vector<std::string>>;
 std::string format_table(const Table& rows);
+void sort_rows(Table& rows);
 
 // One line that shows bytes done, speed and time left: redrawn on a terminal, and now and then elsewhere.
 class Progress {

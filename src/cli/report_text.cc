@@ -100,6 +100,7 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
         {volume.name, format_size(volume.size), volume.host,
          std::string(phase_name(volume.phase)) + (volume.attached || group.from_store ? "" : ", detached")});
   }
+  sort_rows(volumes);
   return format_table(rows) + (volumes.size() > 1 ? "\n\n" + format_table(volumes) : "");
 }
 

@@ -78,6 +78,7 @@ Task<> run(Invocation& invocation, const Options& options) {
       images.push_back({{"name", volume.name}, {"size", volume.size}, {"path", paths.at(volume.name)}});
       table.push_back({volume.name, format_size(volume.size), paths.at(volume.name)});
     }
+    sort_rows(table);
     invocation.print(
         {{"group", moment.source().group()},
          {"time", time},
