@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "cli/help.h"
 #include "config/settings.h"
-#include "config/text.h"
+#include "config/suggestion.h"
 
 namespace varve::cli {
 namespace {

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "config/settings.h"
+#include "config/suggestion.h"
 #include "config/text.h"
 
 namespace varve {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "config/suggestion.h"
 #include "config/text.h"
 
 namespace varve {

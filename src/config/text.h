@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <string>
-#include <vector>
 
 namespace varve {
 
@@ -15,8 +14,5 @@ void write_private_file(const std::filesystem::path& file, std::string_view cont
 
 // Throws kExists, so that a file of keys is never replaced by mistake.
 void require_absent(const std::filesystem::path& file);
-
-// "; did you mean X?" for the candidate that `typed` is a slip of, or nothing.
-std::string suggestion(std::string_view typed, const std::vector<std::string>& candidates);
 
 }  // namespace varve

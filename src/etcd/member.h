@@ -1,4 +1,4 @@
-// Starts an etcd member safely, on its own disk, an old copy or an empty one. See etcd_rule.h.
+// Starts an etcd member safely, on its own disk, an old copy or an empty one. See start_rule.h.
 #pragma once
 
 #include <string>

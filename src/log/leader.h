@@ -10,6 +10,9 @@ namespace varve {
 
 class Leader : public GroupLog {
  public:
+  // A request that has waited this long is dropped, and its splitter sends it again. That bounds the queue.
+  static constexpr Duration kLongestWait = 5s;
+
   Leader(LogContext& context, GroupInfo group, const NewEpoch& first);
 
   const GroupInfo& group() const override { return group_; }

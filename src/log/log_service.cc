@@ -91,11 +91,11 @@ class RunningLogService : public LogService {
      ...);
   }
 
-  template <class Request>
+  template <class Request, auto kDesk = &Supervisor::Led::attach_desk>
   void serve_at_desk(RpcServer& server, Roles allowed) {
     server.handle<Request>(std::move(allowed),
                            [this](Identity caller, Request request) -> Task<typename Request::Reply> {
-                             const auto desk = supervisor_.find(request.group).desk;
+                             const auto desk = supervisor_.find(request.group).*kDesk;
                              co_return co_await desk->handle(std::move(caller), std::move(request));
                            });
   }
@@ -116,7 +116,7 @@ class RunningLogService : public LogService {
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
     serve_at_desk<DescribeVolumeRequest>(server, kEveryone);
     serve_at_desk<AttachRequest>(server, {Role::kHost});
-    serve_at_desk<WriteRequest>(server, {Role::kHost});
+    serve_at_desk<WriteRequest, &Supervisor::Led::desk>(server, {Role::kHost});
     serve_at_desk<ReassignVolumeRequest>(server, {Role::kAdmin, Role::kNode});
     server.handle<MoveLogRequest>({Role::kAdmin}, [this](Identity, MoveLogRequest request) -> Task<Done> {
       co_await supervisor_.move(supervisor_.find(request.group).leader, std::move(request.copies));

@@ -1,6 +1,7 @@
 // Decides when this node should lead a log, stop leading it, or change its copies.
 #pragma once
 
+#include "log/attach_desk.h"
 #include "log/volume_desk.h"
 
 namespace varve {
@@ -10,6 +11,7 @@ class Supervisor {
   struct Led {
     std::shared_ptr<Leader> leader;
     std::shared_ptr<VolumeDesk> desk;
+    std::shared_ptr<AttachDesk> attach_desk;
   };
 
   explicit Supervisor(LogContext& context);

@@ -4,12 +4,10 @@
 
 #include <new>
 
-#include "base/bytes.h"
+#include "base/pages.h"
 
 namespace varve {
 namespace {
-
-constexpr size_t kHugePage = 2 * kMiB;
 
 uint8_t* round_up(uint8_t* address, size_t unit) {
   return address + (unit - reinterpret_cast<uintptr_t>(address) % unit) % unit;
