@@ -22,16 +22,19 @@ from pathlib import Path
 import psutil
 
 from bench.common import MB, Sampler, Scorecard, cpu_seconds, parser_for, peak_memory, scratch_lab
+from bench.streams.patch import uploads
 from bench.streams.peers import PEERS, stored_bytes
 from bench.streams.replay import VolumeWrite, replay
 from bench.streams.writes import Write, apply, extents, logged_writes
 from lab.harness.estate import Lab
-from lab.harness.programs import MiB, run
+from lab.harness.points import Point
+from lab.harness.programs import MiB, run, wait_until
 
 STREAMS = ["pg", "pgtext", "pgcalm", "maria", "tree", "batch"]
 STRIPE = MiB
 CORES = 8
 HOST_VOLUMES = 400
+QUIET = 0.05  # seconds without writes on each side of a moment that is compared
 
 
 class Stream:
@@ -84,12 +87,19 @@ def confine(nodes: list[int]) -> None:
             os.sched_setaffinity(thread.id, {cores[(index * CORES + n) % len(cores)] for n in range(CORES)})
 
 
-def compare(lab: Lab, stream: Stream, bookmark: str, writes: list[VolumeWrite]) -> None:
+def quiet_moment() -> int:
+    time.sleep(QUIET)
+    moment = time.time_ns()
+    time.sleep(QUIET)
+    return moment
+
+
+def compare(lab: Lab, stream: Stream, moment: int, writes: list[VolumeWrite]) -> None:
     expected = lab.dir / "expected"
     stream.write_images(writes, lambda volume: expected / f"{volume}.img")
 
     def compare_group(group: str) -> None:
-        restored = lab.restore(f"{group}@{bookmark}", from_store=True)
+        restored = lab.restore(Point.at(group, moment), from_store=True)
         for image in (expected / group).iterdir():
             run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, restored / image.name)
         shutil.rmtree(restored)
@@ -111,29 +121,30 @@ def measure(stream: Stream, args: Namespace, score: Scorecard) -> float:
         for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
 
         def lag() -> float:
-            seconds = lab.group(stream.groups[0])["lag_seconds"]
+            seconds = lab.json("status")["lag_seconds"]
             return math.inf if seconds is None else float(seconds)
-
-        def costs() -> tuple[int, float]:
-            return lab.status()["store"]["uploaded_bytes"], sum(map(cpu_seconds, pids))
 
         middle = len(stream.writes) // 2
         halves = {"middle": stream.writes[:middle], "end": stream.writes[middle:]}
-        before, seconds = costs(), 0.0
-        with Sampler(lag) as lags:
+        before, cpu_before, seconds, moments = uploads(lab), sum(map(cpu_seconds, pids)), 0.0, {}
+        with Sampler(lag, 2) as lags:
             for name, half in halves.items():
                 began = time.monotonic()
                 replay(half, uris, args.rate * MB)
                 seconds += time.monotonic() - began
-                for_each(stream.groups, lambda group: lab.bookmark(group, name))
-            for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
-        uploaded, cpu = (after - earlier for after, earlier in zip(costs(), before))
+                moments[name] = quiet_moment()
+            # A command for each of 400 groups would cost the nodes more than the writes do.
+            wait_until(lambda: lab.json("status")["backlog_bytes"] == 0, "an empty backlog", pause=1)
+        cpu = sum(map(cpu_seconds, pids)) - cpu_before
+        for_each(stream.groups, lambda group: lab.wait(group, "shipped"))
+        uploaded, packs = (after - earlier for after, earlier in zip(uploads(lab), before))
+        score.add("  packs, of the uploaded bytes", 100 * packs / uploaded, "%")
         score.add("  host writes", stream.size / seconds / MB, "MB/s")
         score.add("  CPU of nodes and splitters", cpu / stream.size * 1e9, "s/GB")
         score.add("  highest lag", max(value for _, value in lags.samples), "s", most=30)
         score.add("  peak memory of a node", max(map(peak_memory, nodes)) / MB, "MB", most=2000)
-        compare(lab, stream, "middle", stream.base + halves["middle"])
-        compare(lab, stream, "end", halves["end"])
+        compare(lab, stream, moments["middle"], stream.base + halves["middle"])
+        compare(lab, stream, moments["end"], halves["end"])
     return stream.size / uploaded
 
 
