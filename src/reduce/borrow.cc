@@ -24,6 +24,9 @@ constexpr size_t kUsualFrame = 4 * kMiB;
 constexpr size_t kMaxFetchedPerShared = 8;
 constexpr size_t kMaxFetchedIntoRoom = 64;
 
+// Less than the mean, since of many frames that share little, some get a few such hits by luck.
+constexpr size_t kSampledHit = kBytesPerSampledHook * 5 / 8;
+
 // Enough to be fetched while there is room, and not after.
 constexpr size_t kBesideOneHit = kBytesPerSampledHook / 4;
 
@@ -42,10 +45,11 @@ class Borrower {
         co_await tails_.get(id.pack, [&] { return fetch_tail(bucket_, id.pack, Urgency::kData); });
     if (id.frame >= tail->directory.frames.size()) co_return;
     const FrameEntry& entry = tail->directory.frames[id.frame];
-    const size_t expected =
-        std::min({entry.content.length, kUsualExpansion * entry.stored.length, kUsualFrame});
-    const size_t most = shared * (spent_ + expected <= room_ ? kMaxFetchedIntoRoom : kMaxFetchedPerShared);
-    if (spent_ >= budget_ || expected > most) co_return;
+    const size_t largest = std::min(entry.content.length, kUsualFrame);
+    const size_t expected = std::min(largest, kUsualExpansion * entry.stored.length);
+    const bool pays = spent_ + expected <= room_ ? expected <= shared * kMaxFetchedIntoRoom
+                                                 : largest <= shared * kMaxFetchedPerShared;
+    if (spent_ >= budget_ || !pays) co_return;
     spent_ += expected;
     std::optional<Bytes> stored = tail->find(entry.stored);
     if (!stored) stored = co_await fetch_range(bucket_, id.pack, entry.stored, Urgency::kData);
@@ -76,11 +80,12 @@ Evidence weigh(std::span<const Hit> hits) {
   Evidence evidence;
   Evidence of_old_frames;
   for (const Hit& hit : hits) {
-    evidence[hit.frame] += hit.bytes;
-    if (hit.bytes > kBytesPerHook) of_old_frames[hit.frame] += hit.bytes;
+    const bool is_old = hit.bytes > kBytesPerHook;
+    evidence[hit.frame] += is_old ? kSampledHit : hit.bytes;
+    if (is_old) of_old_frames[hit.frame] += kSampledHit;
   }
   for (const auto& [id, shared] : of_old_frames) {
-    const size_t share = shared >= 2 * size_t{kBytesPerSampledHook} ? kBytesPerSampledHook : kBesideOneHit;
+    const size_t share = shared > kSampledHit ? kSampledHit : kBesideOneHit;
     for (const int next : {id.frame - 1, id.frame + 1}) {
       if (std::in_range<uint8_t>(next)) evidence[{id.pack, static_cast<uint8_t>(next)}] += share;
     }
