@@ -18,6 +18,21 @@ restart of the nodes and of etcd. What went wrong was what a person is told:
 | "The credentials of db7 do not allow log.status" | The message names the roles that may |
 | A space after the store's URL was taken for a prefix | Settings are trimmed |
 
+A second deployment, the same way, followed those fixes. Its restores matched too, and writes waited 1.1 s.
+
+| Seen | Change |
+| --- | --- |
+| A moment after the leader's machine vanished, `status` said `protected`, and two seconds later `doctor` said `degraded` | `doctor` was right. The new leader took its old writes for whole until it had waited for the dead copy's answer. A rolling upgrade goes on at that word, so they now count as short of copies until they are seen not to be |
+| With the site gone, the host's log said nothing, though any write would have hung | The splitter warns after 5 s |
+| `status` sat silent for 15 s, and a failed `restore` did not mention the kit | They say that no node answers after 2 s, and `restore` names `--from-store` |
+| The manual did not say what a host that survives the site should do | It does |
+
+## The dashboard
+
+Neither Debian nor conda-forge had Grafana, so the dashboard has never been drawn. Instead a test runs each panel's query on a
+real Prometheus, and the file was type-checked once against Grafana's own schema (`@grafana/grafana-foundation-sdk` 0.0.21).
+That found two required fields missing, `overrides` and `annotations`.
+
 ## Unpinning
 
 Unpinning can lose a point, and the other commands that can do so refuse to run in a script without `--yes`. But scripts use
