@@ -161,6 +161,8 @@ struct EventLoop::State {
                                     std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
   std::optional<ThreadPool> brief{std::in_place, "varve-brief",
                                   std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
+  std::optional<ThreadPool> chores{std::in_place, "varve-chores",
+                                   std::max(1U, std::thread::hardware_concurrency() / 8), kComputeNiceness};
   std::optional<ThreadPool> blocking{std::in_place, "varve-blocking", kBlockingThreads, 0};
 };
 
@@ -173,6 +175,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()), outer_(enter_runtime
 EventLoop::~EventLoop() {
   state_->compute.reset();
   state_->brief.reset();
+  state_->chores.reset();
   state_->blocking.reset();
   this_threads_loop = nullptr;
   enter_runtime(outer_);
@@ -248,6 +251,7 @@ void EventLoop::submit(Pool pool, Callback job) {
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
   if (state_->spare_time)
     job = [&spare_time = *state_->spare_time, work = std::move(job)] { spare_time.run(work); };
+  if (pool == Pool::kChore) return state_->chores->submit(std::move(job));
   (pool == Pool::kCompute ? state_->compute : state_->brief)->submit(std::move(job));
 }
 

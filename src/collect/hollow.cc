@@ -8,7 +8,7 @@ namespace varve {
 namespace {
 
 constexpr int kCompressionLevel = 9;
-constexpr size_t kFramesAtOnce = 2;
+constexpr size_t kFramesAtOnce = 64;  // They queue for few threads, so packs end one after another.
 
 // About what a step takes once it is compressed, counted in literal bytes before they are.
 constexpr double kStepWeight = 8;
@@ -84,7 +84,7 @@ Task<uint64_t> HollowPack::estimate(const Marks& needed) const {
   uint64_t total = size() - directory_.hooks.end();
   co_await parallel_for(directory_.frames.size(), kFramesAtOnce, [&](size_t index) -> Task<> {
     const FrameEntry& entry = directory_.frames[index];
-    const double share = co_await offload(Pool::kCompute, [&] {
+    const double share = co_await offload(Pool::kChore, [&] {
       const Frame frame = open_frame(key_, entry, stored_frame(entry));
       return weight(keep_only(entry, frame, wanted)) / weight(frame);
     });
@@ -97,7 +97,7 @@ Task<Chain> HollowPack::hollow(const Marks& needed) const {
   const Cells wanted = cells_of(needed, pack_, directory_);
   std::vector<SealedFrame> frames(directory_.frames.size());
   co_await parallel_for(frames.size(), kFramesAtOnce, [&](size_t index) {
-    return offload(Pool::kCompute, [&, index] {
+    return offload(Pool::kChore, [&, index] {
       const FrameEntry& entry = directory_.frames[index];
       const Frame old = open_frame(key_, entry, stored_frame(entry));
       const Bytes stored = seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel);

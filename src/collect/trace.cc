@@ -126,7 +126,7 @@ class Tracer {
     std::map<PackId, Cells> by_base;
     try {
       co_await frames_.with_frame(entry.content, [&](const FrameEntry& current, const Frame& frame) {
-        return offload(Pool::kCompute, [&] { trace_frame(current, frame, wanted, &by_base); });
+        return offload(Pool::kChore, [&] { trace_frame(current, frame, wanted, &by_base); });
       });
     } catch (const PackError&) {
       co_return false;
