@@ -101,8 +101,9 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
     }
     site.hook = gate.before("commit collection/generation");
     CheckReport report;
+    ClusterClient one_node(site.admin.rpc(), {"n2:1"});  // Another would begin a check of its own.
     Scope checking;
-    checking.spawn([&]() -> Task<> { report = co_await site.check(); });
+    checking.spawn([&]() -> Task<> { report = co_await await_job(one_node, CheckRequest{}, kPatience); });
     co_await gate.reached();
     co_await site.fill("late", 1);
     gate.open();
