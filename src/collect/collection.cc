@@ -71,7 +71,8 @@ Task<CollectReport> Collection::run() {
     ObjectSet condemning = doomed;
     condemning += hollower.chosen();
     co_await condemned_.add(std::move(condemning));
-    if (!garbage.empty() || !stock.superseded_versions().empty() || hollower.chosen().size() > 0) {
+    std::vector<std::string> keys = co_await stock.find_superseded();
+    if (!garbage.empty() || !keys.empty() || hollower.chosen().size() > 0) {
       // From here on no commit can begin to need any of those. Some may have begun since the first mark.
       roots = co_await load_roots(kv);
       co_await mark(roots);
@@ -81,7 +82,6 @@ Task<CollectReport> Collection::run() {
       co_await hollower.prepare(doomed);
       co_await secure_roots(kv, parts_.bucket, roots, helpers_);
       doing_ = "sweeping";
-      std::vector<std::string> keys = stock.superseded_versions();
       std::vector<std::string> notes;
       for (const StoredObject& object : garbage) {
         keys.push_back(object.key());

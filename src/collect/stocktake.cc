@@ -56,7 +56,7 @@ Task<> Stocktake::list_prefix(std::string prefix, const Marks& needed) {
     listed_.add(object->id);
     stored_bytes_ += object->size;
     if (previous.id == object->id && previous.version < object->version) {
-      superseded_.push_back(previous.key());
+      superseded_.emplace_back(previous, *object);
       stored_bytes_ -= previous.size;
     }
     previous = *object;
@@ -122,6 +122,25 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
     if (const auto object = co_await probe(id)) found.push_back(*object);
   });
   co_return found;
+}
+
+// The lower one may have been put back because the higher is lost.
+Task<std::vector<std::string>> Stocktake::find_superseded() const {
+  std::vector<std::string> keys;
+  Semaphore memory{64 * kMiB};
+  co_await parallel_for(std::min(superseded_.size(), kMaxProbes), 32, [&](size_t index) -> Task<> {
+    const auto& [lower, higher] = superseded_[index];
+    if (!co_await bucket_.store.get_tail(lower.key(), 1, Urgency::kBackground)) co_return;
+    const auto room = co_await memory.acquire(higher.size);
+    const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
+    if (!object) co_return;
+    try {
+      co_await verify_pack(bucket_.key, higher.id, *object);
+      keys.push_back(lower.key());
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): both stay.
+    }
+  });
+  co_return keys;
 }
 
 std::string StoredObject::key() const { return is_pack ? pack_key(id, version) : timeline_key(id); }

@@ -31,8 +31,8 @@ class Stocktake {
   // those that are not listed, and those that `swept_before` may have deleted.
   Task<std::vector<StoredObject>> find(const ObjectSet& ids, const ObjectSet& swept_before) const;
 
-  // Versions of packs of which a higher one has been seen.
-  const std::vector<std::string>& superseded_versions() const { return superseded_; }
+  // The keys of those versions of packs of which the store has a higher one that is sound.
+  Task<std::vector<std::string>> find_superseded() const;
 
   const ObjectSet& listed() const { return listed_; }
   uint64_t stored_bytes() const { return stored_bytes_; }
@@ -44,7 +44,7 @@ class Stocktake {
   Bucket bucket_;
   std::map<PackId, StoredObject> unmarked_;
   ObjectSet listed_;
-  std::vector<std::string> superseded_;
+  std::vector<std::pair<StoredObject, StoredObject>> superseded_;  // As listed, the lower first.
   std::map<uint64_t, bool> is_ours_;
   uint64_t stored_bytes_ = 0;
 };

@@ -204,6 +204,4 @@ Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
   co_return held;
 }
 
-Task<> FrameSource::verify(PackId pack) { return verify_pack(bucket_, pack, urgency_); }
-
 }  // namespace varve

@@ -36,8 +36,6 @@ class FrameSource {
   // As with_frame(), but only `wanted` may be read. False, having used nothing, if head_for() is null.
   Task<bool> with_part(PackRange range, std::vector<Range> wanted, Use use);
 
-  Task<> verify(PackId pack);
-
  private:
   // False if the frame does not open, and `may_retry`.
   Task<bool> try_frame(PackRange range, const Use& use, bool may_retry);

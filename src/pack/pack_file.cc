@@ -164,15 +164,19 @@ Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency) {
   while (!object)
     object = co_await bucket.store.get(pack_key(pack, (co_await find_tail(bucket, pack, urgency, 1)).first),
                                        urgency);
-  const PackTail whole = open_tail(bucket.key, pack, *std::move(object));
+  co_await verify_pack(bucket.key, pack, *std::move(object));
+}
+
+Task<> verify_pack(Key key, PackId pack, Bytes object) {
+  const PackTail whole = open_tail(key, pack, std::move(object));
   const PackDirectory& directory = whole.directory;
   if (whole.bytes.size() != directory.stored_size)
     throw PackError(pack, "it is shorter than its directory says");
   const auto part = [&](Range range) { return whole.bytes.slice(range.offset, range.length); };
-  open_hooks(bucket.key, pack, part(directory.hooks));
+  open_hooks(key, pack, part(directory.hooks));
   co_await parallel_for(directory.frames.size(), 4, [&](size_t index) {
     const FrameEntry& entry = directory.frames[index];
-    return offload(Pool::kCompute, [&] { open_frame(bucket.key, entry, part(entry.stored)); });
+    return offload(Pool::kCompute, [&] { open_frame(key, entry, part(entry.stored)); });
   });
 }
 

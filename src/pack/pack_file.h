@@ -60,5 +60,6 @@ Task<std::vector<std::vector<uint64_t>>> fetch_hooks(Bucket bucket, PackId pack,
 
 // Checks every byte of the object.
 Task<> verify_pack(Bucket bucket, PackId pack, Urgency urgency);
+Task<> verify_pack(Key key, PackId pack, Bytes object);
 
 }  // namespace varve

@@ -234,6 +234,29 @@ TEST(Collection, AnOldVersionOfAPackThatLandsAgainIsSweptAndNoKeyIsReused) {
   });
 }
 
+TEST(Collection, AnOldVersionOfAPackStaysIfTheNewOneIsLost) {
+  for (const bool is_missing : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g", kShort);
+      co_await site.fill("g", 1);
+      const auto [key, original] = *store.objects().lower_bound("packs/");
+      co_await site.write("g", 64 * kKiB, noise(kVolumeSize - 64 * kKiB, 2));
+      co_await site.ship("g");
+      co_await sleep_for(3s);
+      EXPECT_EQ((co_await site.collect()).hollowed_packs, 1U);
+      store.objects()[key] = original;
+      site.hook = [&](Request request) -> Task<> {
+        if (request.what != "list packs/" || !request.is_done) co_return;
+        if (is_missing) store.objects().erase(key + ".1");
+        if (!is_missing) store.damage(key + ".1", 100);
+      };
+      co_await site.collect();
+      site.hook = {};
+      co_await expect_whole(site);
+    });
+  }
+}
+
 TEST(Check, ABaseThatIsRightlyCollectedMeanwhileIsNoDamage) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);
