@@ -87,7 +87,7 @@ class Etcd::Watch : public KvWatch {
       if (const auto line = co_await stream_->read_line(kLongestSilence)) {
         changes = changes_in(*line);
       } else {
-        co_await gateway_.check_member(member_);
+        co_await gateway_.check_watched_member(member_);
       }
     }
     co_return changes;

@@ -165,4 +165,17 @@ Task<> Etcd::Gateway::check_member(size_t member) {
                                       http_.send(request_to(member, kRange, probe()))));
 }
 
+Task<HttpResponse> Etcd::Gateway::give_up_when_overtaken(size_t member) {
+  co_await sleep_for(kFreshForWatch);
+  co_await choose_member();
+  co_await sleep_for(head_start());
+  throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
+}
+
+Task<> Etcd::Gateway::check_watched_member(size_t member) {
+  if (now() - answered_[member] < kFreshForWatch) co_return;
+  parse(member,
+        co_await race(http_.send(request_to(member, kRange, probe())), give_up_when_overtaken(member)));
+}
+
 }  // namespace varve

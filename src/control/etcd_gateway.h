@@ -35,10 +35,14 @@ class Etcd::Gateway {
   // Throws kUnavailable unless that member has had a quorum lately.
   Task<> check_member(size_t member);
 
+  // The same, but it waits while every member is slow: new watches and listings would only slow them more.
+  Task<> check_watched_member(size_t member);
+
  private:
   HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
   Json parse(size_t member, const HttpResponse& response);
   Duration head_start() const;
+  Task<HttpResponse> give_up_when_overtaken(size_t member);
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 

@@ -19,6 +19,10 @@ constexpr size_t kMaxUnsentBytes = 128 * kMiB;
 constexpr Duration kSuspiciousSilence = 400ms;
 constexpr Duration kTimeToSettleIn = 5s;
 
+// A handshake holds up the loops at both ends for a millisecond or two.
+constexpr Duration kBetweenHintsHandshakes = 250ms;
+constexpr int kHintsHandshakesAtOnce = 16;
+
 // A message is the size of its header in one byte, the header, and the body.
 struct Header {
   uint8_t version = kProtocolVersion;
@@ -56,19 +60,21 @@ std::pair<Header, Bytes> unframe(const Bytes& message) {
 // One connection and the calls that wait on it. Once broken it stays so, and the client makes another.
 class RpcClient::Channel {
  public:
-  Channel(Network& network, Address to) : to_(std::move(to)) { tasks_.spawn(run(network)); }
-
-  bool broken() const { return failure_ != nullptr; }
+  Channel(Network& network, Address to, Lane lane) : to_(std::move(to)), lane_(lane) {
+    tasks_.spawn(run(network));
+  }
 
   Task<Bytes> call(std::string_view method, Chain body, Duration timeout) {
     if (failure_) std::rethrow_exception(failure_);
     const uint64_t id = ++calls_;
     Call& call = waiting_[id];
     // TCP can take minutes to notice that a silent link has healed, and a new connection notices at once. So
-    // a call that timed out, or was given up, with nothing heard meanwhile is the channel's last.
+    // a call that timed out, or was given up, with nothing heard meanwhile may be the channel's last.
     const Defer forget([&, &clock = runtime(), began = now(), heard = replies_] {
-      retired_ =
-          retired_ || (heard == replies_ && clock.now() - began >= std::min(timeout, kSuspiciousSilence));
+      if (heard == replies_ && clock.now() - began >= std::min(timeout, kSuspiciousSilence)) {
+        silent_since_ = silent_since_.value_or(began);
+        retired_ = retired_ || !seems_only_slow();
+      }
       waiting_.erase(id);
     });
     call.unsent = frame({.call = id, .method = std::string(method)}, std::move(body));
@@ -80,11 +86,9 @@ class RpcClient::Channel {
     co_return co_await call.reply.get();
   }
 
-  // New calls should use another channel. Those that wait here go on waiting.
-  // A new connection to a machine that answers is given time: if its process is only slow, starting the
-  // handshake again would make it slower still.
-  bool retired() const {
-    return retired_ && (replies_ > 0 || !reached_.settled() || now() - opened_ >= kTimeToSettleIn);
+  // If not, new calls should use another channel. Those that wait here go on waiting.
+  bool usable() const {
+    return !failure_ && !retired_ && (!silent_since_ || now() - *silent_since_ < kTimeToSettleIn);
   }
 
  private:
@@ -92,6 +96,13 @@ class RpcClient::Channel {
     Chain unsent;
     Promise<Bytes> reply;
   };
+
+  // Then it is given time, as another handshake would make the peer slower still. Only calls as small and as
+  // frequent as those of the control lane are sure to meet a broken link while it is broken.
+  bool seems_only_slow() const {
+    if (!connection_) return reached_.settled();
+    return !connection_->is_resending() && (lane_ == Lane::kControl || replies_ == 0);
+  }
 
   Task<> run(Network& network) {
     try {
@@ -107,7 +118,9 @@ class RpcClient::Channel {
 
   void settle(const Bytes& message) {
     const auto [header, body] = unframe(message);
-    if (++replies_ == 1) retired_ = false;
+    ++replies_;
+    retired_ = false;
+    silent_since_.reset();
     const auto call = waiting_.find(header.call);
     if (call == waiting_.end()) return;
     if (header.error) {
@@ -118,9 +131,10 @@ class RpcClient::Channel {
   }
 
   Address to_;
+  Lane lane_;
   std::unique_ptr<Connection> connection_;
   std::exception_ptr failure_;
-  Instant opened_ = now();
+  std::optional<Instant> silent_since_;
   Promise<> reached_;
   bool retired_ = false;
   uint64_t calls_ = 0;
@@ -134,10 +148,21 @@ RpcClient::~RpcClient() = default;
 
 Task<Bytes> RpcClient::exchange(Address to, Lane lane, std::string_view method, Chain body,
                                 Duration timeout) {
+  const bool is_hint = lane == Lane::kHints;
+  if (is_hint) lane = Lane::kControl;
   auto& current = channels_[{to, lane}];
-  if (!current || current->broken() || current->retired()) current = std::make_shared<Channel>(network_, to);
+  if (is_hint && (!current || !current->usable())) co_await wait_for_turn_to_connect(timeout);
+  if (!current || !current->usable()) current = std::make_shared<Channel>(network_, to, lane);
   const std::shared_ptr<Channel> channel = current;
   co_return co_await channel->call(method, std::move(body), timeout);
+}
+
+Task<> RpcClient::wait_for_turn_to_connect(Duration patience) {
+  const Instant turn = std::max(last_turn_, now() - (kHintsHandshakesAtOnce * kBetweenHintsHandshakes)) +
+                       kBetweenHintsHandshakes;
+  if (turn > now() + patience) throw Error(ErrorCode::kUnavailable, "many connections are being made");
+  last_turn_ = turn;
+  co_await sleep_until(turn);
 }
 
 struct RpcServer::Caller {

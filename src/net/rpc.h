@@ -24,7 +24,8 @@ namespace varve {
 struct Done {};  // A reply that says nothing more.
 
 // Each lane has its own connection, so that bulk data never queues in front of a host's write.
-enum class Lane : uint8_t { kControl, kWrites, kBulk };
+// Hints, which go to every node at once, share the first. They fail rather than open many at a time.
+enum class Lane : uint8_t { kControl, kWrites, kBulk, kHints };
 
 class RpcClient {
  public:
@@ -44,7 +45,10 @@ class RpcClient {
   class Channel;
   Task<Bytes> exchange(Address to, Lane lane, std::string_view method, Chain body, Duration timeout);
 
+  Task<> wait_for_turn_to_connect(Duration patience);
+
   Network& network_;
+  Instant last_turn_ = Instant::min();
   std::map<std::pair<Address, Lane>, std::shared_ptr<Channel>> channels_;
 };
 

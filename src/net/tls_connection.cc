@@ -46,7 +46,7 @@ class TlsConnection : public Connection {
   TlsConnection(TcpSocket socket, std::shared_ptr<const TlsContext> context, bool as_server, std::string whom)
       : socket_(std::move(socket)),
         context_(std::move(context)),
-        session_(*context_, socket_.native_handle(), as_server),
+        session_(*context_, descriptor_, as_server),
         whom_(std::move(whom)) {
     tune(socket_);
   }
@@ -67,6 +67,12 @@ class TlsConnection : public Connection {
 
   const Identity& peer() const override { return peer_.identity; }
   size_t unsent_bytes() const override { return unsent_bytes_; }
+
+  bool is_resending() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    return getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_retransmits > 0;
+  }
 
   void send(Chain message) override {
     if (failure_) return;
@@ -186,6 +192,7 @@ class TlsConnection : public Connection {
   }
 
   TcpSocket socket_;
+  int descriptor_ = socket_.native_handle();
   std::shared_ptr<const TlsContext> context_;
   TlsSession session_;
   bool lent_ = false;  // Another thread has the session.

@@ -35,6 +35,8 @@ void TlsContext::load(const TlsCredentials& credentials) {
   SSL_CTX_set_ciphersuites(tls, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_verify(tls, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify);
   SSL_CTX_set_app_data(tls, this);
+  // The peer has the authority's certificate, and sending it costs both ends a second check of each.
+  SSL_CTX_set_mode(tls, SSL_MODE_NO_AUTO_CHAIN);
   // No resumption, so that every connection shows a certificate.
   SSL_CTX_set_num_tickets(tls, 0);
   SSL_CTX_set_session_cache_mode(tls, SSL_SESS_CACHE_OFF);

@@ -46,6 +46,9 @@ class SimNetwork::End : public Connection {
   const Identity& peer() const override { return peer_; }
   void send(Chain message) override { put(flatten(message)); }
   size_t unsent_bytes() const override { return 0; }
+  bool is_resending() const override {
+    return fabric_->is_cut(in_->from, in_->to) || fabric_->is_cut(out_->from, out_->to);
+  }
 
   Task<Bytes> receive() override {
     while (!in_->reset) {

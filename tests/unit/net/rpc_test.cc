@@ -42,5 +42,65 @@ TEST(Rpc, EachCallAfterSilenceTriesANewConnection) { EXPECT_EQ(attempts_in_eight
 
 TEST(Rpc, ASlowPeerIsLeftToFinishItsHandshake) { EXPECT_EQ(attempts_in_eight_seconds(true), 2); }
 
+// Counts the connections that are made to one node, which answers after `delay`.
+struct Counted : Network {
+  explicit Counted(sim::World& world) : fabric(world) {
+    server.handle<Ping>(kEveryone, [this](Identity, Ping) -> Task<Done> {
+      co_await sleep_for(delay);
+      co_return Done{};
+    });
+    server.start(far->listen("peer:1"));
+  }
+  Task<std::unique_ptr<Connection>> connect(Address, Promise<> reached) override {
+    ++attempts;
+    return near->connect("peer:1", reached);
+  }
+  std::unique_ptr<Listener> listen(Address) override { return nullptr; }
+
+  sim::SimNetwork fabric;
+  std::unique_ptr<Network> near = fabric.attach({Role::kNode, "self"});
+  std::unique_ptr<Network> far = fabric.attach({Role::kNode, "peer"});
+  Duration delay{};
+  int attempts = 0;
+  RpcServer server;
+};
+
+TEST(Rpc, ASlowPeerKeepsItsConnectionAndABrokenLinkDoesNot) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    Counted network(world);
+    RpcClient rpc(network);
+    co_await rpc.call("peer:1", Ping{}, 500ms);
+    network.delay = 3s;
+    for (int call = 0; call < 30; ++call) co_await failure_of(rpc.call("peer:1", Ping{}, 500ms));
+    EXPECT_EQ(network.attempts, 1);
+    network.fabric.cut("peer", "self");
+    for (int call = 0; call < 2; ++call) co_await failure_of(rpc.call("peer:1", Ping{}, 500ms));
+    EXPECT_EQ(network.attempts, 2);
+  });
+}
+
+TEST(Rpc, HintsOpenFewConnectionsAtATimeAndHoldUpNoOtherCall) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    Counted network(world);
+    RpcClient rpc(network);
+    const auto ask_all = [&](size_t nodes, Lane lane) {
+      return parallel_for(nodes, nodes, [&, lane](size_t node) -> Task<> {
+        co_await failure_of(rpc.call(fmt::format("peer:{}", node), Ping{}, 500ms, lane));
+      });
+    };
+    co_await ask_all(120, Lane::kHints);
+    EXPECT_EQ(network.attempts, 18);
+    co_await ask_all(60, Lane::kControl);
+    EXPECT_EQ(network.attempts, 60);
+    for (int round = 0; round < 4; ++round) {
+      co_await sleep_for(5s);
+      co_await ask_all(120, Lane::kHints);
+    }
+    EXPECT_EQ(network.attempts, 120);
+  });
+}
+
 }  // namespace
 }  // namespace varve
