@@ -126,8 +126,9 @@ Replicator::Trouble Replicator::trouble() const {
     }
     const bool failing = link.failures >= kFailuresToBeLate && !uncommitted_.empty();
     const bool sluggish = link.sluggish.rate() > kSluggishShare * std::nano::den;
-    if (failing || sluggish || (link.behind_since && now() - *link.behind_since > kLate))
-      trouble.late.insert(link.node);
+    const bool stuck = failing || (link.behind_since && now() - *link.behind_since > kLate);
+    if (stuck || sluggish) trouble.late.insert(link.node);
+    trouble.is_stuck = trouble.is_stuck || stuck;
   }
   return trouble;
 }

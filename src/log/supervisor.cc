@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kReviewInterval = 20ms;
 constexpr Duration kRepairInterval = 1s;
 constexpr Duration kImprovementInterval = 1s;
+constexpr Duration kLongestCalm = 1min;
 constexpr Duration kTakeOverTimeout = 5s;
 
 // A rival that has sealed the epoch, or stands before this node in it, gets this long to finish first.
@@ -130,6 +131,13 @@ void Supervisor::review_led(GroupId id, Group& group) {
   }
 
   if (now() < group.next_improvement) return;
+  if (!trouble->is_stuck && now() < group.calm_until) change.avoid.clear();
+  if (!trouble->is_stuck && !change.avoid.empty()) {
+    // If the last move did not help, all nodes may be as busy, and each move adds to their work.
+    const bool helped = now() > group.calm_until + kLongestCalm / 4;
+    group.calm = helped ? 4 * kImprovementInterval : std::min(2 * group.calm, kLongestCalm);
+    group.calm_until = now() + group.calm;
+  }
   const bool leaving = context_.is_draining(context_.self) || change.avoid.contains(context_.self);
   const bool misplaced =
       !change.avoid.empty() || open.holders.size() != leader->group().policy.copies ||

@@ -44,6 +44,8 @@ class Supervisor {
     size_t attempts = 0;
     Instant next_attempt;
     Instant next_improvement;
+    Instant calm_until;  // A copy that is only sluggish stays until then.
+    Duration calm{};
     std::optional<Instant> orphaned_at;
     std::string last_complaint;
     Scope repairing;

@@ -104,6 +104,23 @@ TEST(Log, ACopyThatStaysSluggishIsReplaced) {
   });
 }
 
+TEST(Log, CopiesThatAreAllSluggishAreReplacedEverLessOften) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    const NodeName leader = (co_await cluster.status()).leader;
+    for (const char* node : {"n1", "n2", "n3", "n4"}) {
+      if (node != leader) cluster.machine(node).disk.set_sync_time(250ms, 450ms);
+    }
+    co_await sleep_for(2min);
+    EXPECT_LE((co_await cluster.status()).epoch, Epoch{8});
+    co_await host.stop();
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
 TEST(Log, NothingIsAcknowledgedWithOneNodeAlive) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
