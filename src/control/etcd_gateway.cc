@@ -1,18 +1,17 @@
 #include "control/etcd_gateway.h"
 
-#include <set>
-
 #include "base/base64.h"
-#include "base/scope.h"
+#include "base/defer.h"
 
 namespace varve {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kHeadStart = 100ms;  // Before a read goes to the next member too.
+constexpr Duration kHeadStart = 100ms;  // Before the other members are probed.
 constexpr int kHeadStartsToBeSilent = 4;
 constexpr Duration kShortestPause = 10ms;
+constexpr Duration kLongestPause = 250ms;
 constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
 constexpr const char* kRange = "kv/range";
@@ -42,7 +41,7 @@ Etcd::Gateway::Gateway(EtcdOptions options)
     : endpoints_(std::move(options.endpoints)),
       patience_(options.patience),
       http_({.ca = options.ca, .certificate = options.certificate, .key = options.key}),
-      answered_(endpoints_.size()) {
+      members_(endpoints_.size()) {
   if (endpoints_.empty()) throw Error(ErrorCode::kUsage, "etcd has no endpoints");
 }
 
@@ -68,52 +67,86 @@ Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
   if (response.status != 200 || !reply["header"].is_object()) {
     throw Error(code_of_grpc(reply.value("code", 0)), "etcd at {}: {}", address, reply.value("message", ""));
   }
-  answered_[member] = now();
+  members_[member].answered = now();
   term_ = reply["header"].value("raft_term", Json());
   return reply;
 }
 
 Duration Etcd::Gateway::head_start() const { return std::max(kHeadStart, 3 * usual_); }
 
-Task<Json> Etcd::Gateway::read(std::string path, Json request) {
-  const Instant began = now();
-  const auto turn = co_await with_timeout(patience_, "asking etcd", reads_.acquire());
-  std::optional<Json> reply;
-  Error complaint(ErrorCode::kUnavailable, "no member of etcd answered in time");
-  std::set<size_t> unreachable;
-  size_t asking = 0;
-  Signal ended;
-  // Each member is asked at its own pace, so that one that hangs delays no retry at another.
-  const auto keep_asking = [&](size_t member) -> Task<> {
-    while (!reply) {
-      const auto [asked, term] = std::pair(now(), term_);
-      ++asking;
-      const HttpResponse response = co_await http_.send(request_to(member, path, request));
-      --asking;
-      unreachable.erase(member);
-      if (response.outcome == HttpOutcome::kNotSent || response.outcome == HttpOutcome::kUntrusted)
-        unreachable.insert(member);
-      try {
-        reply = parse(member, response);
-        member_ = member;
-        if (term == term_) usual_ += (std::min<Duration>(now() - asked, 2 * head_start()) - usual_) / 4;
-      } catch (const Error& error) {
-        complaint = error;
-      }
-      ended.notify();
-      co_await sleep_for(std::max<Duration>(kShortestPause, (now() - began) / 8));
+Task<Json> Etcd::Gateway::ask(size_t member, const std::string& path, const Json& request) {
+  const auto [asked, term] = std::pair(now(), term_);
+  const HttpResponse response = co_await http_.send(request_to(member, path, request));
+  if (response.outcome == HttpOutcome::kNotSent || response.outcome == HttpOutcome::kUntrusted)
+    members_[member].unreachable = now();
+  Json reply = parse(member, response);
+  if (term == term_) usual_ += (std::min<Duration>(now() - asked, 2 * head_start()) - usual_) / 4;
+  co_return reply;
+}
+
+// It outlives the calls that wait for it, so that a handshake which is slow is not begun again.
+Task<> Etcd::Gateway::keep_probing(size_t member) {
+  for (const Instant began = now(); searchers_ > 0;) {
+    try {
+      co_await with_timeout(patience_, "asking etcd", ask(member, kRange, probe()));
+      if (searchers_ > 0 && members_[member_].answered < search_began_) member_ = member;
+      is_lost_ = false;
+      ++searches_ended_;
+    } catch (const Error& error) {
+      complaint_ = error;
     }
-  };
-  Scope attempts;
-  const size_t first = member_;
-  for (size_t next = 0; !reply && now() < began + patience_ && unreachable.size() < endpoints_.size();
-       ++next) {
-    if (next < endpoints_.size()) attempts.spawn(keep_asking((first + next) % endpoints_.size()));
-    co_await ended.wait_for(std::min<Duration>(head_start(), began + patience_ - now()));
+    probed_.notify();
+    co_await sleep_for(is_lost_ ? std::clamp<Duration>((now() - began) / 8, kShortestPause, kLongestPause)
+                                : kShortestPause);
   }
-  if (!reply && asking > 0) usual_ = std::min(2 * usual_ + kHeadStart / 3, patience_ / 6);
-  if (!reply) throw std::move(complaint);
-  co_return std::move(*reply);
+  members_[member].is_probed = false;
+}
+
+// However many calls wait, each member is asked one thing at a time, and at its own pace.
+Task<> Etcd::Gateway::search() {
+  const auto [began, ended] = std::pair(now(), searches_ended_);
+  if (searchers_++ == 0) search_began_ = began;
+  const Defer leave([this] { --searchers_; });
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (!std::exchange(members_[member].is_probed, true)) probes_.spawn(keep_probing(member));
+  }
+  while (searches_ended_ == ended) {
+    if (std::ranges::all_of(members_, [&, since = began](const Member& m) { return m.unreachable >= since; }))
+      throw Error(complaint_);
+    co_await probed_.wait();
+  }
+}
+
+Task<Json> Etcd::Gateway::give_up_when_passed(size_t member) {
+  const Json term = term_;
+  for (int round = 0; round < kHeadStartsToBeSilent && member_ == member && term == term_; ++round) {
+    co_await sleep_for(head_start());
+    co_await search();
+  }
+  throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
+}
+
+Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& request) {
+  const auto turn = co_await reads_.acquire();
+  for (Duration pause{};; pause = std::clamp(2 * pause, kShortestPause, kLongestPause)) {
+    if (is_lost_) co_await search();
+    const size_t member = member_;
+    try {
+      co_return co_await race(ask(member, path, request), give_up_when_passed(member));
+    } catch (const Error& error) {
+      complaint_ = error;
+      is_lost_ = is_lost_ || member == member_;
+    }
+    co_await sleep_for(pause);
+  }
+}
+
+Task<Json> Etcd::Gateway::read(std::string path, Json request) {
+  const auto give_up = [this]() -> Task<Json> {
+    co_await sleep_for(patience_);
+    throw is_lost_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
+  };
+  co_return co_await race(keep_reading(path, request), give_up());
 }
 
 Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
@@ -121,9 +154,10 @@ Task<> Etcd::Gateway::choose_member() { co_await read(kRange, probe()); }
 // A member passes a change to the leader once, and if that has died it says nothing for five seconds.
 Task<HttpResponse> Etcd::Gateway::give_up_when_stranded(size_t member) {
   const auto [sent, term] = std::pair(now(), term_);
-  while (term == term_ && now() - std::max(sent, answered_[member]) < kHeadStartsToBeSilent * head_start()) {
+  while (term == term_ &&
+         now() - std::max(sent, members_[member].answered) < kHeadStartsToBeSilent * head_start()) {
     co_await sleep_for(head_start());
-    co_await choose_member();
+    co_await search();
   }
   throw Error(ErrorCode::kUnavailable, "etcd lost its leader, or the member at {}, during a change",
               endpoints_[member]);
@@ -133,13 +167,13 @@ Task<Json> Etcd::Gateway::send_once(const std::string& path, const Json& request
   const auto turn = co_await writes_.acquire();
   while (true) {
     // What a paused member has been sent cannot be taken back, so make sure of it first.
-    if (now() - answered_[member_] > kFreshForWrite) co_await choose_member();
+    if (now() - members_[member_].answered > kFreshForWrite) co_await choose_member();
     const size_t member = member_;
     HttpRequest call = request_to(member, path, request);
     call.once = true;
     const HttpResponse response = co_await race(http_.send(std::move(call)), give_up_when_stranded(member));
     if (response.outcome != HttpOutcome::kNotSent) co_return parse(member, response);
-    answered_[member] = {};
+    members_[member].answered = {};
   }
 }
 
@@ -160,22 +194,22 @@ std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string
 }
 
 Task<> Etcd::Gateway::check_member(size_t member) {
-  if (now() - answered_[member] < kFreshForWatch) co_return;
+  if (now() - members_[member].answered < kFreshForWatch) co_return;
   parse(member, co_await with_timeout(kFreshForWatch, "asking etcd",
                                       http_.send(request_to(member, kRange, probe()))));
 }
 
-Task<HttpResponse> Etcd::Gateway::give_up_when_overtaken(size_t member) {
+Task<HttpResponse> Etcd::Gateway::give_up_when_others_answer(size_t member) {
   co_await sleep_for(kFreshForWatch);
-  co_await choose_member();
+  co_await with_timeout(patience_, "asking etcd", search());
   co_await sleep_for(head_start());
   throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
 }
 
 Task<> Etcd::Gateway::check_watched_member(size_t member) {
-  if (now() - answered_[member] < kFreshForWatch) co_return;
+  if (now() - members_[member].answered < kFreshForWatch) co_return;
   parse(member,
-        co_await race(http_.send(request_to(member, kRange, probe())), give_up_when_overtaken(member)));
+        co_await race(http_.send(request_to(member, kRange, probe())), give_up_when_others_answer(member)));
 }
 
 }  // namespace varve

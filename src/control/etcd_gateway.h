@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/scope.h"
 #include "control/etcd.h"
 #include "net/http.h"
 
@@ -39,10 +40,21 @@ class Etcd::Gateway {
   Task<> check_watched_member(size_t member);
 
  private:
+  struct Member {
+    Instant answered;
+    Instant unreachable;
+    bool is_probed = false;
+  };
+
   HttpRequest request_to(size_t member, const std::string& path, const Json& request) const;
   Json parse(size_t member, const HttpResponse& response);
   Duration head_start() const;
-  Task<HttpResponse> give_up_when_overtaken(size_t member);
+  Task<Json> ask(size_t member, const std::string& path, const Json& request);
+  Task<> keep_probing(size_t member);
+  Task<> search();
+  Task<Json> give_up_when_passed(size_t member);
+  Task<Json> keep_reading(const std::string& path, const Json& request);
+  Task<HttpResponse> give_up_when_others_answer(size_t member);
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 
@@ -50,8 +62,15 @@ class Etcd::Gateway {
   Duration patience_;
   HttpClient http_;
   size_t member_ = 0;
-  std::vector<Instant> answered_;  // By member.
-  Json term_;                      // In the last answer. It changes with etcd's leader.
+  std::vector<Member> members_;
+  Json term_;  // In the last answer. It changes with etcd's leader.
+
+  bool is_lost_ = false;  // The last read failed, so the next waits until some member answers a probe.
+  size_t searchers_ = 0;
+  Instant search_began_;
+  uint64_t searches_ended_ = 0;
+  Error complaint_{ErrorCode::kUnavailable, "etcd does not answer"};
+  Signal probed_;
 
   // How long reads have been taking. Losing a race costs a connection, so racing a member that is no slower
   // than usual would bury a busy etcd in handshakes.
@@ -60,6 +79,7 @@ class Etcd::Gateway {
   // Each call in flight takes a connection. Hundreds at once would stall etcd with their handshakes.
   Semaphore reads_{16};
   Semaphore writes_{16};
+  Scope probes_;
 };
 
 }  // namespace varve

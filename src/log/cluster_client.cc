@@ -13,6 +13,7 @@ constexpr Duration kAskTimeout = 600ms;
 constexpr Duration kFirstPause = 5ms;
 constexpr Duration kLongestPause = 100ms;
 constexpr size_t kNodesToAsk = 4;
+constexpr Duration kLongestBetweenWidenings = 5s;
 
 // Two timeouts in a row, so that a caller that was itself paused suspects nobody.
 constexpr Duration kSilence = 2 * kAskTimeout;
@@ -54,9 +55,11 @@ class ClusterClient::Search {
       tasks_.spawn(poll(node, entry->second));
   }
 
+  // Ever more slowly: if the cluster is only busy, every host is searching.
   Task<> widen() {
-    while (true) {
-      co_await sleep_for(kAskTimeout);
+    for (Duration pause = kAskTimeout;; pause = std::min(2 * pause, kLongestBetweenWidenings)) {
+      co_await sleep_for(pause);
+      if (now() - pause >= client_.moved_on_) client_.move_on();
       for (const Address& node : client_.some_nodes(question_.group)) ask(node);
     }
   }
@@ -84,7 +87,9 @@ class ClusterClient::Search {
         node = {.failing_since = node.failing_since.value_or(asked),
                 .failures = std::min(node.failures + 1, 2)};
       }
-      co_await sleep_for(pause);
+      const bool is_copy = std::ranges::count(newest_.copies, address) > 0;
+      co_await sleep_for(
+          std::max(pause, std::min<Duration>((now() - began_) / (is_copy ? 16 : 4), kAskTimeout)));
     }
   }
 
@@ -108,6 +113,7 @@ class ClusterClient::Search {
   ClusterClient& client_;
   LocateRequest question_;
   std::optional<Location> current_;
+  Instant began_ = now();
   Location newest_;
   std::map<Address, Node> nodes_;
   std::string last_error_ = "no node answers";
@@ -126,13 +132,18 @@ void ClusterClient::learn(const std::vector<Address>& nodes) {
   }
 }
 
-std::vector<Address> ClusterClient::some_nodes(const std::string& group) const {
+std::vector<Address> ClusterClient::some_nodes(const std::string& group) {
+  if (moved_on_ == Instant::min()) move_on();
   const auto known = locations_.find(group);
   std::vector<Address> nodes = known == locations_.end() ? std::vector<Address>() : known->second.copies;
-  const size_t start = runtime().random() % nodes_.size();
   for (size_t i = 0; i < std::min(kNodesToAsk, nodes_.size()); ++i)
-    nodes.push_back(nodes_[(start + i) % nodes_.size()]);
+    nodes.push_back(nodes_[(first_to_ask_ + i) % nodes_.size()]);
   return nodes;
+}
+
+void ClusterClient::move_on() {
+  first_to_ask_ = runtime().random() % nodes_.size();
+  moved_on_ = now();
 }
 
 Task<Location> ClusterClient::locate(std::string group, Duration patience, std::vector<Testimony> testimony) {
@@ -141,11 +152,16 @@ Task<Location> ClusterClient::locate(std::string group, Duration patience, std::
     co_return co_await with_timeout(patience, "", search.result());
   } catch (const Error& error) {
     if (!is_passing(error)) throw;
+    move_on();
     throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", search.last_error());
   }
 }
 
 Task<Location> ClusterClient::await_successor(Location current) {
+  // One search serves all the calls and volumes that wait for this group, which may be a thousand.
+  const auto turn = co_await searches_.try_emplace(current.group.name, 1).first->second.acquire();
+  const Location& known = locations_[current.group.name];
+  if (known.leads && known.leader != current.leader && known.epoch > current.epoch) co_return known;
   const Search search(*this, {current.group.name}, current);
   co_return co_await search.result();
 }
@@ -155,10 +171,7 @@ Task<> ClusterClient::try_leaders(std::string group, Duration patience,
   const Instant deadline = now() + patience;
   const auto superseded = [&](Location at) -> Task<> {
     co_await sleep_for(kSuspicious);
-    // One search serves all the calls that wait for this group, which may be a thousand.
-    const auto turn = co_await searches_.try_emplace(group, 1).first->second.acquire();
-    if (!locations_[group].leads || locations_[group].leader == at.leader)
-      co_await await_successor(std::move(at));
+    co_await await_successor(std::move(at));
     throw Error(ErrorCode::kNotLeader, "the leader of {} has moved", group);
   };
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {
@@ -217,6 +230,7 @@ Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Ad
     } catch (const Error& error) {
       if (!is_passing(error)) throw;
       if (last_live_ == node) last_live_.clear();
+      if (node.empty()) move_on();
       if (now() + pause >= deadline)
         throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", error.what());
       if (speak_at && now() >= *speak_at) {

@@ -56,13 +56,16 @@ class ClusterClient {
   Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<Address> find_live_node();
   void learn(const std::vector<Address>& nodes);
-  std::vector<Address> some_nodes(const std::string& group) const;
+  std::vector<Address> some_nodes(const std::string& group);
+  void move_on();
 
   class Search;
 
   RpcClient& rpc_;
   Beat beat_;
   std::vector<Address> nodes_;
+  size_t first_to_ask_ = 0;  // The same few are asked until they fail, as each takes a connection.
+  Instant moved_on_ = Instant::min();
   Address last_live_;
   std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.
   std::map<std::string, Semaphore> searches_;
