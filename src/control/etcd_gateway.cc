@@ -16,6 +16,9 @@ constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
 constexpr const char* kRange = "kv/range";
 
+// With this header, a member without a leader refuses calls at once, and ends its watches.
+constexpr const char* kNeedsLeader = "grpc-metadata-hasleader";
+
 // Any linearizable read shows that a member has a quorum.
 Json probe() { return {{"key", to_base64("probe")}}; }
 
@@ -48,8 +51,7 @@ Etcd::Gateway::Gateway(EtcdOptions options)
 HttpRequest Etcd::Gateway::request_to(size_t member, const std::string& path, const Json& request) const {
   return {.method = "POST",
           .url = fmt::format("https://{}/v3/{}", endpoints_[member], path),
-          // With this, a member without a leader refuses calls at once, and ends its watches.
-          .headers = {{"content-type", "application/json"}, {"grpc-metadata-hasleader", "true"}},
+          .headers = {{"content-type", "application/json"}, {kNeedsLeader, "true"}},
           .body = {Bytes(request.dump())}};
 }
 
@@ -190,7 +192,9 @@ Task<Json> Etcd::Gateway::maintain(size_t member, std::string path, Json request
 }
 
 std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string& path, const Json& request) {
-  return http_.open(request_to(member, path, request));
+  HttpRequest call = request_to(member, path, request);
+  call.headers.erase(kNeedsLeader);  // Or an election would have every node list everything again.
+  return http_.open(std::move(call));
 }
 
 Task<> Etcd::Gateway::check_member(size_t member) {
@@ -199,17 +203,16 @@ Task<> Etcd::Gateway::check_member(size_t member) {
                                       http_.send(request_to(member, kRange, probe()))));
 }
 
-Task<HttpResponse> Etcd::Gateway::give_up_when_others_answer(size_t member) {
-  co_await sleep_for(kFreshForWatch);
-  co_await with_timeout(patience_, "asking etcd", search());
-  co_await sleep_for(head_start());
-  throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
-}
-
 Task<> Etcd::Gateway::check_watched_member(size_t member) {
-  if (now() - members_[member].answered < kFreshForWatch) co_return;
-  parse(member,
-        co_await race(http_.send(request_to(member, kRange, probe())), give_up_when_others_answer(member)));
+  const Instant began = now();
+  const auto is_well = [&] { return members_[member].answered > began - kFreshForWatch; };
+  if (!is_well() && member == member_) co_await choose_member();
+  for (int passed = 0; !is_well(); ++passed) {
+    if (passed == 2 * kHeadStartsToBeSilent)
+      throw Error(ErrorCode::kUnavailable, "etcd at {} does not answer", endpoints_[member]);
+    co_await with_timeout(patience_, "asking etcd", search());
+    if (!is_well()) co_await sleep_for(head_start());
+  }
 }
 
 }  // namespace varve

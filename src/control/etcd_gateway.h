@@ -54,7 +54,6 @@ class Etcd::Gateway {
   Task<> search();
   Task<Json> give_up_when_passed(size_t member);
   Task<Json> keep_reading(const std::string& path, const Json& request);
-  Task<HttpResponse> give_up_when_others_answer(size_t member);
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 

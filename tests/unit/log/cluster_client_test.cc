@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "net/address.h"
 #include "world/sim_network.h"
 
 namespace varve {
@@ -46,6 +47,35 @@ TEST(ClusterClient, ManySlowCallsShareOneSearchAndAllFollowTheNewLeader) {
     });
     EXPECT_LT(now() - began, 6s);
     EXPECT_LT(questions, 5 * kCalls);  // A search of its own would take each call a hundred.
+  });
+}
+
+TEST(ClusterClient, VolumesThatWaitForABusyLeaderAskFewOfManyNodes) {
+  sim::World world;
+  world.run([&]() -> Task<> {
+    sim::SimNetwork network(world);
+    std::vector<Address> nodes;
+    for (int node = 0; node < 120; ++node) nodes.push_back(fmt::format("n{}:1", node));
+    std::map<Address, size_t> questions;
+    std::vector<std::unique_ptr<Network>> links;
+    std::list<RpcServer> servers;
+    for (const Address& node : nodes) {
+      RpcServer& server = servers.emplace_back();
+      server.handle<LocateRequest>(kEveryone, [&](Identity, LocateRequest) -> Task<Location> {
+        ++questions[node];
+        co_return Location{
+            .group = {.name = "g"}, .leader = nodes[0], .copies = {nodes[0]}, .leads = node == nodes[0]};
+      });
+      server.start(links.emplace_back(network.attach({Role::kNode, host_of(node)}))->listen(node));
+    }
+    const auto link = network.attach({Role::kHost, "host"});
+    RpcClient rpc(*link);
+    ClusterClient client(rpc, nodes);
+    const Location at = co_await client.locate("g", 10s);
+    co_await race(parallel_for(6, 6, [&](size_t) -> Task<> { co_await client.await_successor(at); }),
+                  sleep_for(8s));
+    EXPECT_LE(questions.size(), 17);
+    EXPECT_LE(questions[nodes[0]], 60);
   });
 }
 
