@@ -12,15 +12,15 @@ Holders Claims::other_holders(std::span<const Hook> hooks, Ticket ticket) {
   release_lapsed();
   Holders holders;
   for (const Hook hook : hooks) {
-    const auto held = nodes_.find(hook);
-    if (held != nodes_.end() && held->second != ticket.node) ++holders[held->second];
+    const auto held = lives_.find(hook);
+    if (held != lives_.end() && held->second != ticket.life) ++holders[held->second];
   }
   return holders;
 }
 
 void Claims::take(std::span<const Hook> hooks, Ticket ticket) {
   for (const Hook hook : hooks) {
-    if (nodes_.size() < kMaxClaims && nodes_.try_emplace(hook, ticket.node).second)
+    if (lives_.size() < kMaxClaims && lives_.try_emplace(hook, ticket.life).second)
       by_ticket_.try_emplace(ticket, Held{now() + kClaimLife}).first->second.hooks.push_back(hook);
   }
 }
@@ -28,7 +28,7 @@ void Claims::take(std::span<const Hook> hooks, Ticket ticket) {
 void Claims::release(Ticket ticket) {
   const auto held = by_ticket_.extract(ticket);
   if (held.empty()) return;
-  for (const Hook hook : held.mapped().hooks) nodes_.erase(hook);
+  for (const Hook hook : held.mapped().hooks) lives_.erase(hook);
 }
 
 void Claims::release_lapsed() {

@@ -26,7 +26,7 @@ class Claims {
   void release_lapsed();
 
   std::map<Ticket, Held> by_ticket_;
-  std::unordered_map<Hook, uint64_t> nodes_;
+  std::unordered_map<Hook, uint64_t> lives_;
 };
 
 }  // namespace varve

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "index/rebuild.h"
 #include "index/shard.h"
@@ -26,6 +27,12 @@ constexpr size_t kShareWorthWaiting = 32;
 constexpr int kDebtOfVainWait = 8;
 
 uint64_t number_of(const NodeName& node) { return checksum(as_view(node)); }
+
+size_t held_by_others(const FoundHooks& found) {
+  size_t held = 0;
+  for (const auto& [life, count] : found.holders) held += count;
+  return held;
+}
 
 // Rendezvous hashing: a node that comes or goes moves only its own share.
 class Owners {
@@ -80,7 +87,7 @@ class ClusterIndex::Parts {
     FoundHooks found = co_await ask_all(hooks, claim, true);
     const Instant began = now();
     const auto must_wait = [&](const FoundHooks& latest) {
-      return held_by_the_living(latest) >= worth_waiting && now() < began + kLongestWait &&
+      return held_by_others(latest) >= worth_waiting && now() < began + kLongestWait &&
              in_debt_until_ < began + kLongestWait;
     };
     const size_t known_at_first = found.hits.size();
@@ -116,29 +123,26 @@ class ClusterIndex::Parts {
   }
 
  private:
-  Ticket ticket_of(uint64_t claim) const { return {number_of(self_), claim}; }
+  Ticket ticket_of(uint64_t claim) const { return {shard_.life(), claim}; }
 
-  // A node whose shard does not answer is unlikely to store anything soon.
-  size_t held_by_the_living(const FoundHooks& found) {
-    size_t count = 0;
-    for (const auto& [name, info] : directory_.nodes().all()) {
-      const auto held = found.holders.find(number_of(name));
-      if (held != found.holders.end() && now() >= resting_until_[name]) count += held->second;
-    }
-    return count;
-  }
-
+  // Only holders that answer are counted: one that is down, or has restarted, will not store what it claimed.
   Task<FoundHooks> ask_all(std::span<const Hook> hooks, uint64_t claim, bool claims) {
     const Owners owners(directory_, self_);
     std::vector<FindHooksRequest> requests(owners.size(), {.ticket = ticket_of(claim), .claims = claims});
     for (const Hook hook : hooks) requests[owners.of(hook)].hooks.push_back(hook);
     FoundHooks all;
-    co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
-      if (requests[i].hooks.empty() && claims) co_return;  // One who waits must learn who has died.
-      const FoundHooks some = co_await ask(owners.name(i), std::move(requests[i]));
-      all.hits.insert(all.hits.end(), some.hits.begin(), some.hits.end());
-      for (const auto& [node, count] : some.holders) all.holders[node] += count;
-    });
+    std::set<uint64_t> living;
+    for (const bool has_hooks : {true, false}) {
+      if (!has_hooks && all.holders.empty()) break;
+      co_await parallel_for(owners.size(), kParallelCalls, [&](size_t i) -> Task<> {
+        if (requests[i].hooks.empty() == has_hooks) co_return;
+        const FoundHooks some = co_await ask(owners.name(i), requests[i]);
+        all.hits.insert(all.hits.end(), some.hits.begin(), some.hits.end());
+        for (const auto& [life, count] : some.holders) all.holders[life] += count;
+        living.insert(some.life);
+      });
+    }
+    std::erase_if(all.holders, [&](const auto& holder) { return !living.contains(holder.first); });
     co_return all;
   }
 

@@ -8,19 +8,20 @@
 
 namespace varve {
 
-// Names one batch of one node.
+// Names one batch of one node's process.
 struct Ticket {
-  uint64_t node = 0;
+  uint64_t life = 0;
   uint64_t claim = 0;
   auto operator<=>(const Ticket&) const = default;
 };
 
-// For each other node, how many of the hooks it is storing.
+// For each other life, how many of the hooks it is storing.
 using Holders = std::map<uint64_t, uint32_t>;
 
 struct FoundHooks {
   std::vector<Hit> hits;
-  Holders holders;  // Of the hooks that no recent pack has.
+  Holders holders;    // Of the hooks that no recent pack has.
+  uint64_t life = 0;  // Of the node that answers.
 };
 
 struct FindHooksRequest {

@@ -10,7 +10,7 @@ constexpr size_t kMaxWaitingAdds = 4096;
 }  // namespace
 
 Task<FoundHooks> Shard::serve(FindHooksRequest request) {
-  FoundHooks found;
+  FoundHooks found{.life = life_};
   std::vector<Hook> older;
   for (const Hook hook : request.hooks) {
     if (const auto frame = recent_.find(hook)) {

@@ -17,8 +17,10 @@ class Shard {
   Task<FoundHooks> serve(FindHooksRequest request);
   Task<Done> serve(ReleaseHooksRequest request);
   Task<Done> serve(AddHooksRequest request);
+  uint64_t life() const { return life_; }
 
  private:
+  uint64_t life_ = runtime().random() | 1;
   RecentHooks recent_;
   SampledHooks sampled_;
   Claims claims_;

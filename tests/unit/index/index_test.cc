@@ -113,15 +113,17 @@ class ClusterIndexTest : public Estate {
       nodes_.at(i) = nullptr;
       co_await replace(*kv, node_key(name(i)), {}, NodeInfo{name(i), name(i) + ":1"});
     }
-    for (size_t i = 0; i < kNodes; ++i) {
-      nodes_.at(i).reset(new Node{network_.attach({Role::kNode, name(i)}), etcd_.attach()});
-      Node& node = *nodes_.at(i);
-      node.index.emplace(name(i), node.directory, node.client, node.server, disks_.at(i), *store_, key_,
-                         256 * kMiB);
-      node.server.start(node.network->listen(name(i) + ":1"));
-      node.reducer = start_node(&*node.index);
-    }
+    for (size_t i = 0; i < kNodes; ++i) start(i);
     co_await sleep_for(5s);
+  }
+
+  void start(size_t i) {
+    nodes_.at(i).reset(new Node{network_.attach({Role::kNode, name(i)}), etcd_.attach()});
+    Node& node = *nodes_.at(i);
+    node.index.emplace(name(i), node.directory, node.client, node.server, disks_.at(i), *store_, key_,
+                       256 * kMiB);
+    node.server.start(node.network->listen(name(i) + ":1"));
+    node.reducer = start_node(&*node.index);
   }
 
   // Returns the bytes uploaded.
@@ -218,6 +220,18 @@ TEST_F(ClusterIndexTest, NobodyWaitsForWhatADeadNodeClaimed) {
   run([&]() -> Task<> {
     co_await nodes_[0]->reducer->reduce({write_at(0, noise(kPatch, 1))});
     nodes_[0] = nullptr;
+    const Instant began = now();
+    co_await nodes_[1]->reducer->reduce({write_at(0, noise(kPatch, 1))});
+    EXPECT_LT(now() - began, 1s);
+  });
+}
+
+TEST_F(ClusterIndexTest, NobodyWaitsForWhatANodeClaimedBeforeItRestarted) {
+  run([&]() -> Task<> {
+    co_await nodes_[0]->reducer->reduce({write_at(0, noise(kPatch, 1))});
+    nodes_[0] = nullptr;
+    start(0);
+    co_await sleep_for(100ms);
     const Instant began = now();
     co_await nodes_[1]->reducer->reduce({write_at(0, noise(kPatch, 1))});
     EXPECT_LT(now() - began, 1s);
