@@ -34,7 +34,6 @@ from lab.harness.points import SECOND
 from lab.harness.programs import VARVE, KiB, MiB
 
 VOLUMES_OF_A_HOST = 6
-GROUPS_TO_RESTORE = 4
 Figures = dict[str, Any]
 
 
@@ -120,7 +119,7 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
             "phases": [describe_phase(writes, probe.result(), *at) for at in phases],
             "splitter_cpu_s_per_GB": round(cpu / written * 1e9, 2),
             "splitter_peak_MB": max(peak_memory(host.pid) for host in hosts) // MB,
-            "exact": all(restores_exactly(cluster, g) for g in {busiest, *groups[: GROUPS_TO_RESTORE - 1]}),
+            "exact": all(restores_exactly(cluster, g) for g in {busiest, *groups[: args.restore - 1]}),
         }
     return figures
 
@@ -190,6 +189,7 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=400, help="on this machine (400)")
     parser.add_argument("--name", default="app", help="starts the names of this machine's groups")
     parser.add_argument("--volume-size", type=int, default=4, help="MiB (4)")
+    parser.add_argument("--restore", type=int, default=4, help="groups to restore and compare (4)")
     parser.add_argument("--nodes", type=int, default=12, help="for `here` (12)")
     parser.add_argument("--journal-size", default="2GiB", help="for `here` (2GiB)")
     parser.add_argument("--kill-after", type=float, help="for `here`: seconds of load, then a node dies")
