@@ -130,7 +130,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (change.stop_leading) {
     end.tail = change.stop_leading();
   } else {
-    end = co_await find_log_end(context, group.id, old.value, released.value, std::move(change.testimonies));
+    end = co_await find_log_end(context, group.id, old.value, released.value, change.testimonies);
   }
 
   NewEpoch next{.placement = old.value, .released = released.value};
@@ -152,8 +152,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   const KvTransaction swap{
       .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
       .changes = {{placement_key(group.id), encode(next.placement)}}};
-  if (!co_await swap_placement(context.kv, group.id, swap, open.epoch))
-    throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
+  if (!co_await swap_placement(context.kv, group.id, swap, open.epoch)) {
+    if (!std::exchange(change.tries_twice, false))
+      throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
+    co_return co_await change_epoch(context, std::move(group), std::move(change));
+  }
 
   next.state.apply(snapshot);
   next.continues = change.stop_leading && !change.loss;

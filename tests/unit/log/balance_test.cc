@@ -96,6 +96,29 @@ TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
       1);
 }
 
+TEST(Balance, AMoveThatMeetsAReleaseIsStillQuick) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing();
+    Scope draining;
+    for (int move = 0; move < 40; ++move) {
+      co_await sleep_for(300ms);
+      const auto log = co_await cluster.log();
+      draining.spawn([&cluster, log]() -> Task<> {
+        co_await sleep_for(cluster.world.between(0ms, 10ms));
+        co_await failure_of(log->release(log->committed()));
+      });
+      const NodeName leader = log->status().leader;
+      const MoveLogRequest request{log->group().id, {leader == "n1" ? "n2" : "n1", "n3"}};
+      EXPECT_FALSE(co_await failure_of(cluster.admin_rpc.call(leader + ":1", request, 5s)));
+    }
+    co_await host.stop();
+    EXPECT_LT(host.longest_wait, 100ms);
+  });
+}
+
 TEST(Balance, ALostNodesCopiesSpreadOverTheOthers) {
   simulate(
       [](LogCluster& cluster) -> Task<> {
