@@ -26,11 +26,7 @@ void compress_payload(Record& record) {
   if (Record again = compressed; expand_payload(again)) record = std::move(compressed);
 }
 
-bool expand_payload(Record& record) {
-  return expand_payload_into(record, [](size_t size) { return Buffer(size); });
-}
-
-bool expand_payload_into(Record& record, Buffer (*allocate)(size_t)) {
+bool expand_payload(Record& record, Buffer (*allocate)(size_t)) {
   if (!record.expanded_checksum) return true;
   if (record.length > kMaxWriteSize) return false;
   Buffer content = allocate(record.length);

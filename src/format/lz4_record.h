@@ -9,9 +9,7 @@ namespace varve {
 void compress_payload(Record& record);
 
 // False if the block is malformed, or does not give the bytes that the host wrote.
-[[nodiscard]] bool expand_payload(Record& record);
-
-// The same, into memory from `allocate`.
-[[nodiscard]] bool expand_payload_into(Record& record, Buffer (*allocate)(size_t));
+[[nodiscard]] bool expand_payload(
+    Record& record, Buffer (*allocate)(size_t) = [](size_t size) { return Buffer(size); });
 
 }  // namespace varve

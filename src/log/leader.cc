@@ -1,8 +1,5 @@
 #include "log/leader.h"
 
-#include "base/offload.h"
-#include "base/pages.h"
-#include "format/lz4_record.h"
 #include "log/read_span.h"
 
 namespace varve {
@@ -15,17 +12,6 @@ constexpr uint64_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr uint64_t kSnapshotEveryBytes = 256 * kMiB;
 
 constexpr Duration kTickPatience = 10s;
-
-bool expand(Record& record) { return expand_payload_into(record, short_lived_buffer); }
-
-// Leaves it sharing no memory with RecentRecords, which can then use that again. False if it is damaged.
-bool take_out(Record& record) {
-  if (record.expanded_checksum) return expand(record);
-  Buffer copy = short_lived_buffer(record.payload.size());
-  std::ranges::copy(record.payload.view(), copy.data());
-  record.payload = copy.share();
-  return record.is_intact();
-}
 
 }  // namespace
 
@@ -40,7 +26,7 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
-  read_ahead_.clear();
+  reader_.forget_read_ahead();
   since_snapshot_ = 0;
   epoch_began_ = now();
   const StreamId stream{group_.id, placement_.open.epoch};
@@ -63,7 +49,7 @@ void Leader::depose() {
   deposed_ = true;
   replicator_.reset();
   write_limit_ = {};
-  read_ahead_.clear();
+  reader_.forget_read_ahead();
   context_.recent.trim(group_.id, committed_.position);
   tasks_.cancel();
   progress_.notify();
@@ -156,44 +142,13 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   if (span == nullptr) co_return std::vector<Record>{};
   if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
-  if (auto kept = co_await read_recent(*span, from, max_bytes); !kept.empty()) co_return kept;
-  if (read_ahead_.empty() || read_ahead_.front().position != from) {
-    std::vector<Record> stored = co_await read_span(context_, group_.id, *span, from, max_bytes);
-    read_ahead_.assign(std::make_move_iterator(stored.begin()), std::make_move_iterator(stored.end()));
-  }
-  std::erase_if(read_ahead_, [&](const Record& record) { return record.position > span->last; });
-  std::vector<Record> records = co_await take_read_ahead(max_bytes);
+  std::vector<Record> records = co_await reader_.read(*span, from, max_bytes);
   if (!records.empty()) co_return records;
 
   co_await confirm_unreleased(from);
   const std::vector<LogSpan> spans_now = committed_spans();
   if (span_reaching(spans_now, from)->nodes() == span->nodes()) co_await note_loss(from);
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
-}
-
-// Memory is one more hop, so they are verified again.
-Task<std::vector<Record>> Leader::read_recent(LogSpan span, Position from, size_t max_bytes) {
-  std::vector<Record> records = context_.recent.find({group_.id, span.epoch}, from, max_bytes);
-  std::erase_if(records, [&](const Record& record) { return record.position > span.last; });
-  if (records.empty()) co_return records;
-  read_ahead_.clear();
-  co_await offload(Pool::kBrief,
-                   [&] { records.erase(std::ranges::find_if_not(records, take_out), records.end()); });
-  co_return records;
-}
-
-// Up to about `max_bytes`. A record that does not expand is as lost as one that no copy has.
-Task<std::vector<Record>> Leader::take_read_ahead(size_t max_bytes) {
-  std::vector<Record> records;
-  for (size_t bytes = 0; !read_ahead_.empty() && (bytes == 0 || bytes < max_bytes); read_ahead_.pop_front()) {
-    bytes += records.emplace_back(std::move(read_ahead_.front())).expanded_footprint();
-  }
-  if (std::ranges::any_of(records,
-                          [](const Record& record) { return record.expanded_checksum.has_value(); })) {
-    co_await offload(Pool::kBrief,
-                     [&] { records.erase(std::ranges::find_if_not(records, expand), records.end()); });
-  }
-  co_return records;
 }
 
 Task<> Leader::note_loss(Position first) {

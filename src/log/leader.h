@@ -3,6 +3,7 @@
 
 #include "base/rate_meter.h"
 #include "log/epoch_change.h"
+#include "log/expanding_reader.h"
 #include "log/group_log.h"
 #include "log/replicator.h"
 
@@ -67,8 +68,6 @@ class Leader : public GroupLog {
   void require_unreleased(Position position) const;
   Task<> confirm_unreleased(Position position);
   std::vector<LogSpan> committed_spans() const;
-  Task<std::vector<Record>> read_recent(LogSpan span, Position from, size_t max_bytes);
-  Task<std::vector<Record>> take_read_ahead(size_t max_bytes);
   Task<> note_loss(Position first);
   Task<> send_trim(NodeName node);
 
@@ -79,7 +78,7 @@ class Leader : public GroupLog {
   GroupState head_;
   GroupState committed_;
   GroupState released_;
-  std::deque<Record> read_ahead_;  // Read from a journal, and not yet expanded.
+  ExpandingReader reader_{context_, group_.id};
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;
