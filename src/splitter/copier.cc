@@ -149,7 +149,8 @@ Task<> Copier::wait_for_uplink() {
       unshipped_bytes_ -= unshipped_.front().bytes;
     }
     const auto drains_in_time = static_cast<uint64_t>(shipped_.rate() * to_seconds(kFirstCopyLag));
-    if (unshipped_bytes_ <= std::max(throttle_.head_start(), drains_in_time)) co_return;
+    const uint64_t allowed = std::max(throttle_.head_start(), drains_in_time);
+    if (unshipped_.empty() || unshipped_bytes_ + unsaved_bytes_ <= allowed) co_return;
     co_await log_.changed().wait_for(1s);
   }
 }
