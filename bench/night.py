@@ -35,11 +35,14 @@ VOLUME_SIZE = 32 * MiB
 
 def take_sample(lab: Lab) -> Sample:
     uploaded = lab.status()["store"]["uploaded_bytes"]
-    lags = [lab.group(group)["lag_seconds"] for group in LOUD]
+    groups = [lab.group(group) for group in LOUD]
+    lags = [group["lag_seconds"] for group in groups]
     nodes = [node for node in lab.json("status")["nodes"] if node.get("journal_size_bytes")]
     shares = [node["journal_used_bytes"] / node["journal_size_bytes"] for node in nodes]
     lags = [math.nan] if None in lags else lags
-    return Sample(uploaded, max(lags), min(lags), min(shares), max(shares))
+    slowed = any(group["state"] == "slowed" for group in groups)
+    forecast = groups[0]["drained_in_seconds"]
+    return Sample(uploaded, max(lags), min(lags), min(shares), max(shares), slowed, forecast)
 
 
 def live_through(lab: Lab, uplink: float, burst: int, policy: dict[str, str], patience: float) -> Night:
@@ -80,12 +83,14 @@ def score_ample(score: Scorecard, night: Night, planned_lag: float) -> None:
     writes = night.loud.writes()
     in_failover = (writes["ended"] >= night.killed) & (writes["due"] <= night.killed + 2 * SECOND)
     latency = (writes["ended"] - writes["due"]) / 1e6
+    score.add("samples in which a group was slowed", sum(s.slowed for _, s in night.samples), most=0)
     score.add("p99 of loud writes", float(np.percentile(latency, 99)), "ms", most=20)
     score.add("slowest loud write, the failover aside", float(latency[~in_failover].max()), "ms", most=1000)
     score.add("slowest loud write in the failover", float(latency[in_failover].max()), "ms", most=1000)
     score.add("uplink busy during the backlog", 100 * night.uplink_use(CALM_LAG), "%", least=95)
     peak = float(np.nanmax([sample.lag for _, sample in night.samples]))
     score.add("peak lag", peak, "s", least=round(0.85 * planned_lag), most=round(1.15 * planned_lag))
+    score.add("forecast over the real time to drain, median", night.forecast_ratio(CALM_LAG))
 
 
 def score_slow(score: Scorecard, night: Night) -> None:

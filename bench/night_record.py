@@ -17,6 +17,8 @@ class Sample:
     least_lag: float  # of the loud groups
     emptiest: float  # of the journals, as a share
     fullest: float
+    slowed: bool  # any loud group
+    drained_in: float | None  # the forecast
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,12 @@ class Night:
         behind = [at for at, sample in self.samples if sample.lag > calm_lag]
         carried = self.uploaded_by(behind[-1]) - self.uploaded_by(behind[0])
         return carried / (behind[-1] - behind[0]) * SECOND / self.uplink
+
+    def forecast_ratio(self, calm_lag: float) -> float:
+        """The median, of those made after the burst. The backlog ends with the last lag over `calm_lag`."""
+        end = max(at for at, sample in self.samples if sample.lag > calm_lag)
+        made = ((at, sample.drained_in) for at, sample in self.samples if self.burst_end < at < end)
+        return float(np.median([(seconds or np.inf) * SECOND / (end - at) for at, seconds in made]))
 
     def backlog_at(self, time: int, reduction: float) -> float:
         """Host bytes that were journalled, and not yet uploaded."""
