@@ -100,11 +100,12 @@ Task<Chain> HollowPack::hollow(const Marks& needed) const {
     return offload(Pool::kChore, [&, index] {
       const FrameEntry& entry = directory_.frames[index];
       const Frame old = open_frame(key_, entry, stored_frame(entry));
-      const Bytes stored = seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel);
+      const Bytes stored =
+          flatten(seal_frame(key_, entry.content, keep_only(entry, old, wanted), kCompressionLevel));
       const FrameEntry made{entry.content, {0, stored.size()}, entry.bases, head_size(stored)};
       require_same(entry, old, open_frame(key_, made, stored), trace_frame(entry, old, wanted));
-      frames[index] = {entry.content, entry.bases,
-                       stored.size() < entry.stored.length ? stored : stored_frame(entry)};
+      frames[index] = {
+          entry.content, entry.bases, {stored.size() < entry.stored.length ? stored : stored_frame(entry)}};
     });
   });
   co_return assemble_pack(key_, frames, wanted.bytes());

@@ -87,9 +87,9 @@ std::optional<PackId> parse_pack_key(std::string_view key) {
   return pack_key(pack) == key ? std::optional(pack) : std::nullopt;
 }
 
-Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level) {
+Chain seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level) {
   if (auto stored = seal_in_strips(key, head_place(content), frame, level)) return *std::move(stored);
-  return encrypt(key, place_of(content.pack, content.offset), encode_frame(frame, level));
+  return {encrypt(key, place_of(content.pack, content.offset), encode_frame(frame, level))};
 }
 
 Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored) {
@@ -112,9 +112,9 @@ Chain assemble_pack(const Key& key, std::span<const SealedFrame> frames, uint64_
   PackDirectory directory{.kept_bytes = kept_bytes};
   Hooks hooks;
   for (const SealedFrame& frame : frames) {
-    object.push_back(frame.stored);
+    object.insert(object.end(), frame.stored.begin(), frame.stored.end());
     directory.frames.push_back(
-        {frame.content, {0, frame.stored.size()}, frame.bases, head_size(frame.stored)});
+        {frame.content, {0, size_of(frame.stored)}, frame.bases, head_size(frame.stored.front())});
     hooks.push_back(frame.hooks);
   }
   directory.hooks.length = object.emplace_back(encrypt(key, place_of(pack, "hooks"), encode(hooks))).size();

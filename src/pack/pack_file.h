@@ -29,12 +29,12 @@ inline std::string pack_key(PackId pack, uint32_t version) {
 struct SealedFrame {
   PackRange content;
   std::vector<PackRange> bases;
-  Bytes stored;
+  Chain stored;
   std::vector<uint64_t> hooks;
 };
 
 // Compresses and encrypts. Any thread may call these four.
-Bytes seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level);
+Chain seal_frame(const Key& key, PackRange content, const Frame& frame, std::optional<int> level);
 Frame open_frame(const Key& key, const FrameEntry& entry, ByteView stored);
 StripHead open_head(const Key& key, const FrameEntry& entry, ByteView head);  // Throws a plain kDamaged.
 

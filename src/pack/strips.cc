@@ -25,6 +25,9 @@ constexpr size_t kSampleSize = 128 * kKiB;
 constexpr double kMostGrowth = 1.03;
 constexpr size_t kLeastMeanStep = kKiB;
 
+// At zstd's fastest levels, only one strip in so many is tried while none has shrunk.
+constexpr size_t kNoiseProbe = 8;
+
 struct StoredHead {
   Bytes frame;
   Key strip_key{};
@@ -54,15 +57,17 @@ std::vector<OwnPiece> checked_pieces(const Frame& frame) {
   Frame signposted;
   for (const Step& step : frame.steps) signposted.add(step);
   std::vector<OwnPiece> checked;
+  std::vector<uint8_t> content;
   for (const OwnPiece& piece : frame.pieces) {
     if (piece.length <= kLongStrip) continue;
-    Chain content;
+    content.resize(piece.length);
+    uint8_t* end = content.data();
     follow(signposted, {piece.offset, piece.length}, [&](const Step& step) {
-      if (step.source == Step::kZeros) content.emplace_back(std::vector<uint8_t>(step.length));
+      if (step.source == Step::kZeros) end = std::fill_n(end, step.length, uint8_t{0});
       if (step.source == Step::kLiteral)
-        content.emplace_back(nullptr, frame.literals.subspan(step.from, step.length));
+        end = copy_bytes(frame.literals.subspan(step.from, step.length), end);
     });
-    if (size_of(content) == piece.length && piece_checksum(flatten(content)) == piece.checksum)
+    if (end == content.data() + content.size() && piece_checksum(content) == piece.checksum)
       checked.push_back(piece);
   }
   return checked;
@@ -101,7 +106,7 @@ Trial try_strips(ByteView literals, uint32_t strip_length, std::optional<int> le
 
 }  // namespace
 
-std::optional<Bytes> seal_in_strips(const Key& key, std::string_view place, const Frame& frame,
+std::optional<Chain> seal_in_strips(const Key& key, std::string_view place, const Frame& frame,
                                     std::optional<int> level) {
   if (!is_mostly_its_own(frame)) return std::nullopt;
   const ByteView literals = frame.literals;
@@ -123,7 +128,8 @@ std::optional<Bytes> seal_in_strips(const Key& key, std::string_view place, cons
   size_t unlike = 0;
   for (size_t strip = 0; strip < count; ++strip) {
     const ByteView content = strip_at(literals, dictionary.size() + (strip * strip_length), strip_length);
-    const ByteView compressed = compressor.compress(content);
+    const bool is_hopeless = first == strip_length && unlike == 0 && level < 0 && strip % kNoiseProbe != 0;
+    const ByteView compressed = is_hopeless ? content : compressor.compress(content);
     // The trial speaks only for a frame that goes on as it began.
     if (strip == 0) first = compressed.size();
     const size_t expected = first * content.size() / strip_length;
@@ -141,7 +147,8 @@ std::optional<Bytes> seal_in_strips(const Key& key, std::string_view place, cons
   const Bytes sealed = encrypt(key, place, encode_chain(head));
   std::vector<uint8_t> prefix(kPrefixSize, kMark);
   store_little_u32(&prefix[1], kPrefixSize + sealed.size());
-  return flatten({Bytes(std::move(prefix)), sealed, strips.share(0, size)});
+  const Chain stored{Bytes(std::move(prefix)), sealed, strips.share(0, size)};
+  return size < literals.size() ? Chain{flatten(stored)} : stored;  // It may wait long, so it holds no slack.
 }
 
 uint32_t head_size(ByteView stored) {

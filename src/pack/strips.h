@@ -11,7 +11,7 @@
 namespace varve {
 
 // Nothing, unless the frame is mostly its own bytes and strips make it no more than 3% larger.
-std::optional<Bytes> seal_in_strips(const Key& key, std::string_view place, const Frame& frame,
+std::optional<Chain> seal_in_strips(const Key& key, std::string_view place, const Frame& frame,
                                     std::optional<int> level);
 
 // Of a stored frame's start that says where its strips are. Zero if it has none.

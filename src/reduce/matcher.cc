@@ -19,8 +19,12 @@ constexpr uint32_t kGoodRun = 28;
 constexpr int64_t kCostOfRun = 24;
 constexpr int64_t kCostOfAlignment = 128;
 
-uint64_t address_key(uint64_t volume, uint64_t page) {
-  return checksum({reinterpret_cast<const uint8_t*>(&page), sizeof page}, volume);
+// Calls `visit` with the key of each page that the block touches, and where that page begins in the block.
+void for_each_page(const Block& block, const auto& visit) {
+  for (uint64_t page = block.address / kPage; page * kPage < block.address + block.content.size(); ++page) {
+    const uint64_t mixed = (block.volume * 0xd6e8feb86659fd93 + page) * 0x9e3779b97f4a7c15;
+    visit((mixed ^ mixed >> 32) * 0xd6e8feb86659fd93, static_cast<int64_t>(page * kPage - block.address));
+  }
 }
 
 uint64_t word_at(const uint8_t* at) {
@@ -136,13 +140,12 @@ void Matcher::keep_runs(ByteView content, Alignment alignment) {
 }
 
 void Matcher::try_previous_versions(const Block& block) {
-  for (uint64_t at = 0; at < block.content.size();) {
-    const uint64_t page = (block.address + at) / kPage;
-    Place place = cache_.find(cache_.addresses(), address_key(block.volume, page));
-    place.offset += static_cast<int64_t>(block.address - page * kPage);
+  for_each_page(block, [&](uint64_t key, int64_t begin) {
+    Place place = cache_.find(cache_.addresses(), key);
+    place.offset -= begin;
+    const auto at = static_cast<uint32_t>(std::max<int64_t>(begin, 0));
     align(block.content, place, at, at + kHope);
-    at = (page + 1) * kPage - block.address;
-  }
+  });
 }
 
 // Anchors inside runs that are already known are passed over: they would seldom find a closer version.
@@ -213,6 +216,7 @@ std::span<const Match> Matcher::match(const Block& block) {
   chosen_.clear();
   fine_anchors_.clear();
   for (const Anchor& anchor : block.anchors) cache_.anchors().prefetch(anchor.key);
+  for_each_page(block, [&](uint64_t key, int64_t) { cache_.addresses().prefetch(key); });
   if (!block.may_copy) return chosen_;
   align(block.content, carried_, 0, 0);
   try_previous_versions(block);
@@ -236,10 +240,9 @@ void Matcher::remember(const Block& block, Place place) {
   for (const Anchor& anchor : fine_anchors_) {
     cache_.fine_anchors().put(anchor.key, {place.frame, place.offset + anchor.offset});
   }
-  for (uint64_t page = block.address / kPage; page * kPage < block.address + block.content.size(); ++page) {
-    const auto shift = static_cast<int64_t>(page * kPage - block.address);
-    cache_.addresses().put(address_key(block.volume, page), {place.frame, place.offset + shift});
-  }
+  for_each_page(block, [&](uint64_t key, int64_t begin) {
+    cache_.addresses().put(key, {place.frame, place.offset + begin});
+  });
 }
 
 }  // namespace varve

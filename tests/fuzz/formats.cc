@@ -109,7 +109,7 @@ const Registration kStripHead(
      [] {
        const std::vector<uint8_t> literals(kStripedLength, 1);
        const Bytes stored =
-           seal_in_strips({}, "", {{{0, kStripedLength, 0}}, literals}, std::nullopt).value();
+           flatten(seal_in_strips({}, "", {{{0, kStripedLength, 0}}, literals}, std::nullopt).value());
        return std::vector{decrypt({}, "", stored.slice(5, head_size(stored) - 5))};
      }});
 

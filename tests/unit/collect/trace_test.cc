@@ -16,7 +16,7 @@ void store_pack(sim::SimStore& store, PackId pack, const std::vector<std::vector
   std::vector<SealedFrame> frames;
   frames.reserve(bases.size());
   for (const auto& of_frame : bases)
-    frames.push_back({frame_of(pack, frames.size()), of_frame, Bytes(std::string(64, 'x'))});
+    frames.push_back({frame_of(pack, frames.size()), of_frame, {Bytes(std::string(64, 'x'))}});
   std::string object;
   for (const Bytes& part : assemble_pack(Key{1}, frames)) object += part.text();
   store.objects()[pack_key(pack)] = Bytes(std::move(object));
