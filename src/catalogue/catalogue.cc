@@ -42,10 +42,13 @@ std::optional<Timestamp> newest_point(const GroupState& state) {
   return point_at_or_before(state.settled_until(), state, Retention{});
 }
 
-Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group) {
+Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group,
+                               std::function<void(Catalogue)> on_likely) {
   check_name("group", group);
   const Series series = catalogue_series(bucket, group);
-  const auto newest = co_await series.newest();
+  const auto newest = co_await series.newest([&](const Series::Version& copy) {
+    if (on_likely) on_likely(decode<Catalogue>(copy.content));
+  });
   if (!newest) {
     co_await require_our_bucket(bucket);
     throw Error(ErrorCode::kNotFound, "the store has no group {}: see `varve group list --from-store KIT`",

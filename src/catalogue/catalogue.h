@@ -1,6 +1,7 @@
 // The root of a group's stored history, and how a reader finds it from the bucket alone.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,8 +44,10 @@ std::optional<Timestamp> newest_point(const GroupState& state);
 
 // The newest catalogue that was published before the call, usually in two round trips. Call it again
 // when an object that it names is missing: a collection may have passed. Throws kNotFound for an unknown
-// or deleted group, and kFailed with advice for a wrong key, bucket or prefix.
-Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group);
+// or deleted group, and kFailed with advice for a wrong key, bucket or prefix. `on_likely` may
+// get one a round trip earlier, which is usually the same.
+Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group,
+                               std::function<void(Catalogue)> on_likely = {});
 
 // Every name that a group has had in this bucket, deleted ones too. Throws as find_catalogue().
 Task<std::vector<std::string>> find_group_names(const Bucket& bucket);

@@ -115,8 +115,9 @@ Task<std::optional<Series::Version>> Series::read_before(uint64_t sequence) cons
   co_return std::nullopt;
 }
 
-Task<Series::Survey> Series::survey() const {
+Task<Series::Survey> Series::survey(OnCopy on_copy) const {
   std::optional<Version> copy = co_await read_copy();
+  if (copy && on_copy) on_copy(*copy);
   const uint64_t start = copy ? copy->sequence : 0;
   std::optional<Stored> found = co_await search_from(start);
   Survey survey{.highest = std::max(start, found ? found->sequence : 0)};
@@ -150,8 +151,8 @@ Task<Series::Survey> Series::survey() const {
   co_return survey;
 }
 
-Task<std::optional<Series::Version>> Series::newest() const {
-  Survey found = co_await survey();
+Task<std::optional<Series::Version>> Series::newest(OnCopy on_copy) const {
+  Survey found = co_await survey(std::move(on_copy));
   if (found.highest > 0 && !found.readable)
     throw Error(ErrorCode::kDamaged, "{} is damaged or missing", key_of(found.highest));
   co_return std::move(found.readable);

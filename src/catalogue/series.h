@@ -9,6 +9,7 @@
 // that is lost. See docs/design/shipping.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -52,11 +53,14 @@ class Series {
   // Safe to repeat, by anyone, at any later time. Returns the bytes that it took.
   Task<size_t> publish(uint64_t sequence, Bytes content) const;
 
+  // Gets the copy, a round trip before it is known whether that is the newest.
+  using OnCopy = std::function<void(const Version&)>;
+
   // At least as new as any that was published before the call, unless it says otherwise. Throws kDamaged if
   // none of the last few can be read.
-  Task<std::optional<Version>> newest() const;
+  Task<std::optional<Version>> newest(OnCopy on_copy = {}) const;
 
-  Task<Survey> survey() const;
+  Task<Survey> survey(OnCopy on_copy = {}) const;
 
   // Whether `key` is a version that no reader needs once `newest` is published.
   bool is_superseded(std::string_view key, uint64_t newest) const;

@@ -86,9 +86,12 @@ Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::s
                    std::function<Task<>(Moment&)> use) {
   const GroupPoint asked = parse_group_point(group_at_point);
   co_await with_history(invocation, options, asked.group, [&](Source& source) -> Task<> {
-    const Timestamp time = co_await resolve_point(source, asked.point);
-    co_await source.hold(time);
-    const auto moment = co_await Moment::open(source, {time});
+    std::unique_ptr<Moment> moment;
+    co_await source.load_for([&]() -> Task<> {
+      const Timestamp time = co_await resolve_point(source, asked.point);
+      co_await source.hold(time);
+      moment = co_await Moment::open(source, {time});
+    });
     co_await use(*moment);
   });
 }

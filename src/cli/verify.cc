@@ -12,24 +12,37 @@ struct Options {
   bool repair = false;
 };
 
-Task<std::vector<splitter::VolumeName>> volumes_named(ClusterClient& cluster, const std::string& target) {
-  if (target.find('/') != std::string::npos) co_return std::vector{splitter::VolumeName::parse(target)};
+// A node gathers much at once for only a few large volumes.
+constexpr uint64_t kVolumesAtOnce = 16;
+constexpr uint64_t kWeightOfLarge = 4;
+constexpr uint64_t kLarge = 16 * kMiB;
+
+struct Target : splitter::VolumeName {
+  uint64_t weight = 1;
+};
+
+Task<std::vector<Target>> volumes_named(ClusterClient& cluster, const std::string& target) {
+  if (target.find('/') != std::string::npos)
+    co_return std::vector<Target>{{splitter::VolumeName::parse(target)}};
   check_name("group", target);
   const LogStatus log = co_await cluster.call_leader(target, LogStatusRequest{}, kPatience);
-  std::vector<splitter::VolumeName> names;
-  for (const auto& [id, volume] : log.state.volumes) names.push_back({target, volume.name});
+  std::vector<Target> names;
+  for (const auto& [id, volume] : log.state.volumes)
+    names.push_back({{target, volume.name}, volume.size > kLarge ? kWeightOfLarge : 1});
   if (names.empty()) throw Error(ErrorCode::kNotFound, "{} has no volumes", target);
   co_return names;
 }
 
-Task<std::vector<OrderStatus>> verify_all(ClusterClient& cluster,
-                                          const std::vector<splitter::VolumeName>& names, bool repair) {
-  constexpr size_t kVolumesAtOnce = 4;  // A node keeps the state of only a few passes.
+Task<std::vector<OrderStatus>> verify_all(ClusterClient& cluster, const std::vector<Target>& names,
+                                          bool repair) {
+  const uint64_t token = runtime().random();
+  Semaphore room(kVolumesAtOnce);
   std::vector<OrderStatus> outcomes(names.size());
   Progress progress("verifying");
   uint64_t done = 0;
   uint64_t total = 0;
   co_await parallel_for(names.size(), kVolumesAtOnce, [&](size_t index) -> Task<> {
+    const auto turn = co_await room.acquire(names[index].weight);
     const auto note = [&, &last = outcomes[index]](const OrderStatus& status) {
       done += status.progress - last.progress;
       total += status.total - last.total;
@@ -37,7 +50,8 @@ Task<std::vector<OrderStatus>> verify_all(ClusterClient& cluster,
       progress.update(done, total);
     };
     co_await give_order(cluster, names[index].group, names[index].volume,
-                        {.kind = repair ? OrderKind::kRepair : OrderKind::kVerify}, kPatience, note);
+                        {.kind = repair ? OrderKind::kRepair : OrderKind::kVerify, .token = token}, kPatience,
+                        note);
   });
   co_return outcomes;
 }

@@ -11,7 +11,7 @@ namespace varve {
 struct VolumeRun {
   uint64_t offset = 0;
   uint64_t length = 0;
-  Bytes content;          // Empty for zeros, and if only checksums were asked for.
+  Bytes content;          // Empty for zeros.
   bool is_zeros = false;  // Such a run may be of any length.
   uint64_t checksum = 0;  // Of the content, unless it is zeros.
 };
@@ -27,7 +27,7 @@ struct VolumeRuns {
 // position `at`. With no `since` that is the whole volume. Gaps do not matter here.
 //
 // To roll a primary forward: resize it to `size`, and apply the runs of each reply until `next` is `size`.
-// A reply holds about 8 MiB; use Lane::kBulk, and the same node each time. A host may read only its own
+// Use Lane::kBulk, and the same node each time. A host may read only its own
 // volumes. Throws kNotRetained if the content asked for has been thinned away.
 struct ReadVolumeRequest {
   static constexpr std::string_view kMethod = "history.read_volume";
@@ -38,9 +38,13 @@ struct ReadVolumeRequest {
   Position at;
   uint64_t offset = 0;
   uint64_t end = UINT64_MAX;
-  bool checksums_only = false;  // To verify a primary. Runs with content are then at most 1 MiB.
-  bool ranges_only = false;     // Runs have only an offset and a length.
-  Position content_at;          // To roll back. If not set it is `at`, and copies do not count as changes.
+  // Unless it is zero, the nodes' uploads are passed by, so that what is wrong in the store is found.
+  // Requests that have the same one may share what they have fetched.
+  uint64_t check = 0;
+  bool ranges_only = false;        // Runs have only an offset and a length.
+  Position content_at;             // To roll back. If not set it is `at`, and copies do not count as changes.
+  bool or_later = false;           // Any later position will do for `at`, and copies count as changes.
+  uint64_t most_bytes = 8 * kMiB;  // About so much content is in a reply.
 };
 
 // The rest is for administrators and operators.

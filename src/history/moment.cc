@@ -122,7 +122,7 @@ Task<std::shared_ptr<Moment::Opened>> Moment::open_on(std::shared_ptr<const Cata
   if (is_open()) co_return opened_;
 
   if (mark_.time != Timestamp::max()) co_await check_point_again(source_, *catalogue, mark_.time);
-  const bool is_tail_only = mark_.includes(catalogue->timeline.end);
+  const bool is_tail_only = source_.has_cluster() && mark_.includes(catalogue->timeline.end);
   OpenView opening = is_tail_only ? empty_view_at_end(*catalogue)
                                   : co_await open_view(source_.archive().blocks, catalogue->timeline, mark_);
   co_await for_each_unshipped(source_, catalogue->state, mark_,

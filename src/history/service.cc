@@ -11,8 +11,8 @@ constexpr Duration kPassLifetime = 20s;
 constexpr size_t kArchiveMemory = 256 * kMiB;
 
 bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) {
-  return std::tie(one.volume, one.since, one.at, one.content_at, one.checksums_only) ==
-         std::tie(other.volume, other.since, other.at, other.content_at, other.checksums_only);
+  return std::tie(one.volume, one.since, one.at, one.content_at, one.check, one.or_later) ==
+         std::tie(other.volume, other.since, other.at, other.content_at, other.check, other.or_later);
 }
 
 }  // namespace
@@ -32,17 +32,18 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
 }
 
 Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest request) {
-  const LogStatus log = co_await cluster_.call_leader(request.group, LogStatusRequest{.quick = true}, 15s);
+  const LogStatus log = co_await cluster_.call_leader(
+      request.group, LogStatusRequest{.quick = true, .only = request.volume}, 15s);
   const auto volume = log.state.volumes.find(request.volume);
   if (caller.role == Role::kHost && (volume == log.state.volumes.end() || volume->second.host != caller.name))
     throw Error(ErrorCode::kDenied, "host {} may read only its own volumes", caller.name);
   if (std::max(request.at, request.content_at) > log.state.position)
     throw Error(ErrorCode::kUnavailable, "the log of {} has not reached that position", request.group);
   const auto turn = co_await volume_reads_.acquire();
-  const auto reader = reader_for(log.group.id, request);
+  const auto reader = reader_for(log, request);
   const uint64_t share = passes_.size() < kMostPasses ? kGatheredByAll / passes_.size() : 0;
   VolumeRuns reply = co_await reader->read(request, std::min(share, VolumeReader::kUsuallyGathered));
-  if (reply.next >= reply.size && !request.ranges_only)
+  if (reply.next >= std::min(reply.size, request.end) && !request.ranges_only)
     std::erase_if(passes_, [&](const Pass& pass) { return pass.reader == reader; });
   co_return reply;
 }
@@ -55,21 +56,17 @@ Task<std::optional<Bytes>> HistoryService::relay(ReadObjectRequest request) {
   co_return co_await read_object(bucket_.store, std::move(request));
 }
 
-std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const ReadVolumeRequest& request) {
+std::shared_ptr<VolumeReader> HistoryService::reader_for(const LogStatus& log,
+                                                         const ReadVolumeRequest& request) {
+  const GroupId group = log.group.id;
   const auto known = std::ranges::find_if(
       passes_, [&](const Pass& pass) { return pass.group == group && is_same_pass(pass.request, request); });
   if (known != passes_.end()) {
     passes_.splice(passes_.begin(), passes_, known);
   } else {
-    // To verify a primary is also to find out whether the store can still give its bytes.
-    std::weak_ptr<Archive>& shared = request.checksums_only ? stored_archive_ : nearby_archive_;
-    auto archive = shared.lock();
-    if (!archive) {
-      const Bucket bucket{request.checksums_only ? bucket_.store : nearby_, bucket_.key};
-      shared = archive = std::make_shared<Archive>(bucket, kArchiveMemory);
-      if (!shelf_.folder.empty()) archive->packs.shelf().emplace(shelf_.folder).leave_room(shelf_.promised);
-    }
-    passes_.push_front({group, request, std::make_shared<VolumeReader>(archive, request.group, cluster_)});
+    passes_.push_front(
+        {group, request,
+         std::make_shared<VolumeReader>(group_reader_for(group, request), log.state.position)});
     // Passes take turns, so if the one that has waited longest made room, each would begin anew every time.
     if (passes_.size() > kMostPasses) passes_.erase(std::next(passes_.begin()));
   }
@@ -77,8 +74,36 @@ std::shared_ptr<VolumeReader> HistoryService::reader_for(GroupId group, const Re
   return passes_.front().reader;
 }
 
+std::shared_ptr<GroupReader> HistoryService::group_reader_for(GroupId group,
+                                                              const ReadVolumeRequest& request) {
+  std::erase_if(groups_, [](const auto& entry) { return entry.second.expired(); });
+  const bool from_store = request.check != 0;
+  LastUsed& last = last_used_.at(from_store ? 1 : 0);
+  if (last.check != request.check) last = {};
+  std::weak_ptr<GroupReader>& known = groups_[{group, from_store}];
+  std::shared_ptr<GroupReader> reader = known.lock();
+  if (!reader)
+    known = reader = std::make_shared<GroupReader>(archive_for(from_store), request.group, cluster_, room_);
+  last = {request.check, reader, now()};
+  return reader;
+}
+
+std::shared_ptr<Archive> HistoryService::archive_for(bool from_store) {
+  std::weak_ptr<Archive>& shared = from_store ? stored_archive_ : nearby_archive_;
+  auto archive = shared.lock();
+  if (!archive) {
+    const Bucket bucket{from_store ? bucket_.store : nearby_, bucket_.key};
+    shared = archive = std::make_shared<Archive>(bucket, kArchiveMemory);
+    if (!shelf_.folder.empty()) archive->packs.shelf().emplace(shelf_.folder).leave_room(shelf_.promised);
+  }
+  return archive;
+}
+
 Task<> HistoryService::drop_idle_passes() {
   std::erase_if(passes_, [](const Pass& pass) { return now() - pass.used > kPassLifetime; });
+  for (LastUsed& last : last_used_) {
+    if (now() - last.used > kPassLifetime / 4) last = {};
+  }
   co_return;
 }
 

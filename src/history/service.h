@@ -27,9 +27,17 @@ class HistoryService {
     Instant used;
   };
 
+  struct LastUsed {
+    uint64_t check = 0;
+    std::shared_ptr<GroupReader> reader;
+    Instant used;
+  };
+
   Task<VolumeRuns> read_volume(Identity caller, ReadVolumeRequest request);
   Task<std::optional<Bytes>> relay(ReadObjectRequest request);
-  std::shared_ptr<VolumeReader> reader_for(GroupId group, const ReadVolumeRequest& request);
+  std::shared_ptr<VolumeReader> reader_for(const LogStatus& log, const ReadVolumeRequest& request);
+  std::shared_ptr<GroupReader> group_reader_for(GroupId group, const ReadVolumeRequest& request);
+  std::shared_ptr<Archive> archive_for(bool from_store);
   Task<> drop_idle_passes();
 
   Bucket bucket_;
@@ -38,8 +46,11 @@ class HistoryService {
   NearbyStore nearby_;
   std::weak_ptr<Archive> nearby_archive_;  // Their caches live only while a pass does.
   std::weak_ptr<Archive> stored_archive_;
-  std::list<Pass> passes_;  // The latest first.
-  Semaphore volume_reads_{4};
+  ReadingRoom room_;
+  std::map<std::pair<GroupId, bool>, std::weak_ptr<GroupReader>> groups_;  // And by whether they check.
+  std::array<LastUsed, 2> last_used_;  // By that too. They outlive the pauses between a group's volumes.
+  std::list<Pass> passes_;             // The latest first.
+  Semaphore volume_reads_{16};
   Semaphore object_bytes_{256 * kMiB};
   Scope tasks_;
 };

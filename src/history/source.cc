@@ -58,8 +58,28 @@ Task<std::shared_ptr<const Catalogue>> Source::reload() {
   co_return catalogue_;
 }
 
-Task<LogStatus> Source::status(bool quick) {
-  const LogStatusRequest request{.quick = quick, .to_read = !quick};
+Task<> Source::load_for(std::function<Task<>()> work) {
+  if (cluster_ != nullptr || catalogue_) co_return co_await work();
+  std::optional<uint64_t> guessed;
+  const Promise<> outcome;
+  Scope early;
+  Catalogue found = co_await find_catalogue(archive_.bucket, group_, [&](Catalogue likely) {
+    if (likely.deleted) return;
+    guessed = likely.sequence;
+    id_ = likely.group.id;
+    catalogue_ = std::make_shared<Catalogue>(std::move(likely));
+    early.spawn(deliver(work(), outcome));
+  });
+  if (guessed == found.sequence && !found.later_is_damaged) co_return co_await outcome.get();
+  early.cancel();
+  id_ = found.group.id;
+  catalogue_ = std::make_shared<Catalogue>(std::move(found));
+  co_await work();
+}
+
+Task<LogStatus> Source::status() { return ask_status({.to_read = true}); }
+
+Task<LogStatus> Source::ask_status(LogStatusRequest request) {
   LogStatus status = co_await cluster_->call_leader(group_, request, kPatience);
   check_same_group(status.group.id);
   co_return status;
@@ -69,7 +89,7 @@ Task<LogStatus> Source::status(bool quick) {
 Task<std::vector<Record>> Source::read_log(Position from, uint64_t max_bytes, bool without_writes) {
   const ReadLogRequest request{.from = from, .max_bytes = max_bytes, .without_writes = without_writes};
   auto records = co_await cluster_->call_leader(group_, request, 2 * kPatience, Lane::kBulk);
-  if (without_writes) co_await status(true);
+  if (without_writes) co_await ask_status({.quick = true, .only = VolumeId{}});
   co_return records;
 }
 

@@ -30,12 +30,17 @@ class Source {
   // Loads the newest. Throws kNotFound if the group has been deleted, also if its name is in use again.
   Task<std::shared_ptr<const Catalogue>> reload();
 
+  // The first load, and then `work`. From the store alone, that begins on the catalogue that is likely to be
+  // the newest. If it is not, `work` is cancelled and run again, so it must have no effect but its result.
+  Task<> load_for(std::function<Task<>()> work);
+
   // The rest need a cluster, and reach the group's leader.
-  Task<LogStatus> status(bool quick = false);
+  Task<LogStatus> status();
   Task<std::vector<Record>> read_log(Position from, uint64_t max_bytes, bool without_writes);
 
  private:
   void check_same_group(GroupId id);
+  Task<LogStatus> ask_status(LogStatusRequest request);
   Task<> renew_pin();
 
   Archive& archive_;

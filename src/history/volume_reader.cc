@@ -14,8 +14,7 @@ constexpr size_t kRangesInReply = 16 * kKiB;
 constexpr uint64_t kLongestRun = kMiB;
 
 // Joins neighbours, and fills what `parts` leave of `ranges` with zeros.
-std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> parts, uint64_t end,
-                                 bool with_content) {
+std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> parts, uint64_t end) {
   std::ranges::sort(parts, {}, &Filled::spot);
   std::vector<VolumeRun> runs;
   auto part = parts.begin();
@@ -36,7 +35,7 @@ std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> part
         if (part->content.empty()) ++part;
       }
       const Bytes content = flatten(joined);
-      runs.push_back({at, length, with_content ? content : Bytes(), false, checksum(content)});
+      runs.push_back({at, length, content, false, checksum(content)});
     }
   }
   return runs;
@@ -47,9 +46,7 @@ std::vector<VolumeRun> make_runs(const Extents& ranges, std::vector<Filled> part
 Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request, uint64_t most_gathered) {
   const auto turn = co_await turn_.acquire();
   most_gathered_ = std::max(most_gathered, kBytesInReply);
-  const auto form = [](const ReadVolumeRequest& of) {
-    return std::tie(of.offset, of.end, of.checksums_only, of.ranges_only);
-  };
+  const auto form = [](const ReadVolumeRequest& of) { return std::tie(of.offset, of.end, of.ranges_only); };
   // A request that is sent again, because the answer was long in coming, finds that answer.
   if (!gathered_for_ || form(*gathered_for_) != form(request)) {
     const auto next = std::ranges::find(gathered_.runs, request.offset, &VolumeRun::offset);
@@ -66,7 +63,7 @@ Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request, uint64_t most_gat
   VolumeRuns reply{.size = gathered_.size, .next = gathered_.next, .exact = gathered_.exact};
   uint64_t bytes = 0;
   for (const VolumeRun& run : gathered_.runs) {
-    if (bytes >= kBytesInReply) {
+    if (bytes > 0 && bytes >= std::min(request.most_bytes, kBytesInReply)) {
       reply.next = run.offset;
       break;
     }
@@ -77,7 +74,11 @@ Task<VolumeRuns> VolumeReader::read(ReadVolumeRequest request, uint64_t most_gat
 
 Task<VolumeRuns> VolumeReader::gather(const ReadVolumeRequest& request) {
   const Position content_at = request.content_at == Position{} ? request.at : request.content_at;
-  if (!moment_) moment_ = co_await Moment::open(source_, {.position = content_at});
+  if (!moment_) {
+    const bool may_be_later = request.or_later && request.content_at == Position{};
+    moment_ =
+        co_await (may_be_later ? group_->moment_from(content_at, newest_) : group_->moment_at(content_at));
+  }
   const auto shape = moment_->volumes().find(request.volume);
   if (shape == moment_->volumes().end())
     throw Error(ErrorCode::kNotFound, "group {} did not have that volume at that moment", request.group);
@@ -89,10 +90,13 @@ Task<VolumeRuns> VolumeReader::gather(const ReadVolumeRequest& request) {
     co_return reply;
   }
   const Fetching how = touched_ ? fetching_for(*touched_, moment_->volumes()) : Fetching::kWholeFrames;
-  std::vector<Filled> parts = co_await fetch_scattered(*moment_, co_await next_data(ranges, reply), how);
-  reply.runs = co_await offload(Pool::kCompute, [&] {
-    return make_runs(ranges, std::move(parts), reply.next, !request.checksums_only);
-  });
+  Extents data = co_await next_data(ranges, reply);
+  uint64_t unpacked = 0;
+  for (const Extent& extent : data) unpacked += extent.piece.length;
+  const auto room = co_await group_->room().bytes.acquire(std::min(unpacked, kUsuallyGathered));
+  std::vector<Filled> parts = co_await fetch_scattered(*moment_, std::move(data), how);
+  reply.runs =
+      co_await offload(Pool::kCompute, [&] { return make_runs(ranges, std::move(parts), reply.next); });
   co_return reply;
 }
 
@@ -102,9 +106,10 @@ Task<Extents> VolumeReader::next_ranges(const ReadVolumeRequest& request, uint64
   if (request.since == Position{})
     co_return Extents{{.volume = request.volume, .offset = request.offset, .length = end - request.offset}};
   if (!touched_ || bounds.from < touched_->bounds().from || bounds.from >= touched_->bounds().to) {
-    touched_ = co_await find_touched(source_, range_of(request.volume, request.offset, reply.size),
-                                     {.position = request.since}, {.position = request.at},
-                                     request.content_at != Position{});
+    const SpotRange rest = range_of(request.volume, request.offset, reply.size);
+    touched_ = co_await (request.or_later ? group_->touched_at_least(rest, request.since, request.at, newest_)
+                                          : group_->touched(rest, request.since, request.at,
+                                                            request.content_at != Position{}));
   }
   const Extents& all = touched_->ranges();
   const auto first = std::ranges::upper_bound(all, bounds.from, {}, &Extent::limit);

@@ -2,32 +2,33 @@
 #pragma once
 
 #include "history/cursor.h"
+#include "history/group_reader.h"
 #include "history/messages.h"
-#include "timeline/touched.h"
 
 namespace varve {
 
 // It keeps what it has opened between calls, so they must differ only in their range and their form.
 class VolumeReader {
  public:
-  VolumeReader(std::shared_ptr<Archive> archive, std::string group, ClusterClient& cluster)
-      : archive_(std::move(archive)), source_(*archive_, std::move(group), &cluster) {}
+  // The log has reached `newest`, which is not before any position in the requests.
+  VolumeReader(std::shared_ptr<GroupReader> group, Position newest)
+      : group_(std::move(group)), newest_(newest) {}
 
   static constexpr uint64_t kUsuallyGathered = 64 * kMiB;
 
   // It may fetch and keep `most_gathered` for the calls that follow.
-  Task<VolumeRuns> read(ReadVolumeRequest request, uint64_t most_gathered = kUsuallyGathered);
+  Task<VolumeRuns> read(ReadVolumeRequest request, uint64_t most_gathered);
 
  private:
   Task<VolumeRuns> gather(const ReadVolumeRequest& request);
   Task<Extents> next_ranges(const ReadVolumeRequest& request, uint64_t end, VolumeRuns& reply);
   Task<Extents> next_data(const Extents& ranges, VolumeRuns& reply);
 
-  std::shared_ptr<Archive> archive_;
-  Source source_;
+  std::shared_ptr<GroupReader> group_;
+  Position newest_;
   Semaphore turn_{1};
-  std::unique_ptr<Moment> moment_;
-  std::optional<Touched> touched_;
+  std::shared_ptr<Moment> moment_;
+  std::shared_ptr<const Touched> touched_;
   std::optional<Cursor> cursor_;
   // Neighbours in a volume lie in many frames, so much more is fetched at once than a reply holds.
   std::optional<ReadVolumeRequest> gathered_for_;

@@ -26,8 +26,8 @@ struct Order {
   uint64_t size = 0;
   Position position;
   std::vector<Range> ranges;
-  uint64_t token = 0;
-  uint64_t id = 0;  // Sending an id again asks how that order is going.
+  uint64_t token = 0;  // Of a freeze, or of the comparisons that belong together.
+  uint64_t id = 0;     // Sending an id again asks how that order is going.
 };
 
 struct OrderStatus {

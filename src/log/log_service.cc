@@ -176,7 +176,9 @@ class RunningLogService : public LogService {
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {
     const auto leader = supervisor_.find(request.group).leader;
     if (!request.quick) co_await leader->tick();
-    const LogStatus status = leader->status();
+    LogStatus status = leader->status();
+    if (request.only)
+      std::erase_if(status.state.volumes, [&](const auto& one) { return one.first != *request.only; });
     try {
       if (request.to_read) co_await with_timeout(1s, "asking etcd", leader->note_served(status.state.time));
     } catch (const Error& error) {

@@ -52,6 +52,7 @@ struct LogStatusRequest {
   GroupId group;
   bool quick = false;
   bool to_read = false;  // A point will be served from the answer, so no recovery may end the log before it.
+  std::optional<VolumeId> only;  // Leave the other volumes out of the state.
 };
 
 // Committed records from `from`, as GroupLog::read() gives them.

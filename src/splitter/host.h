@@ -20,8 +20,10 @@ struct Host {
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,
                       std::function<Task<>(const VolumeRuns&)> use) {
-    while (true) {
-      const auto room = co_await history_reads.acquire(request.ranges_only ? 1 : 8);
+    // Most volumes of a large group have little to read, and with small replies more of them do so at once.
+    for (uint64_t mebibytes = 1;; mebibytes = request.ranges_only ? 1 : 8) {
+      request.most_bytes = mebibytes * kMiB;
+      const auto room = co_await history_reads.acquire(mebibytes);
       const VolumeRuns reply = co_await cluster.call_any(request, patience, Lane::kBulk);
       for (const VolumeRun& run : reply.runs) {
         if (!run.content.empty() && checksum(run.content) != run.checksum)

@@ -22,7 +22,8 @@ Task<> recheck(Replica& replica, Protection& protection) {
     const auto turn = co_await replica.host.rechecking.acquire();
     if (!recheck) co_return;
     OrderStatus status{.progress = recheck->reached};
-    const uint64_t bytes_read = co_await verify(replica, protection, true, status, kStep);
+    const uint64_t bytes_read =
+        co_await verify(replica, protection, {.repair = true, .budget = kStep}, status);
     if (recheck) recheck->reached = status.progress;
     if (status.progress >= status.total) {
       recheck.reset();

@@ -14,17 +14,16 @@ constexpr Duration kPatience = 2min;
 // Bytes that the host changes during the comparison have just gone to both sides, and are passed over.
 class Verification {
  public:
-  Verification(Replica& replica, Protection& protection, bool repair, OrderStatus& status, uint64_t budget)
+  Verification(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status)
       : replica_(replica),
         protection_(protection),
-        repair_(repair),
+        options_(options),
         status_(status),
-        reached_(status.progress),
-        budget_(budget) {}
+        reached_(status.progress) {}
 
   Task<uint64_t> run() {
     status_.total = replica_.primary.size();
-    for (uint64_t stride = status_.total; reached_ < status_.total && bytes_read_ < budget_;) {
+    for (uint64_t stride = status_.total; reached_ < status_.total && bytes_read_ < options_.budget;) {
       const Range span = Range{reached_, stride}.within({0, status_.total});
       try {
         co_await compare_span(span);
@@ -48,7 +47,7 @@ class Verification {
   struct Pause {};
 
   bool must_pause() const {
-    return wrong_.size() + damaged_.size() >= kRangesInRepair || bytes_read_ >= budget_;
+    return wrong_.size() + damaged_.size() >= kRangesInRepair || bytes_read_ >= options_.budget;
   }
 
   // Stops early once the watch or the list of differences is full.
@@ -63,7 +62,9 @@ class Verification {
                                     .volume = protection_.volume(),
                                     .at = replica_.path.saved_position(),
                                     .offset = span.offset,
-                                    .end = span.end()};
+                                    .end = span.end(),
+                                    .check = options_.check,
+                                    .or_later = true};
     const auto compare_piece = [&](Range piece, Bytes expected) -> Task<> {
       const Bytes actual = co_await replica_.primary.read(piece.offset, piece.length);
       if (watch.overflowed() || must_pause() || spell != replica_.path.spell_in_log() ||
@@ -120,7 +121,7 @@ class Verification {
     };
     status_.bytes += range.length;
     add(status_.ranges, kRangesReported);
-    if (repair_) add(to_repair, SIZE_MAX);
+    if (options_.repair) add(to_repair, SIZE_MAX);
   }
 
   Task<> repair_found() {
@@ -130,10 +131,9 @@ class Verification {
 
   Replica& replica_;
   Protection& protection_;
-  bool repair_;
+  VerifyOptions options_;
   OrderStatus& status_;
   uint64_t& reached_;
-  uint64_t budget_;
   uint64_t bytes_read_ = 0;
   std::vector<Range> wrong_;
   std::vector<Range> damaged_;
@@ -141,9 +141,8 @@ class Verification {
 
 }  // namespace
 
-Task<uint64_t> verify(Replica& replica, Protection& protection, bool repair, OrderStatus& status,
-                      uint64_t budget) {
-  co_return co_await Verification(replica, protection, repair, status, budget).run();
+Task<uint64_t> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status) {
+  co_return co_await Verification(replica, protection, options, status).run();
 }
 
 }  // namespace varve::splitter

@@ -6,9 +6,13 @@
 
 namespace varve::splitter {
 
-// Fills in `status` as it goes. What differs, or cannot be read from history, is copied again on `repair`.
-// It begins at `status.progress`, and stops early once it has read `budget` bytes. Returns how many it read.
-Task<uint64_t> verify(Replica& replica, Protection& protection, bool repair, OrderStatus& status,
-                      uint64_t budget = UINT64_MAX);
+struct VerifyOptions {
+  bool repair = false;           // What differs, or cannot be read from history, is copied again.
+  uint64_t check = 0;            // As in ReadVolumeRequest.
+  uint64_t budget = UINT64_MAX;  // It stops early once it has read so many bytes.
+};
+
+// Begins at `status.progress`, and fills in `status` as it goes. Returns how many bytes it read.
+Task<uint64_t> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status);
 
 }  // namespace varve::splitter

@@ -81,7 +81,10 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_return co_await resize(order.size);
     case OrderKind::kVerify:
     case OrderKind::kRepair:
-      co_await verify(replica_, protection_, order.kind == OrderKind::kRepair, status);
+      co_await verify(
+          replica_, protection_,
+          {.repair = order.kind == OrderKind::kRepair, .check = order.token != 0 ? order.token : order.id},
+          status);
       if (order.kind == OrderKind::kRepair) replica_.ledger.note().recheck.reset();
       co_return;
     case OrderKind::kRecopy:
@@ -129,7 +132,8 @@ ReadVolumeRequest Volume::changes_since(Position position) const {
           .volume = protection_.volume(),
           .since = position,
           .at = replica_.path.saved_position(),
-          .content_at = position};
+          .content_at = position,
+          .or_later = true};
 }
 
 // It finds all that could refuse the rollback, before any volume of the group has changed.

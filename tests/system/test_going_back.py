@@ -128,6 +128,29 @@ def test_rollback_moves_only_what_differs_and_can_be_undone(lab):
 
 
 @needs_root
+def test_many_volumes_share_one_reading_of_their_history(lab):
+    lab.create_group("wide")
+    host = lab.protect(*(f"wide/v{index}" for index in range(100)), size=MiB)
+
+    def write_each(volumes, content):
+        for volume in volumes:
+            client = host.client(volume)
+            client.pwrite(content + volume.encode(), 0)
+            client.shutdown()
+        lab.wait("wide", "shipped")
+
+    write_each(host.volumes, b"good")
+    good = lab.bookmark("wide", "good")
+    for changed in (host.volumes[::2], host.volumes[1::2]):
+        write_each(changed, b"evil")
+        before = lab.status()["store"]["requests"]
+        lab.varve("verify", "wide")
+        assert lab.status()["store"]["requests"] - before < 2 * len(host.volumes)
+        lab.varve("rollback", good)
+        for volume in host.volumes:
+            assert lab.primary(volume).read_bytes().rstrip(b"\0") == b"good" + volume.encode()
+
+
 def test_mount_shows_the_files_of_plain_and_partitioned_volumes(shared_lab, folder):
     lab = shared_lab
     (folder / "tree").mkdir()

@@ -168,6 +168,16 @@ def test_verify_finds_and_repairs(shared_lab):
     assert_mirrored(lab, "verify")
 
 
+def test_verify_finds_a_pack_that_only_a_node_still_has(lab, bucket_of):
+    lab.create_group("g")
+    host = lab.protect("g/v", size=MiB)
+    write(host, "g/v", random.randbytes(MiB))
+    lab.wait("g", "shipped")
+    lab.set_store(errors=0, list_delay="0s")
+    max(bucket_of(lab).objects.all(), key=lambda found: found.size).delete()
+    assert lab.json("verify", "g", expect=6)["volumes"][0]["differing_bytes"] == MiB
+
+
 def test_resizing_adding_moving_and_retiring_keep_history(shared_lab):
     lab, host = shared_lab, protect(shared_lab, "life", size=2 * MiB)
     shapes = []

@@ -1,3 +1,4 @@
+#include "catalogue/layout.h"
 #include "collect/jobs.h"
 #include "history/diff.h"
 #include "history/read_ahead.h"
@@ -37,6 +38,32 @@ TEST(Moment, FollowsItsTailIntoTheStore) {
       missing -= part.content.size();
     }
     EXPECT_EQ(missing, 0);
+  });
+}
+
+TEST(Moment, IsNotOpenedOnACopyOfTheCatalogueThatLandedLate) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(50);
+    co_await estate.ship();
+    const std::string key = catalogue_series({*estate.admin_store, {}}, "g").folder() + "newest";
+    const Bytes old_copy = estate.store.objects().at(key);
+    co_await host.scribble(50);
+    co_await estate.ship();
+    estate.machines.clear();
+    for (const int expected_runs : {1, 2}) {
+      TestReader reader(estate, false);
+      std::unique_ptr<Moment> moment;
+      int runs = 0;
+      co_await reader.source.load_for([&]() -> Task<> {
+        ++runs;
+        moment = co_await reader.open(Latest{});
+      });
+      EXPECT_TRUE(co_await read_whole(*moment) == host.primary->content());
+      EXPECT_GE(runs, expected_runs);
+      estate.store.objects()[key] = old_copy;
+    }
   });
 }
 
