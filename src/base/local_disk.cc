@@ -37,6 +37,7 @@ struct LocalDisk::Directory : Descriptor {
   // Changes of one name take effect in the order of their calls, even if a call was cancelled.
   template <class Change>
   void change_in_order(const std::string& name, uint64_t call, Change change) {
+    auto& [unfinished, changing, last_change] = queue_of(name);
     const std::lock_guard lock(changing);
     if (uint64_t& last = last_change[name]; call > last) {
       change(path() / name);
@@ -61,15 +62,24 @@ struct LocalDisk::Directory : Descriptor {
     return names;
   }
 
-  uint64_t begin_change() {
-    ++unfinished;
+  uint64_t begin_change(const std::string& name) {
+    ++queue_of(name).unfinished;
     return ++calls;
   }
 
+  // Files in different queues change side by side, so the file system can join their syncs.
+  struct Queue {
+    std::atomic<uint64_t> unfinished = 0;
+    std::mutex changing;
+    std::map<std::string, uint64_t> last_change;
+  };
+
+  Queue& queue_of(const std::string& name) {
+    return queues.at(std::hash<std::string>()(name) % queues.size());
+  }
+
   uint64_t calls = 0;
-  std::atomic<uint64_t> unfinished = 0;
-  std::mutex changing;
-  std::map<std::string, uint64_t> last_change;
+  std::array<Queue, 256> queues;
 };
 
 LocalDisk::LocalDisk(const fs::path& directory) {
@@ -100,7 +110,7 @@ Task<std::vector<std::string>> LocalDisk::list() {
 }
 
 Task<> LocalDisk::remove(std::string name) {
-  co_await in_background([directory = directory_, name, call = directory_->begin_change()] {
+  co_await in_background([directory = directory_, name, call = directory_->begin_change(name)] {
     directory->change_in_order(name, call, [](const fs::path& path) {
       if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_errno("cannot remove " + path.string());
     });
@@ -108,7 +118,7 @@ Task<> LocalDisk::remove(std::string name) {
 }
 
 Task<> LocalDisk::save(std::string name, Bytes content) {
-  co_await in_background([directory = directory_, name, content, call = directory_->begin_change()] {
+  co_await in_background([directory = directory_, name, content, call = directory_->begin_change(name)] {
     directory->change_in_order(name, call, [&](const fs::path& path) {
       Descriptor draft(fs::path(path) += kUnfinished, O_WRONLY | O_CREAT | O_TRUNC);
       draft.write(0, {content});
