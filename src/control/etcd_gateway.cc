@@ -11,7 +11,7 @@ using Json = nlohmann::json;
 constexpr Duration kHeadStart = 100ms;  // Before the other members are probed.
 constexpr int kHeadStartsToBeSilent = 4;
 constexpr Duration kShortestPause = 10ms;
-constexpr Duration kLongestPause = 250ms;
+constexpr Duration kLongestPause = 500ms;
 constexpr Duration kFreshForWrite = 20ms;
 constexpr Duration kFreshForWatch = 1s;
 constexpr const char* kRange = "kv/range";
@@ -88,18 +88,18 @@ Task<Json> Etcd::Gateway::ask(size_t member, const std::string& path, const Json
 
 // It outlives the calls that wait for it, so that a handshake which is slow is not begun again.
 Task<> Etcd::Gateway::keep_probing(size_t member) {
-  for (const Instant began = now(); searchers_ > 0;) {
+  while (searchers_ > 0) {
     try {
       co_await with_timeout(patience_, "asking etcd", ask(member, kRange, probe()));
       if (searchers_ > 0 && members_[member_].answered < search_began_) member_ = member;
-      is_lost_ = false;
+      lost_at_.reset();
       ++searches_ended_;
     } catch (const Error& error) {
       complaint_ = error;
     }
     probed_.notify();
-    co_await sleep_for(is_lost_ ? std::clamp<Duration>((now() - began) / 8, kShortestPause, kLongestPause)
-                                : kShortestPause);
+    co_await sleep_for(
+        std::clamp<Duration>((now() - lost_at_.value_or(now())) / 8, kShortestPause, kLongestPause));
   }
   members_[member].is_probed = false;
 }
@@ -131,13 +131,13 @@ Task<Json> Etcd::Gateway::give_up_when_passed(size_t member) {
 Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& request) {
   const auto turn = co_await reads_.acquire();
   for (Duration pause{};; pause = std::clamp(2 * pause, kShortestPause, kLongestPause)) {
-    if (is_lost_) co_await search();
+    if (lost_at_) co_await search();
     const size_t member = member_;
     try {
       co_return co_await race(ask(member, path, request), give_up_when_passed(member));
     } catch (const Error& error) {
       complaint_ = error;
-      is_lost_ = is_lost_ || member == member_;
+      if (member == member_ && !lost_at_) lost_at_ = now();
     }
     co_await sleep_for(pause);
   }
@@ -146,7 +146,7 @@ Task<Json> Etcd::Gateway::keep_reading(const std::string& path, const Json& requ
 Task<Json> Etcd::Gateway::read(std::string path, Json request) {
   const auto give_up = [this]() -> Task<Json> {
     co_await sleep_for(patience_);
-    throw is_lost_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
+    throw lost_at_ ? Error(complaint_) : Error(ErrorCode::kUnavailable, "no member of etcd answered in time");
   };
   co_return co_await race(keep_reading(path, request), give_up());
 }

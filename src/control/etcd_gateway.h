@@ -64,7 +64,7 @@ class Etcd::Gateway {
   std::vector<Member> members_;
   Json term_;  // In the last answer. It changes with etcd's leader.
 
-  bool is_lost_ = false;  // The last read failed, so the next waits until some member answers a probe.
+  std::optional<Instant> lost_at_;  // A read failed, so the next waits until some member answers a probe.
   size_t searchers_ = 0;
   Instant search_began_;
   uint64_t searches_ended_ = 0;

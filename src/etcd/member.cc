@@ -86,9 +86,9 @@ class Preparation {
         "--advertise-client-urls=" + url_of(endpoint),
         "--listen-peer-urls=" + url_of(listen_address(config_.member)),
         "--initial-advertise-peer-urls=" + url_of(config_.member),
-        // A failover waits for an election, which takes one to two timeouts. A needless one costs hosts
-        // nothing.
-        "--pre-vote", "--heartbeat-interval=15", "--election-timeout=150",
+        // A failover waits for an election, which takes one to two timeouts. But none succeeds while a
+        // vote, with its sync, takes longer than that.
+        "--pre-vote", "--heartbeat-interval=25", "--election-timeout=250",
         // Old revisions fill the quota, and by count they would be dropped only every five minutes.
         "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
         "--quota-backend-bytes=8000000000", "--snapshot-count=10000", "--logger=zap",
