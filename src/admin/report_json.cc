@@ -109,6 +109,7 @@ json describe(const NodeReport& node) {
                    {"streams_held", health->streams_held},
                    {"write_rate", health->write_rate},
                    {"disk_slow", health->disk_slow},
+                   {"loses_packets", health->loses_packets},
                    {"shipped_host_bytes", node.shipped.host_bytes},
                    {"shipped_pack_bytes", node.shipped.pack_bytes}});
   }

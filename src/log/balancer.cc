@@ -30,7 +30,7 @@ constexpr double kClearlyFuller = 0.08;
 // One kind of load. Both kinds are evened out, each against its own mean.
 class Measure {
  public:
-  Measure(const std::map<NodeName, NodeLoad>& nodes, double NodeLoad::* load) : load_(load) {
+  Measure(const std::map<NodeName, NodeLoad>& nodes, double NodeLoad::*load) : load_(load) {
     for (const auto& [name, node] : nodes) mean_ += node.*load / static_cast<double>(nodes.size());
   }
 
@@ -47,7 +47,7 @@ class Measure {
   }
 
  private:
-  double NodeLoad::* load_;
+  double NodeLoad::*load_;
   double mean_ = 1;
 };
 
@@ -63,9 +63,8 @@ Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vecto
   for (const GroupLoad& group : groups) names.insert(group.copies.begin(), group.copies.end());
   std::map<NodeName, NodeLoad> nodes;
   for (const NodeHealth& health : co_await context.peers.probe({names.begin(), names.end()}, names.size())) {
-    const bool fit = !health.disk_failed && !health.disk_slow;
     nodes[health.name] = {health.write_rate, health.led_rate, context.zone_of(health.name),
-                          fit && !context.is_draining(health.name), health.fullness()};
+                          health.is_fit() && !context.is_draining(health.name), health.fullness()};
   }
   co_return nodes;
 }

@@ -54,7 +54,7 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
   const std::map<NodeName, double> places = draw_places(alive);
   const auto rank = [&](const NodeHealth& health) {
     const bool unfit =
-        wishes.avoid.contains(health.name) || health.disk_slow || health.fullness() > kNearlyFull;
+        wishes.avoid.contains(health.name) || !health.is_fit() || health.fullness() > kNearlyFull;
     const bool shares_zone = std::ranges::any_of(
         chosen, [&](const NodeName& node) { return context.zone_of(node) == context.zone_of(health.name); });
     const bool replaces = !wishes.current.empty() && !chosen.empty();

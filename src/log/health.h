@@ -24,6 +24,9 @@ struct NodeHealth {
   uint32_t groups_followed = 0;
   double led_rate = 0;  // The part of write_rate that it leads, and so has to ship.
   double group_limit = Pressure::kNoLimit;
+  bool loses_packets = false;
+
+  bool is_fit() const { return !disk_failed && !disk_slow && !loses_packets; }
 
   double fullness() const {
     return journal_capacity == 0 ? 0

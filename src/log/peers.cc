@@ -1,5 +1,7 @@
 #include "log/peers.h"
 
+#include <spdlog/spdlog.h>
+
 namespace varve {
 namespace {
 
@@ -8,6 +10,11 @@ constexpr Duration kPingInterval = 100ms;
 // Two timeouts in a row, not one long one, so that a node that was itself paused suspects nobody.
 constexpr Duration kPingTimeout = 500ms;
 constexpr int kFailuresToBeDown = 2;
+
+// TCP waits 200 ms before it sends a lone packet again.
+constexpr Duration kLateFromLoss = 190ms;
+constexpr Duration kLossesCountFor = 3s;
+constexpr Duration kLossyFor = 30s;
 
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kWaitForStragglers = 20ms;
@@ -25,7 +32,13 @@ void Peers::watch(const std::set<NodeName>& nodes) {
 Task<> Peers::ping(NodeName node, Peer& peer) {
   while (true) {
     try {
-      peer.health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kPingTimeout);
+      const Address address = directory_.address_of(node);
+      const Instant asked = now();
+      peer.health = co_await rpc_.call(address, HealthRequest{}, kPingTimeout);
+      if (peer.failures > 0 || now() - asked >= kLateFromLoss) {
+        const uint32_t resent = rpc_.packets_resent(address);
+        if (std::exchange(peer.packets_resent, resent) < resent) note_loss(peer);
+      }
       peer.pressure = {peer.health->fullness(), peer.health->group_limit};
       peer.failures = 0;
     } catch (const Error&) {
@@ -33,6 +46,23 @@ Task<> Peers::ping(NodeName node, Peer& peer) {
     }
     if (peer.failures != 1) co_await sleep_for(kPingInterval);
   }
+}
+
+// A healed partition gives one loss for each peer, so one of them must have had two.
+void Peers::note_loss(Peer& peer) {
+  peer.losses.push_back(now());
+  size_t up = 0;
+  size_t lossy = 0;
+  size_t losses = 0;
+  for (auto& [name, each] : watched_) {
+    std::erase_if(each.losses, [](Instant at) { return now() - at > kLossesCountFor; });
+    up += is_down(name) && each.losses.empty() ? 0 : 1;
+    lossy += each.losses.empty() ? 0 : 1;
+    losses += each.losses.size();
+  }
+  if (lossy < 2 || 2 * lossy <= up || losses == lossy) return;
+  if (!self_loses_packets()) spdlog::warn("this machine's link loses packets, so other nodes take its logs");
+  lossy_until_ = now() + kLossyFor;
 }
 
 bool Peers::is_down(const NodeName& node) const {

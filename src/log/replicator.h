@@ -14,7 +14,7 @@ class Replicator {
     std::set<NodeName> gone;  // Down, restarted or with a failed disk.
     std::set<NodeName> late;  // Far behind another copy.
     std::optional<Instant> sealed_at;
-    bool is_stuck = false;  // A late copy makes no progress at all.
+    bool is_stuck = false;  // A late copy makes no progress at all, or its link loses packets.
   };
 
   // `opened` is the epoch's snapshot, and `lives` has its copies. `commit` is called for each record, in

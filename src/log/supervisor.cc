@@ -14,6 +14,9 @@ constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kLongestCalm = 1min;
 constexpr Duration kTakeOverTimeout = 5s;
 
+// With fewer, a node could not tell at which end a link is bad.
+constexpr size_t kLeastWatched = 3;
+
 // A rival that has sealed the epoch, or stands before this node in it, gets this long to finish first.
 constexpr Duration kRivalsHeadStart = 250ms;
 
@@ -105,6 +108,12 @@ void Supervisor::follow_placements() {
   }
   for (const auto& leader : leaders()) add(leader->group().id, leader->placement().open);
   partners.erase(context_.self);
+  const auto& nodes = context_.directory.nodes().all();
+  auto next = nodes.upper_bound(context_.self);
+  for (size_t left = nodes.size(); left > 0 && partners.size() < kLeastWatched; --left, ++next) {
+    if (next == nodes.end()) next = nodes.begin();
+    if (next->first != context_.self) partners.insert(next->first);
+  }
   context_.peers.watch(partners);
 }
 
@@ -150,7 +159,10 @@ void Supervisor::review_led(GroupId id, Group& group) {
 
 void Supervisor::review_followed(GroupId id, Group& group, const Placement& placement) {
   const bool orphaned = placement.leader() == context_.self || context_.peers.is_down(placement.leader());
-  if (!orphaned) return group.orphaned_at.reset();
+  if (!orphaned) {
+    group.orphaned_at.reset();
+    return relieve_lossy_leader(id, group, placement);
+  }
   if (!group.orphaned_at) group.orphaned_at = now();
   const auto place = std::ranges::find(placement.open.holders, context_.self, &Holder::node) -
                      placement.open.holders.begin();
@@ -162,6 +174,17 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
     if (chosen.empty()) throw Error(ErrorCode::kUnavailable, "no node can take over");
     co_await context.rpc.call(context.directory.address_of(chosen.front()), request, kTakeOverTimeout);
   }(context_, {id, placement.open.epoch}));
+}
+
+// The leader's own calls to hand over would be lost as well.
+void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement& placement) {
+  const NodeHealth* leader = context_.peers.health(placement.leader());
+  if (leader == nullptr || !leader->loses_packets || context_.peers.self_loses_packets() ||
+      context_.journal.failed() || now() < group.next_improvement) {
+    return;
+  }
+  group.next_improvement = now() + kImprovementInterval;
+  attempt(group, lead_next(id, {.from = placement.open.epoch, .avoid = {leader->name}, .optional = true}));
 }
 
 void Supervisor::take_over_unasked(GroupId group) {

@@ -55,6 +55,7 @@ class Supervisor {
   void follow_placements();
   void review_led(GroupId id, Group& group);
   void review_followed(GroupId id, Group& group, const Placement& placement);
+  void relieve_lossy_leader(GroupId id, Group& group, const Placement& placement);
   void attempt(Group& group, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
   Task<> pass_on(const Leader& leader, std::vector<NodeName> copies);

@@ -32,8 +32,12 @@ class Connection {
   virtual void send(Chain message) = 0;
   virtual size_t unsent_bytes() const = 0;
 
-  // The peer's machine has not taken what was sent, as opposed to its process being slow to answer.
-  virtual bool is_resending() const = 0;
+  // These tell a bad link from a peer whose process is slow to answer.
+  struct Resending {
+    bool now = false;
+    uint32_t so_far = 0;  // Packets.
+  };
+  virtual Resending resending() const = 0;
 
   // One task at a time. Throws kUnavailable once the connection is broken.
   virtual Task<Bytes> receive() = 0;

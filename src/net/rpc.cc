@@ -91,6 +91,8 @@ class RpcClient::Channel {
     return !failure_ && !retired_ && (!silent_since_ || now() - *silent_since_ < kTimeToSettleIn);
   }
 
+  uint32_t packets_resent() const { return connection_ ? connection_->resending().so_far : 0; }
+
  private:
   struct Call {
     Chain unsent;
@@ -101,7 +103,7 @@ class RpcClient::Channel {
   // frequent as those of the control lane are sure to meet a broken link while it is broken.
   bool seems_only_slow() const {
     if (!connection_) return reached_.settled();
-    return !connection_->is_resending() && (lane_ == Lane::kControl || replies_ == 0);
+    return !connection_->resending().now && (lane_ == Lane::kControl || replies_ == 0);
   }
 
   Task<> run(Network& network) {
@@ -155,6 +157,11 @@ Task<Bytes> RpcClient::exchange(Address to, Lane lane, std::string_view method, 
   if (!current || !current->usable()) current = std::make_shared<Channel>(network_, to, lane);
   const std::shared_ptr<Channel> channel = current;
   co_return co_await channel->call(method, std::move(body), timeout);
+}
+
+uint32_t RpcClient::packets_resent(const Address& to) const {
+  const auto found = channels_.find({to, Lane::kControl});
+  return found == channels_.end() || !found->second ? 0 : found->second->packets_resent();
 }
 
 Task<> RpcClient::wait_for_turn_to_connect(Duration patience) {

@@ -41,6 +41,9 @@ class RpcClient {
         co_await exchange(std::move(to), lane, Request::kMethod, std::move(body), timeout));
   }
 
+  // On the control lane's present connection.
+  uint32_t packets_resent(const Address& to) const;
+
  private:
   class Channel;
   Task<Bytes> exchange(Address to, Lane lane, std::string_view method, Chain body, Duration timeout);

@@ -68,10 +68,11 @@ class TlsConnection : public Connection {
   const Identity& peer() const override { return peer_.identity; }
   size_t unsent_bytes() const override { return unsent_bytes_; }
 
-  bool is_resending() const override {
+  Resending resending() const override {
     tcp_info info{};
     socklen_t size = sizeof info;
-    return getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_retransmits > 0;
+    getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {info.tcpi_retransmits > 0, info.tcpi_total_retrans};
   }
 
   void send(Chain message) override {

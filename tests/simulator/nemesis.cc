@@ -17,7 +17,7 @@ Task<> Nemesis::run() {
        {&Nemesis::cut_power, &Nemesis::black_out, &Nemesis::pause, &Nemesis::partition, &Nemesis::isolate,
         &Nemesis::reset_connections, &Nemesis::slow_disk, &Nemesis::fill_disk, &Nemesis::upset_etcd,
         &Nemesis::upset_store, &Nemesis::crash_host, &Nemesis::restart_host, &Nemesis::drain_node,
-        &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index}) {
+        &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index, &Nemesis::lose_packets}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
@@ -161,6 +161,15 @@ Task<> Nemesis::reset_connections() {
   spdlog::info("FAULT: the connections of {} are reset", machine.name());
   estate_.network.reset_connections(machine.name());
   co_return;
+}
+
+Task<> Nemesis::lose_packets() {
+  const Machine& machine = any_machine();
+  spdlog::info("FAULT: {} loses packets", machine.name());
+  estate_.network.lose_packets(machine.name(), 0.25);
+  co_await sleep_for(spread(world_, 500ms, 10s));
+  estate_.network.lose_packets(machine.name(), 0);
+  spdlog::info("FAULT ENDS: {} loses no more packets", machine.name());
 }
 
 Task<> Nemesis::slow_disk() {

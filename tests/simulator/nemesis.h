@@ -22,6 +22,7 @@ class Nemesis {
   Task<> partition();
   Task<> isolate();
   Task<> reset_connections();
+  Task<> lose_packets();
   Task<> slow_disk();
   Task<> fill_disk();
   Task<> upset_etcd();

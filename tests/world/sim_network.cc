@@ -11,6 +11,7 @@ struct Pipe {
   std::string to;
   std::deque<std::pair<Instant, std::optional<Bytes>>> in_flight;
   bool reset = false;
+  uint32_t resent = 0;
   Signal changed;
 };
 
@@ -21,6 +22,7 @@ struct SimNetwork::Fabric {
   Duration least = 50us;
   Duration most = 500us;
   std::set<std::pair<std::string, std::string>> cuts;
+  std::map<std::string, double> losses;
   std::map<Address, Port*> ports;
   std::vector<std::weak_ptr<Pipe>> pipes;
   Signal healed;
@@ -46,8 +48,8 @@ class SimNetwork::End : public Connection {
   const Identity& peer() const override { return peer_; }
   void send(Chain message) override { put(flatten(message)); }
   size_t unsent_bytes() const override { return 0; }
-  bool is_resending() const override {
-    return fabric_->is_cut(in_->from, in_->to) || fabric_->is_cut(out_->from, out_->to);
+  Resending resending() const override {
+    return {fabric_->is_cut(in_->from, in_->to) || fabric_->is_cut(out_->from, out_->to), out_->resent};
   }
 
   Task<Bytes> receive() override {
@@ -71,7 +73,12 @@ class SimNetwork::End : public Connection {
 
  private:
   void put(std::optional<Bytes> message) {
-    out_->in_flight.emplace_back(fabric_->world.now() + fabric_->latency(), std::move(message));
+    Instant due = fabric_->world.now() + fabric_->latency();
+    if (const auto loss = fabric_->losses.find(out_->from); loss != fabric_->losses.end()) {
+      for (Duration wait = 200ms; wait < 5s && fabric_->world.chance(loss->second); wait *= 2, ++out_->resent)
+        due += wait;
+    }
+    out_->in_flight.emplace_back(due, std::move(message));
     out_->changed.notify();
   }
 
@@ -151,7 +158,10 @@ std::unique_ptr<Network> SimNetwork::attach(Identity who) {
 
 void SimNetwork::cut(const std::string& from, const std::string& to) { fabric_->cuts.emplace(from, to); }
 
+void SimNetwork::lose_packets(const std::string& machine, double share) { fabric_->losses[machine] = share; }
+
 void SimNetwork::heal() {
+  fabric_->losses.clear();
   fabric_->cuts.clear();
   fabric_->healed.notify();
   for (const auto& weak : fabric_->pipes) {

@@ -19,6 +19,9 @@ class SimNetwork {
 
   // Loses what `from` sends to `to`, one way.
   void cut(const std::string& from, const std::string& to);
+
+  // That share of what the machine sends is resent, as TCP does, after 200 ms and then ever later.
+  void lose_packets(const std::string& machine, double share);
   void heal();
 
   // Resets every connection of that machine, as a firewall might.

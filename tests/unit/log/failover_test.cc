@@ -104,6 +104,28 @@ TEST(Log, ACopyThatStaysSluggishIsReplaced) {
   });
 }
 
+TEST(Log, ANodeThatLosesPacketsIsLeftAndStaysOut) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(3 + cluster.world.below(3));
+        TestHost host(cluster);
+        co_await host.attach();
+        host.keep_writing(20ms, 512);
+        const NodeName lossy = (co_await cluster.status()).copies[cluster.world.below(2)];
+        cluster.network.lose_packets(lossy, 0.25);
+        co_await sleep_for(8s);
+        const LogStatus left = co_await cluster.status();
+        EXPECT_EQ(std::ranges::count(left.copies, lossy), 0);
+        host.longest_wait = {};
+        co_await sleep_for(1min);
+        EXPECT_EQ((co_await cluster.status()).epoch, left.epoch);
+        EXPECT_LT(host.longest_wait, 100ms);
+        co_await host.stop();
+        host.expect_all_in(co_await cluster.read_all());
+      },
+      10);
+}
+
 TEST(Log, CopiesThatAreAllSluggishAreReplacedEverLessOften) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(4);
