@@ -53,5 +53,28 @@ Single runs, on eight cores.
 Rolling back a few volumes at a time would also have ended the storm. It was rejected, since a volume that waits its turn loses
 its reservation, and a client could then connect to a group that is half rolled back.
 
-Work on a group still grows with the square of its volumes, since each volume's reader loads the group's whole state.
+### Protecting a thousand volumes
+
+`protect` took 5.8 s to serve 1,000 new volumes. The guess was the leader, which wrote each attachment to etcd and committed it
+before it began the next. Attaching all that wait in one step changed nothing: 5.5 s. The guess was half right. A second queue of
+the same length stood beside it in the splitter, where one lock covered each save of a state file and its two syncs. Putting the
+state folder in memory showed the one without the other.
+
+| Seconds until it serves, in alternating runs | State on ext4 | State in memory |
+| --- | --- | --- |
+| One attachment at a time | 5.8 | 4.9, 5.2, 4.9 |
+| Attachments together | 6.5, 5.9 | 0.4 |
+| And a lock for each of 256 shares of the file names | 3.7, 3.4 | 0.5, 0.4, 0.4 |
+
+What is left is ext4 creating thousands of files in one folder, under that folder's own lock; waiting for it doubles the system
+time. One state file for all volumes would end that, and was rejected: a volume's note is what a person deletes or carries along
+when one volume changes.
+
+### Adopting 405 groups
+
+`adopt --yes` took 37 s, and `group list --from-store` 9.3 s. Finding a catalogue is about 15 requests, nearly all for keys that
+should not exist, and 6,000 requests of 175 ms through the client's limit of 128 for metadata are 8 s. `adopt` paid that three
+times: to show what it would take, to refuse damage before it fences, and after the fence. The limit is now 480, and `--yes` skips
+the first: 13 s and 3.1 s. Fewer probes were rejected, since they are what finds a catalogue whose neighbours are lost.
+
 The figures now are in [the manual](../docs/performance/features.md).
