@@ -11,6 +11,7 @@
 #include <map>
 
 #include "base/defer.h"
+#include "base/knob.h"
 #include "base/scope.h"
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
@@ -98,11 +99,23 @@ struct EventLoop::State {
   }
 
   void turn() {
+    const Instant began = Instant::clock::now();
     for (int round = 0; round < kRoundsInTurn && !ready.empty(); ++round) run_all(ready);
     run_all(closing);
     for (int round = 0; round < kRoundsAfterClosing && !ready.empty(); ++round) run_all(ready);
     turn_scheduled = false;
     if (!ready.empty() || !closing.empty()) schedule_turn();
+    note_work(began, Instant::clock::now());
+  }
+
+  void note_work(Instant began, Instant ended) {
+    worked += ended - began;
+    if (const Duration span = ended - worked_since; span >= 10ms) {
+      is_busy = knob(0) && 100 * std::exchange(worked, {}) > knob(1) * span;
+      worked = {};
+      worked_since = ended;
+    }
+    if (is_busy) awake_until = std::max(awake_until, ended + std::chrono::microseconds(knob(0)));
   }
 
   void run_all(std::vector<Callback>& callbacks) {
@@ -118,7 +131,7 @@ struct EventLoop::State {
       if (polled >= awake_until || polled < crowded_until) {
         awake_until = {};
       } else {
-        std::this_thread::yield();
+        if (!knob(3)) std::this_thread::yield();
         if (Instant::clock::now() - polled > kLongYield) note_crowding();
       }
     }
@@ -147,6 +160,9 @@ struct EventLoop::State {
   std::vector<Callback> running;
   bool turn_scheduled = false;
 
+  Duration worked{};
+  Instant worked_since;
+  bool is_busy = false;
   Instant awake_until;
   Instant crowded_until;
   Duration crowded_for = kLongYield;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/knob.h"
 #include "base/event_loop.h"
 #include "base/offload.h"
 #include "base/scope.h"
@@ -35,6 +36,7 @@ void tune(TcpSocket& socket) {
   boost::system::error_code broken;  // The handshake will say so.
   std::ignore = socket.non_blocking(true, broken);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (knob(14)) setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
@@ -82,7 +84,7 @@ class TlsConnection : public Connection {
     const auto prefix = static_cast<uint32_t>(size);
     queue(Bytes::copy_of({reinterpret_cast<const uint8_t*>(&prefix), sizeof prefix}));
     for (Bytes& piece : message) queue(std::move(piece));
-    if (unsent_bytes_ >= kWorthSendingNow && portion_bytes_ == 0 && !lent_) send_now();
+    if (unsent_bytes_ >= (knob(12) ? knob(12) * kKiB : kWorthSendingNow) && portion_bytes_ == 0 && !lent_) send_now();
   }
 
   // What has arrived stays in members, so a cancelled call loses nothing.
@@ -103,15 +105,20 @@ class TlsConnection : public Connection {
   }
 
  private:
+  size_t limit(bool sends) const {
+    const int set = sends ? knob(context_->identity().role == Role::kNode ? 15 : 16) : knob(11);
+    return set ? set * kKiB : kOffLoopSize;
+  }
+
   // Repeats a call of the session until it is done. `size` is how many bytes it moves.
   template <class Call>
-  Task<> finish(size_t size, Call call) {
+  Task<> finish(size_t size, Call call, bool sends = false) {
     while (true) {
       while (lent_) co_await returned_.wait();
       if (failure_) std::rethrow_exception(failure_);
       Need need{};
       try {
-        need = size < kOffLoopSize ? call() : co_await lend(call);
+        need = size < limit(sends) ? call() : co_await lend(call);
       } catch (const Error& error) {
         fail(error.code(), error.what());
       }
@@ -157,7 +164,7 @@ class TlsConnection : public Connection {
   void send_now() {
     fill_portion();
     try {
-      if (portion_bytes_ < kOffLoopSize && session_.write(portion_) == Need::kNothing) end_portion();
+      if (portion_bytes_ < limit(true) && session_.write(portion_) == Need::kNothing) end_portion();
     } catch (const Error& error) {
       note_failure(error.code(), error.what());
     }
@@ -167,7 +174,7 @@ class TlsConnection : public Connection {
     try {
       while (true) {
         fill_portion();
-        co_await finish(portion_bytes_, [&] { return session_.write(portion_); });
+        co_await finish(portion_bytes_, [&] { return session_.write(portion_); }, true);
         end_portion();
         sender_idle_ = unsent_.empty();
         sender_wake_ = {};
