@@ -11,7 +11,6 @@
 #include <map>
 
 #include "base/defer.h"
-#include "base/knob.h"
 #include "base/scope.h"
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
@@ -33,6 +32,12 @@ constexpr int kRoundsAfterClosing = 2;
 constexpr Duration kLongYield = 500us;
 constexpr Duration kCrowdingRecurs = 50ms;
 constexpr Duration kLongestCrowded = 2s;
+
+// A loop that works for this share of its time has its next event within moments, and waking it would take
+// about as long, some of that from the sender. So it polls for a while after each turn.
+constexpr double kBusyShare = 0.35;
+constexpr Duration kBusyJudgedEvery = 10ms;
+constexpr Duration kBusyPoll = 100us;
 
 thread_local EventLoop* this_threads_loop = nullptr;
 
@@ -110,12 +115,9 @@ struct EventLoop::State {
 
   void note_work(Instant began, Instant ended) {
     worked += ended - began;
-    if (const Duration span = ended - worked_since; span >= 10ms) {
-      is_busy = knob(0) && 100 * std::exchange(worked, {}) > knob(1) * span;
-      worked = {};
-      worked_since = ended;
-    }
-    if (is_busy) awake_until = std::max(awake_until, ended + std::chrono::microseconds(knob(0)));
+    if (ended - judged >= kBusyJudgedEvery)
+      is_busy = std::exchange(worked, {}) > kBusyShare * (ended - std::exchange(judged, ended));
+    if (is_busy) awake_until = std::max(awake_until, ended + kBusyPoll);
   }
 
   void run_all(std::vector<Callback>& callbacks) {
@@ -131,7 +133,7 @@ struct EventLoop::State {
       if (polled >= awake_until || polled < crowded_until) {
         awake_until = {};
       } else {
-        if (!knob(3)) std::this_thread::yield();
+        std::this_thread::yield();
         if (Instant::clock::now() - polled > kLongYield) note_crowding();
       }
     }
@@ -160,8 +162,8 @@ struct EventLoop::State {
   std::vector<Callback> running;
   bool turn_scheduled = false;
 
-  Duration worked{};
-  Instant worked_since;
+  Duration worked{};  // Since `judged`.
+  Instant judged;
   bool is_busy = false;
   Instant awake_until;
   Instant crowded_until;

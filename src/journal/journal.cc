@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/knob.h"
 #include "base/scope.h"
 #include "journal/segment_pool.h"
 #include "journal/stream_map.h"
@@ -172,7 +171,7 @@ class DiskJournal : public Journal {
 
   bool wants_batch() const {
     if (queue_.empty() || writing_.size() >= kMaxBatchesInFlight) return false;
-    return writing_.size() < (knob(5) ? knob(5) : kSmallBatchesInFlight) || queued_bytes_ >= kSmallBatchSize;
+    return writing_.size() < kSmallBatchesInFlight || queued_bytes_ >= kSmallBatchSize;
   }
 
   uint64_t room() const { return head_->file().size() - head_end_; }

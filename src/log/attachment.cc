@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "base/defer.h"
 #include "base/offload.h"
 #include "format/lz4_record.h"
@@ -132,9 +131,9 @@ Task<> Attachment::send(Address leader, std::vector<Record> batch, Turn turn, Pr
     if (calls_-- == kMaxCalls) appended_.notify();
   });
   const auto compress = [&] { std::ranges::for_each(batch, compress_payload); };
-  if (const size_t bytes = footprint_of(batch); bytes >= (knob(6) ? knob(6) * kKiB : kWorthAnotherThread)) {
+  if (const size_t bytes = footprint_of(batch); bytes >= kWorthAnotherThread) {
     co_await offload(Pool::kBlocking, compress);
-  } else if (bytes >= (knob(7) ? knob(7) * kKiB : kWorthCompressing)) {
+  } else if (bytes >= kWorthCompressing) {
     compress();
   }
   co_await turn.earlier_sent.get();

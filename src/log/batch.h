@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "format/record.h"
-#include "base/knob.h"
 
 namespace varve {
 
@@ -15,7 +14,7 @@ inline std::vector<Record> batch_from(const std::deque<Record>& queue, size_t in
   std::vector<Record> batch;
   for (size_t bytes = 0; index < queue.size(); ++index) {
     bytes += queue[index].footprint();
-    if (bytes > (knob(10) ? knob(10) * kKiB : kBatchBytes) && !batch.empty()) break;
+    if (bytes > kBatchBytes && !batch.empty()) break;
     batch.push_back(queue[index]);
   }
   return batch;

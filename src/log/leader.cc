@@ -1,6 +1,5 @@
 #include "log/leader.h"
 
-#include "base/knob.h"
 #include "log/read_span.h"
 
 namespace varve {
@@ -137,7 +136,6 @@ Task<> Leader::confirm_unreleased(Position position) {
 }
 
 Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
-  while (knob(2)) co_await sleep_for(50ms);
   require_unreleased(from);
   const std::vector<LogSpan> spans = committed_spans();
   const LogSpan* span = span_reaching(spans, from);

@@ -1,7 +1,6 @@
 #include "log/replicator.h"
 
 #include "log/batch.h"
-#include "base/knob.h"
 
 namespace varve {
 namespace {
@@ -64,7 +63,7 @@ Task<> Replicator::feed(Link& link) {
     }
     link.sent = std::max(link.sent, link.synced);
     std::vector<Record> batch;
-    if (link.in_flight < (knob(9) ? knob(9) * kKiB : kWindow)) batch = batch_from(uncommitted_, link.sent - committed_);
+    if (link.in_flight < kWindow) batch = batch_from(uncommitted_, link.sent - committed_);
     if (batch.empty()) {
       co_await work_.wait();
     } else {
@@ -96,7 +95,7 @@ Task<> Replicator::send(Link& link, std::vector<Record> batch) {
     }
     co_return;
   }
-  if (round == link.round && std::exchange(link.in_flight, link.in_flight - bytes) >= (knob(9) ? knob(9) * kKiB : kWindow)) work_.notify();
+  if (round == link.round && std::exchange(link.in_flight, link.in_flight - bytes) >= kWindow) work_.notify();
   link.failures = 0;
   if (last > link.synced) {
     link.synced = last;

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "base/knob.h"
 #include "base/event_loop.h"
 #include "base/offload.h"
 #include "base/scope.h"
@@ -36,7 +35,6 @@ void tune(TcpSocket& socket) {
   boost::system::error_code broken;  // The handshake will say so.
   std::ignore = socket.non_blocking(true, broken);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (knob(14)) setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
@@ -84,7 +82,7 @@ class TlsConnection : public Connection {
     const auto prefix = static_cast<uint32_t>(size);
     queue(Bytes::copy_of({reinterpret_cast<const uint8_t*>(&prefix), sizeof prefix}));
     for (Bytes& piece : message) queue(std::move(piece));
-    if (unsent_bytes_ >= (knob(12) ? knob(12) * kKiB : kWorthSendingNow) && portion_bytes_ == 0 && !lent_) send_now();
+    if (unsent_bytes_ >= kWorthSendingNow && portion_bytes_ == 0 && !lent_) send_now();
   }
 
   // What has arrived stays in members, so a cancelled call loses nothing.
@@ -105,20 +103,15 @@ class TlsConnection : public Connection {
   }
 
  private:
-  size_t limit(bool sends) const {
-    const int set = sends ? knob(context_->identity().role == Role::kNode ? 15 : 16) : knob(11);
-    return set ? set * kKiB : kOffLoopSize;
-  }
-
   // Repeats a call of the session until it is done. `size` is how many bytes it moves.
   template <class Call>
-  Task<> finish(size_t size, Call call, bool sends = false) {
+  Task<> finish(size_t size, Call call) {
     while (true) {
       while (lent_) co_await returned_.wait();
       if (failure_) std::rethrow_exception(failure_);
       Need need{};
       try {
-        need = size < limit(sends) ? call() : co_await lend(call);
+        need = size < kOffLoopSize ? call() : co_await lend(call);
       } catch (const Error& error) {
         fail(error.code(), error.what());
       }
@@ -164,7 +157,7 @@ class TlsConnection : public Connection {
   void send_now() {
     fill_portion();
     try {
-      if (portion_bytes_ < limit(true) && session_.write(portion_) == Need::kNothing) end_portion();
+      if (portion_bytes_ < kOffLoopSize && session_.write(portion_) == Need::kNothing) end_portion();
     } catch (const Error& error) {
       note_failure(error.code(), error.what());
     }
@@ -174,7 +167,7 @@ class TlsConnection : public Connection {
     try {
       while (true) {
         fill_portion();
-        co_await finish(portion_bytes_, [&] { return session_.write(portion_); }, true);
+        co_await finish(portion_bytes_, [&] { return session_.write(portion_); });
         end_portion();
         sender_idle_ = unsent_.empty();
         sender_wake_ = {};

@@ -8,7 +8,6 @@
 #include <atomic>
 #include <fstream>
 
-#include "base/knob.h"
 #include "base/descriptor.h"
 #include "base/offload.h"
 #include "splitter/write_back.h"
@@ -146,7 +145,7 @@ class FilePrimary : public Primary {
     size_t bytes = 0;
     return std::ranges::all_of(edits, [&](const Edit& edit) {
       bytes += edit.record.length;
-      return edit.record.kind == RecordKind::kWrite && bytes <= (knob(8) ? knob(8) * kKiB : kMaxWriteOnLoop) &&
+      return edit.record.kind == RecordKind::kWrite && bytes <= kMaxWriteOnLoop &&
              (edit.record.offset | edit.record.length) % kPage == 0;
     });
   }

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/knob.h"
 #include "base/defer.h"
 
 namespace varve::splitter {
@@ -126,7 +125,7 @@ Task<> WritePath::keep_applying() {
     if (!aim_ && log_ != nullptr)
       aim_ = {{log_->progress().position, log_->progress().saved}, ended_ + ready};
     size_t count = 0;
-    for (size_t bytes = 0; count < ready && bytes < (knob(13) ? knob(13) * kKiB : kMaxBatchBytes); ++count)
+    for (size_t bytes = 0; count < ready && bytes < kMaxBatchBytes; ++count)
       bytes += queue_[count].edit.record.footprint();
     if (count > 0) co_await apply_first(count);
     if (aim_ && ended_ >= aim_->after) {
