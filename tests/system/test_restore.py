@@ -110,6 +110,10 @@ def test_group_show_keeps_its_contract(shared_lab):
     assert "shown" in lab.varve("status").stdout and lab.json("status")
 
 
+def room_taken(folder):
+    return sum(path.stat().st_blocks for path in folder.rglob("*")) * 512
+
+
 def test_lag_grows_through_an_outage_and_journals_are_freed_after_it(make_lab):
     lab = make_lab(journal_size="128MiB")
     lab.create_group("g")
@@ -127,7 +131,9 @@ def test_lag_grows_through_an_outage_and_journals_are_freed_after_it(make_lab):
     lab.wait("g", "shipped")
     wait_until(lambda: lab.group("g")["lag_seconds"] < 3, "the lag to fall")
     for node in lab.names("node"):
-        assert sum(path.stat().st_blocks for path in lab.data_dir(node).rglob("*")) * 512 < 256 * MiB
+        folder = lab.data_dir(node)
+        assert room_taken(folder / "journal") <= 128 * MiB
+        assert room_taken(folder) - room_taken(folder / "journal") < (64 + 128) * MiB  # the two caches
 
 
 def test_duplicates_are_uploaded_once_across_nodes(lab):
