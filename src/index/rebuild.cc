@@ -67,6 +67,7 @@ Task<> load_or_rebuild(SampledHooks& hooks, Disk& disk, Bucket bucket,
     const std::optional<PackId> pack = parse_pack_key(objects[i].key);
     if (pack) co_await insist([&, id = *pack] { return add_pack(hooks, bucket, id, is_own); });
   });
+  if (!objects.empty()) spdlog::info("the index is rebuilt");
   co_await insist([&] { return disk.save(kMarker, {}); });
 }
 
