@@ -21,6 +21,8 @@ Task<> CatalogueWriter::publish(Catalogue catalogue) {
 Task<> CatalogueWriter::claim() {
   const std::string name = log_.group().name;
   era_ = co_await parts_.tenancy.confirm();
+  // A list from before an adoption condemns all the adopted packs, so no write would lean on them.
+  if (era_ > 0) co_await parts_.condemned.refresh();
   co_await parts_.tenancy.enrol(name);
   while (true) {
     auto [record, revision] = co_await load_checked_record(parts_.kv, parts_.bucket, name);
