@@ -152,7 +152,7 @@ def observe(cluster: Cluster, node_config: Path, args: argparse.Namespace) -> li
     time.sleep(max(0, args.start - time.time()))
     with (
         Sampler(lambda: cluster.json("status"), period=args.look_every) as statuses,
-        Sampler(lambda: etcd_requests(node_config), period=3) as etcd,
+        Sampler(lambda: etcd_requests(node_config), period=1) as etcd,
     ):
         time.sleep((phases[-1][1] - time.time_ns()) / SECOND)
     return [
