@@ -56,9 +56,11 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
       unreadable = error;
     }
   });
-  const auto& [ours, successor] = labels;
-  const bool is_ours =
-      ours ? ours->cluster == owner.cluster : co_await roster_shows_it_is_ours(kv, bucket, owner);
+  auto& [ours, successor] = labels;
+  bool is_ours = !ours && co_await roster_shows_it_is_ours(kv, bucket, owner);
+  // On a new bucket, another node may have written the label meanwhile, and then rosters.
+  if (!ours && !is_ours && !owner.labelled) ours = co_await read_label(bucket, owner.era);
+  if (ours) is_ours = ours->cluster == owner.cluster;
   if (!is_ours && (ours || !owner.labelled)) {
     throw Error(ErrorCode::kFailed,
                 "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
