@@ -39,6 +39,8 @@ void print_bookmark(Invocation& invocation, const Options& options, const Bookma
 Task<> create(Invocation& invocation, const Options& options) {
   if (options.freeze) {
     check_name("group", options.group);
+    Scope stop;  // A first signal must not leave the hosts frozen.
+    stop.spawn(invocation.wait_for_stop());
     const Bookmark made = co_await create_frozen_bookmark(invocation.cluster(), options.group,
                                                           {.name = options.name, .pinned = options.pin});
     co_return print_bookmark(invocation, options, made);

@@ -17,6 +17,9 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
     if (volume.attached) volumes.push_back(volume.name);
   }
 
+  // Or the hosts that run would stay frozen while a dead one is waited for.
+  (co_await order_all(cluster, group, volumes, {.kind = OrderKind::kReport})).rethrow();
+
   // Only the moment is taken while the hosts are frozen. It gets its name once all have stayed so, and so
   // no request that is late or left unanswered can leave a bookmark of a moment that was not frozen.
   const uint64_t token = request.token = runtime().random();

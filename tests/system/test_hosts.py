@@ -266,7 +266,8 @@ def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, fo
         config = lab.root / f"hooks-{name}.toml"
         config.write_text(
             f"{lab.host_config.read_text()}\n[hooks.app]\n"
-            f'freeze = "echo freeze >> {trace}; test ! -e {folder}/fail-{name}"\n'
+            f'freeze = "echo freeze >> {trace}; while test -e {folder}/hold; do sleep 0.1; done; '
+            f'test ! -e {folder}/fail-{name}"\n'
             f'thaw = "echo thaw >> {trace}"\n'
         )
         lab.protect(f"app/{name}1", f"app/{name}2", config=config)
@@ -277,8 +278,14 @@ def test_every_host_is_frozen_around_a_bookmark_and_always_thawed(shared_lab, fo
     assert sorted(trace.read_text().split()) == 4 * ["freeze"] + 4 * ["thaw"]
     assert [bookmark["name"] for bookmark in lab.json("bookmark", "list", "app")] == ["good"]
     (folder / "fail-b").unlink()
+    (folder / "hold").touch()
+    interrupted = lab.start_varve("bookmark", "create", "app", "interrupted", "--freeze").process
+    wait_until(lambda: trace.read_text().count("freeze") == 6, "both hosts to be freezing")
+    interrupted.terminate()
+    (folder / "hold").unlink()
+    assert interrupted.wait(60) == 0 and trace.read_text().count("thaw") == 6
     lab.varve("group", "set", "app", "--bookmark-every", "1h", "--bookmark-freeze")
-    wait_until(lambda: trace.read_text().count("thaw") >= 6, "a scheduled bookmark")
+    wait_until(lambda: trace.read_text().count("thaw") >= 8, "a scheduled bookmark")
     assert any(bookmark["scheduled"] for bookmark in lab.json("bookmark", "list", "app"))
     lab.varve("group", "set", "app", "--bookmark-every", "0")
 

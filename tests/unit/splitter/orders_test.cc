@@ -211,6 +211,20 @@ TEST_F(Freeze, AFreezeThatHangsIsThawedAndLeavesNoBookmark) {
   });
 }
 
+TEST_F(Freeze, NoHostIsFrozenWhileAnotherIsDead) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await protect(host);
+    const auto links = estate.network.attach({Role::kHost, "dead"});
+    RpcClient rpc(*links);
+    ClusterClient dead(rpc, Estate::seeds());
+    co_await dead.call_leader("g", AttachRequest{.volume = "w", .size = kMiB, .session = {1}}, 10s);
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
+              ErrorCode::kUnavailable);
+    EXPECT_THAT(ran_, IsEmpty());
+  });
+}
+
 TEST_F(Freeze, ThawRunsWhenTheCallerVanishesAndAfterACrash) {
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
