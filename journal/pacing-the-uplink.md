@@ -85,12 +85,13 @@ found by reading, not in a run.
 | --- | --- |
 | Pause while the group's lag is high | By the time that lag is 45 s, a copy at 25 times the drain has queued 19 minutes. And a small volume added in the burst would keep its whole group unrestorable until the morning |
 | Trickle at a fixed rate instead | 1 MB/s for each of 2,400 volumes is more than drains |
-| **A window of the copy's own unshipped bytes: what drained in 30 s, and at least 512 MiB for each host** | Clocks itself, as TCP does. Small copies never wait |
+| **A window of the copy's own unshipped bytes: what drained in a minute, and at least 512 MiB for each host** | Clocks itself, as TCP does. Small copies never wait |
 
 On a 10 MB/s link with 8 MB/s of live writes, the link stayed at 10.0 MB/s, also with 40% of requests failing, and straight after an outage.
 The first version left out the bytes that were sent and not yet saved, and overshot its test's bound on some seeds.
 
-Resyncs are not held back: their group is in a gap until they end.
+The minute was 30 s at first. But a window grows only while the lag is under its target, and 400 busy groups have nearly that much with
+an idle link, so one host would have stayed at 18 MB/s. A resync is held back only if it is over 8 GiB, since its group is in a gap until it ends.
 
 ## The forecast
 

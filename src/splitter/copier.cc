@@ -31,6 +31,7 @@ uint64_t CopyThrottle::window() const { return std::min(kAllWindows / volumes_, 
 
 Task<> Copier::run() {
   const auto running = throttle_.enter();
+  is_long_ = throttle_.is_long(ledger_.dirty().dirty_bytes());
   while (ledger_.dirty().any()) {
     begin_pass();
     for (auto run = ledger_.dirty().next(0); run && !is_outdated(); run = ledger_.dirty().next(run->end()))
@@ -135,7 +136,7 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
     const uint64_t bytes = unsaved_.front().bytes;
     unsaved_bytes_ -= bytes;
     unsaved_.pop_front();
-    if (!log_.progress().in_first_copy) continue;
+    if (!is_long_ && !log_.progress().in_first_copy) continue;
     unshipped_.push_back({log_.progress().position, bytes});
     unshipped_bytes_ += bytes;
   }

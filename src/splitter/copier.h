@@ -11,7 +11,8 @@ namespace varve::splitter {
 constexpr double kCrowded = 0.5;
 
 // The uplink goes oldest first, so whatever lag a first copy builds up is every group's.
-constexpr Duration kFirstCopyLag = 30s;
+// It is well over the lag of a large cluster with an idle link, under which a copy would never gather speed.
+constexpr Duration kFirstCopyLag = 60s;
 
 // Shared by all of a host's copies.
 class CopyThrottle {
@@ -27,6 +28,9 @@ class CopyThrottle {
 
   // How much one volume's first copy may have unshipped, however slowly that drains.
   uint64_t head_start() const { return head_start_ / std::max<size_t>(running_, 1); }
+
+  // A smaller resync hurries, since its group is in a gap until it ends.
+  bool is_long(uint64_t bytes) const { return bytes > 16 * head_start_; }
 
   // A copy counts as running while this lives.
   auto enter() {
@@ -85,9 +89,10 @@ class Copier {
   CopyThrottle& throttle_;
   uint64_t generation_ = 0;
   bool cleans_ = true;
+  bool is_long_ = false;
   std::deque<Sent> unsaved_;
   uint64_t unsaved_bytes_ = 0;
-  std::deque<Saved> unshipped_;  // Of a first copy.
+  std::deque<Saved> unshipped_;  // Of a first copy, or a long resync.
   uint64_t unshipped_bytes_ = 0;
   RateMeter shipped_{kFirstCopyLag};
 };

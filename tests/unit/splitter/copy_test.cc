@@ -54,28 +54,42 @@ TEST(FirstCopy, IsThrottledAndDoesNotHoldLiveWritesUp) {
   });
 }
 
+constexpr uint64_t kLongCopy = 40 * kMiB;
+constexpr double kThinUplink = 200e3;
+
+// Unpaced, the backlog would be half of the journals: over 30 MB.
+Task<> expect_paced_copy(Estate& estate, TestHost& host) {
+  estate.store.faults().bytes_per_second = kThinUplink;
+  estate.store.faults().interleave = 16 * kKiB;
+  host.primary->tamper(make_write(0, estate.noise(kLongCopy)));
+  host.options.copy_head_start = 2 * kMiB;
+  const Instant began = now();
+  co_await host.start();
+  co_await sleep_for(2s);
+  while (!(co_await estate.state()).is_protected()) {
+    const LogStatus log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s);
+    EXPECT_LT(static_cast<double>(log.backlog_bytes), 1.5 * to_seconds(kFirstCopyLag) * kThinUplink);
+    co_await sleep_for(2s);
+  }
+  co_await estate.ship();
+  EXPECT_LT(to_seconds(now() - began), 1.15 * kLongCopy / kThinUplink);
+  co_await host.expect_mirrored();
+}
+
 TEST(FirstCopy, FillsAThinUplinkWithoutBuildingUpLag) {
-  simulate(
-      [](Estate& estate) -> Task<> {
-        constexpr uint64_t kVolume = 40 * kMiB;
-        constexpr double kUplink = 200e3;
-        estate.store.faults().bytes_per_second = kUplink;
-        estate.store.faults().interleave = 16 * kKiB;
-        TestHost host(estate, kVolume);
-        host.primary->tamper(make_write(0, estate.noise(kVolume)));
-        host.options.copy_head_start = 6 * kMiB;
-        const Instant began = now();
-        co_await host.start();
-        while (!(co_await estate.state()).is_protected()) {
-          const LogStatus log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s);
-          EXPECT_LT(static_cast<double>(log.backlog_bytes), 60 * kUplink);
-          co_await sleep_for(2s);
-        }
-        co_await estate.ship();
-        EXPECT_LT(to_seconds(now() - began), 1.15 * kVolume / kUplink);
-        co_await host.expect_mirrored();
-      },
-      {}, 1);
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, kLongCopy);
+    co_await expect_paced_copy(estate, host);
+  });
+}
+
+TEST(Resync, OfAWholeVolumeIsPacedLikeAFirstCopy) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, kLongCopy);
+    co_await host.protect();
+    co_await host.stop();
+    co_await expect_paced_copy(estate, host);
+  });
 }
 
 TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
