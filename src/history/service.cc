@@ -9,6 +9,7 @@ constexpr size_t kMostPasses = 24;
 constexpr uint64_t kGatheredByAll = 384 * kMiB;
 constexpr Duration kPassLifetime = 20s;
 constexpr size_t kArchiveMemory = 256 * kMiB;
+constexpr size_t kLargeArchives = 3;
 
 bool is_same_pass(const ReadVolumeRequest& one, const ReadVolumeRequest& other) {
   return std::tie(one.volume, one.since, one.at, one.content_at, one.check, one.or_later) ==
@@ -77,23 +78,25 @@ std::shared_ptr<VolumeReader> HistoryService::reader_for(const LogStatus& log,
 std::shared_ptr<GroupReader> HistoryService::group_reader_for(GroupId group,
                                                               const ReadVolumeRequest& request) {
   std::erase_if(groups_, [](const auto& entry) { return entry.second.expired(); });
-  const bool from_store = request.check != 0;
-  LastUsed& last = last_used_.at(from_store ? 1 : 0);
-  if (last.check != request.check) last = {};
-  std::weak_ptr<GroupReader>& known = groups_[{group, from_store}];
+  std::weak_ptr<GroupReader>& known = groups_[{group, request.check}];
   std::shared_ptr<GroupReader> reader = known.lock();
   if (!reader)
-    known = reader = std::make_shared<GroupReader>(archive_for(from_store), request.group, cluster_, room_);
-  last = {request.check, reader, now()};
+    known = reader =
+        std::make_shared<GroupReader>(archive_for(request.check), request.group, cluster_, room_);
+  last_used_.at(request.check == 0 ? 0 : 1) = {reader, now()};
   return reader;
 }
 
-std::shared_ptr<Archive> HistoryService::archive_for(bool from_store) {
-  std::weak_ptr<Archive>& shared = from_store ? stored_archive_ : nearby_archive_;
+// A check trusts nothing that was fetched before it began.
+std::shared_ptr<Archive> HistoryService::archive_for(uint64_t check) {
+  std::erase_if(archives_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Archive>& shared = archives_[check];
   auto archive = shared.lock();
   if (!archive) {
-    const Bucket bucket{from_store ? bucket_.store : nearby_, bucket_.key};
-    shared = archive = std::make_shared<Archive>(bucket, kArchiveMemory);
+    const Bucket bucket{check == 0 ? nearby_ : bucket_.store, bucket_.key};
+    const bool is_one_of_many = check != 0 && archives_.size() > kLargeArchives;
+    shared = archive =
+        std::make_shared<Archive>(bucket, is_one_of_many ? kArchiveMemory / 4 : kArchiveMemory);
     if (!shelf_.folder.empty()) archive->packs.shelf().emplace(shelf_.folder).leave_room(shelf_.promised);
   }
   return archive;

@@ -28,7 +28,6 @@ class HistoryService {
   };
 
   struct LastUsed {
-    uint64_t check = 0;
     std::shared_ptr<GroupReader> reader;
     Instant used;
   };
@@ -37,19 +36,20 @@ class HistoryService {
   Task<std::optional<Bytes>> relay(ReadObjectRequest request);
   std::shared_ptr<VolumeReader> reader_for(const LogStatus& log, const ReadVolumeRequest& request);
   std::shared_ptr<GroupReader> group_reader_for(GroupId group, const ReadVolumeRequest& request);
-  std::shared_ptr<Archive> archive_for(bool from_store);
+  std::shared_ptr<Archive> archive_for(uint64_t check);
   Task<> drop_idle_passes();
 
   Bucket bucket_;
   ClusterClient& cluster_;
   ShelfPlace shelf_;
   NearbyStore nearby_;
-  std::weak_ptr<Archive> nearby_archive_;  // Their caches live only while a pass does.
-  std::weak_ptr<Archive> stored_archive_;
   ReadingRoom room_;
-  std::map<std::pair<GroupId, bool>, std::weak_ptr<GroupReader>> groups_;  // And by whether they check.
-  std::array<LastUsed, 2> last_used_;  // By that too. They outlive the pauses between a group's volumes.
-  std::list<Pass> passes_;             // The latest first.
+  // By ReadVolumeRequest::check. Their caches live only while they are in use.
+  std::map<uint64_t, std::weak_ptr<Archive>> archives_;
+  std::map<std::pair<GroupId, uint64_t>, std::weak_ptr<GroupReader>> groups_;
+  std::array<LastUsed, 2>
+      last_used_;           // Without a check and with one: they outlive the pauses between volumes.
+  std::list<Pass> passes_;  // The latest first.
   Semaphore volume_reads_{16};
   Semaphore object_bytes_{256 * kMiB};
   Scope tasks_;

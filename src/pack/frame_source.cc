@@ -143,7 +143,8 @@ Task<bool> FrameSource::with_part(PackRange range, std::vector<Range> wanted, Us
   Semaphore::Permit in_use;
   Frame frame;
   try {
-    const std::vector<size_t> strips = head->strips_of(wanted);
+    const std::vector<size_t> strips =
+        co_await offload(Pool::kCompute, [&] { return head->strips_of(wanted); });
     std::vector<Range> places(strips.size());
     std::ranges::transform(strips, places.begin(), [&](size_t strip) { return head->place_of(strip); });
     const std::vector<Range> stretches = join_into_stretches(places, entry.stored.length);

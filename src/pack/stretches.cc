@@ -1,16 +1,17 @@
 #include "pack/stretches.h"
 
+#include "pack/strips.h"
+
 namespace varve {
 namespace {
 
-// With 448 requests under way at 175 ms, shorter gaps cross a link of 400 MB/s faster than they are skipped.
+// Shorter gaps cross the link faster than another request is answered.
 constexpr uint64_t kShortGap = 96 * kKiB;
 
 // So little of a frame takes few requests in any case.
 constexpr uint64_t kSmallShare = 12;
 
 constexpr uint64_t kLeastSaving = 128 * kKiB;
-constexpr uint64_t kUsualStrip = 16 * kKiB;
 
 std::vector<Range> join(std::span<const Range> sorted, uint64_t gap) {
   std::vector<Range> joined;
@@ -43,9 +44,9 @@ std::optional<uint64_t> size_if_read_in_part(const FrameEntry& frame, std::span<
   places.reserve(wanted.size());
   for (const Range& range : wanted) {
     const uint64_t start = range.offset;
-    const uint64_t end = range.end() + kUsualStrip - 1;
+    const uint64_t end = range.end() + kLongStrip - 1;
     places.push_back(
-        Range::between(stored_at(start - (start % kUsualStrip)), stored_at(end - (end % kUsualStrip))));
+        Range::between(stored_at(start - (start % kLongStrip)), stored_at(end - (end % kLongStrip))));
   }
   std::ranges::sort(places);
   const uint64_t size = frame.head_size + length_of(join_into_stretches(places, frame.stored.length));

@@ -19,7 +19,6 @@ constexpr uint8_t kMark = 0;  // No encrypted part begins with it.
 constexpr size_t kPrefixSize = 5;
 constexpr size_t kChecksumSize = 4;
 
-constexpr uint32_t kLongStrip = 16 * kKiB;
 constexpr uint32_t kShortStrip = 4 * kKiB;  // Where each literal stands for several bytes of content.
 constexpr size_t kSampleSize = 128 * kKiB;
 constexpr double kMostGrowth = 1.03;

@@ -10,7 +10,9 @@
 
 namespace varve {
 
-// Nothing, unless the frame is mostly its own bytes and strips make it no more than 3% larger.
+constexpr uint32_t kLongStrip = 16 * kKiB;
+
+// Nothing, unless the frame is mostly its own bytes, and strips make a sample of it at most 3% larger.
 std::optional<Chain> seal_in_strips(const Key& key, std::string_view place, const Frame& frame,
                                     std::optional<int> level);
 

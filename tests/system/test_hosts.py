@@ -173,6 +173,7 @@ def test_verify_finds_a_pack_that_only_a_node_still_has(lab, bucket_of):
     host = lab.protect("g/v", size=MiB)
     write(host, "g/v", random.randbytes(MiB))
     lab.wait("g", "shipped")
+    lab.varve("verify", "g")
     lab.set_store(errors=0, list_delay="0s")
     max(bucket_of(lab).objects.all(), key=lambda found: found.size).delete()
     assert lab.json("verify", "g", expect=6)["volumes"][0]["differing_bytes"] == MiB

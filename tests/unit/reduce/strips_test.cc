@@ -75,6 +75,37 @@ TEST_F(StripsTest, APageCostsASmallShareOfItsFrame) {
   });
 }
 
+TEST_F(StripsTest, AnyPartsEqualWhatWasWrittenThroughCopiesAndZeros) {
+  world_.run([&]() -> Task<> {
+    const Content literals = noise(kMiB, 1);
+    Content content;
+    Frame frame{.literals = literals};
+    for (uint32_t used = 0; used < literals.size();) {
+      const auto source = static_cast<uint16_t>(used < 64 * kKiB ? 0 : world_.below(3));
+      const auto length = static_cast<uint32_t>(std::min(1 + world_.below(9000), literals.size() - used));
+      const auto from =
+          static_cast<uint32_t>(source == Step::kSelf ? world_.below(frame.length() - length) : used);
+      frame.add({frame.length(), length, source == Step::kZeros ? 0 : from, source});
+      for (size_t at = from; at < from + length; ++at)
+        content.push_back(source == Step::kZeros ? 0 : (source == Step::kSelf ? content : literals)[at]);
+      if (source == Step::kLiteral) used += length;
+    }
+    const auto length = static_cast<uint32_t>(content.size());
+    const Piece piece{{1, 1}, 0, length, piece_checksum(content)};
+    frame.pieces = {{0, length, piece.checksum}};
+    const SealedFrame sealed{
+        {piece.pack, 0, length}, {}, seal_frame(key_, {piece.pack, 0, length}, frame, 1)};
+    bucket_.objects()[pack_key(piece.pack)] = flatten(assemble_pack(key_, {&sealed, 1}));
+    for (int round = 0; round < 300; ++round) {
+      const auto size = static_cast<uint32_t>(1 + world_.below(20'000));
+      const auto skip = static_cast<uint32_t>(world_.below(length - size + 1));
+      const auto read = co_await read_part({piece, skip, size});
+      EXPECT_TRUE(read && std::ranges::equal(read->view(), std::span(content).subspan(skip, size)));
+    }
+    EXPECT_LT(bucket_.counters().downloaded_bytes, 300 * literals.size() / 4);
+  });
+}
+
 TEST_F(StripsTest, DataThatWouldGrowIsStoredWhole) {
   world_.run([&]() -> Task<> {
     Content changing = noise(256 * kKiB, 1);
