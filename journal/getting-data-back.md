@@ -28,8 +28,22 @@ first, a restore that was killed after 38 MB of 100 had saved almost no progress
 The rest of the link's idle time was at the two ends. At 4 GiB on 8 cores it was in use for 60 to 65% of the restore. Hedged
 reads (below) brought the first frame's request to 0.6 to 0.9 s. The frames on the link were cut from up to 340 MB to 128 MiB,
 because requests share a link evenly, and so all arrived late and at once. The two together gave 70 to 73%. From the first request
-to the last answer the link then carried 390 MB/s, so what is left is a fixed second. Opening the timeline from the catalogue's copy while
-the search for a newer one runs would save one of its four round trips; that was only reasoned.
+to the last answer the link then carried 390 MB/s, so what is left is a fixed second.
+
+A trace of every request then showed where that second went. Seconds at 4 GiB, where the frames alone take 2.69, over four runs each:
+
+| | Segments asked for | First frame asked for | Last frame in | Process ended |
+| --- | --- | --- | --- | --- |
+| As it was | 0.30 to 0.40 | 0.67 to 0.81 | 3.51 to 3.70 | 3.73 to 3.85 |
+| The timeline is opened on the catalogue's copy, beside the search | 0.07 to 0.20 | 0.41 to 0.58 | 3.28 to 3.40 | 3.47 to 3.62 |
+| And huge pages | 0.09 to 0.26 | 0.46 to 0.79 | 3.21 to 3.53 | 3.29 to 3.61 |
+
+We took the end for the disk. It was the kernel taking back a gigabyte of small pages: the image was synced 0.04 s after the last
+frame. The first attempt at the overlap changed nothing, because the newest moment opened its timeline only at the first read.
+
+Three round trips are left before the first frame: the catalogue, the segments and the directories. Two more steps were only reasoned.
+Asking for directories as each segment arrives saves about 0.1 s, and only for a volume so young that it has no layer. Fetching the newest
+segment's frames at once would fill the link 0.3 s sooner, but they are last in pack order: the disk would wait instead, unless a resumed restore gave up its one mark.
 
 At 12 GiB the link carried about 400 MB/s in each half second between the ends. We suspected the allocation of blocks under
 `O_DIRECT`, but allocating the image first changed nothing: 9.29 to 9.63 s against 9.33 to 9.38, in four pairs.
@@ -108,7 +122,7 @@ mostly deltas marks one of that frame's bases. A unit test covers this; no aged 
 
 Refresh first looked every ten minutes, which a quick load outran. It now looks whenever a group has taken enough writes, and reads
 the directories from the nodes. Small, busy volumes therefore pay its 9% within a minute. That made incompressible data grow by 5%,
-where the goal is 2%, so it now spends only a share of what reduction saved, and such data is left to age. It never runs while the uplink is full,
+where the goal is 2%, so it now spends only a share of what reduction saved, and such data is left to [strips](strips.md). It never runs while the uplink is full,
 because host bytes for each uploaded byte come first.
 
 ## Rolling back
@@ -117,22 +131,9 @@ The host's disk gets only what differs, but the store gives whole frames. A chan
 1 - e^(-0.01 *f* / *p*) of the frames of size *f*. With frames of 4 MiB that is about 5% for pieces of 1 MiB, and everything for
 scattered 8 KiB, which is what a database makes. Someone has to have the old bytes in smaller units, or nearer.
 
-**Frames that can be read in part** were tried offline: 4 MiB of a first copy, cut into slices that zstd compresses alone or with the
-frame's first slice as a dictionary. More stored bytes:
+[Frames in strips](strips.md) give smaller units where that is nearly free, which it is not for a plain database.
 
-| Slices | pg | pgtext | maria | The lab's rows | Random |
-| --- | --- | --- | --- | --- | --- |
-| 16 KiB | 55% | 36% | 28% | 20% | 0.2% |
-| 16 KiB, with a dictionary | 27% | 14% | 21% | 0.6% | 0.2% |
-| 32 KiB, with a dictionary | 14% | 9% | 16% | 0 | 0.1% |
-
-By arithmetic only 16 KiB meets 5%, and pieces, which are verified whole, would have to shrink from 256 KiB to that too. Slicing only where it is free
-would have passed our benchmark and helped no database. Slicing everywhere costs the number that matters most. It was not built.
-
-**Undo data** from the splitter works for any data, but reads the primary before each write and doubles what is journaled. **The live
-volume and the deltas** give back all of an old page but the bytes that changed. Both were only reasoned.
-
-**The nodes' own uploads**, in a ring on disk, cost no uplink and change no format. Of a full restore, a rollback downloads:
+**The nodes' own uploads**, in a ring on disk, cost no uplink and change no format. Of a full restore, a rollback downloaded, before strips:
 
 | The change | Held by a node | Only in the store |
 | --- | --- | --- |
@@ -140,8 +141,8 @@ volume and the deltas** give back all of an old page but the bytes that changed.
 | The same in 8 KiB | 0.03% | 102% |
 | The last 1% of the writes of `pg`, `pgtext`, `maria` | 2%, 0.6%, 1% | 73%, 34%, 128% |
 
-It helps where the page's last version is recent, and not for a page that has lain still for longer than the ring reaches. That remains
-a miss. The ring writes the stored bytes to the journal's disk once more. In three pairs of 30 s at 200 MB/s, p99 was 9 to 13 ms with it
+It helps where the page's last version is recent, and not for a page that has lain still for longer than the ring reaches. For a plain database that
+remains a miss. The ring writes the stored bytes to the journal's disk once more. In three pairs of 30 s at 200 MB/s, p99 was 9 to 13 ms with it
 and 11 to 25 ms without, so its cost is under that noise. The first version wrote 256 KiB at a time and handed each block to the
 compute threads; a rollback then still downloaded 44%, most likely because it fell behind and dropped packs. It now hands over up to 1 MiB.
 
@@ -151,6 +152,21 @@ reader now stops asking the nodes for a key that the store lacks.
 
 A node first fetched 8 MiB of a volume at a time, which on an aged volume fetches the same frames again for each reply. It now
 gathers 64 MiB. It counted those in whole pieces, of which a rollback may want a thirtieth; it now counts what it keeps.
+
+## A thousand volumes
+
+Each volume's rollback makes three requests of a node, and each request loaded the group's status and catalogue, with all its volumes, and
+opened the timeline. One run each on 8 cores, with 1,000 volumes of 1 MiB:
+
+| Seconds | Rollback of one write; of one in each volume | `verify` |
+| --- | --- | --- |
+| As it was | 14; 19 | 8 to 10, from the nodes' uploads |
+| The volumes share a moment and its changes, for as long as one is reading | 3.7; 3.0 | 38 to 44, from the store |
+| And it outlives the pauses between them | 4.2; 6.3 | 1.0 |
+
+Sixteen volumes waited for the same frame, ended together, and left nobody to hold the cache. Keeping it for a while needed care: a
+second `verify` must not pass on frames that the first fetched before they were damaged, so each command has its own. Reading the
+code for this showed that `verify` had never set the flag that passes the nodes' uploads by, and so missed a lost pack for as long as a node had it.
 
 ## The first read
 
