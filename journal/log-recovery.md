@@ -85,6 +85,30 @@ state directory into a crash.
 The comparison's gap must reach back to the loss. A first draft let the lapse name that time, which would have let any
 host withdraw its group's whole past. The log now notes the time itself, while the splitter says that it is comparing.
 
+## When a doubt may expire, and what a late host may take back
+
+Slight doubt expired after 10 s, but its start stayed on record, and any later lapse opened its gap from there. So a host
+that came back merely unsure (a second recovery with a wiped copy, or a lost state directory) withdrew points and pinned
+bookmarks that had been served. The simulator found it as seed 42407, and we had loosened the judge to accept it. The
+opposite fault was there too: with every disk old and the host down, a restore after those 10 s lacked writes.
+
+| Option | |
+| --- | --- |
+| Doubt never expires | Cures both, in less code. But after every power cut of a site, a group with one dead host refuses `latest` until an administrator retires the volume. The refusal would carry no information, as it comes with sound disks too, and the administrator would restore the same bytes. Reasoned about only |
+| A mark outside the data disk, in memory that outlives the process | Exact for kills and for folders copied back, and so for every test. Real old disks come with a reboot, which it does not survive. Reasoned about only |
+| Refuse until the comparison has ended | Six days for each terabyte, after every power cut. Reasoned about only |
+| **Expire unless a disk is seen to be old, and reach back only on a finding** | Built |
+
+Each record says how many before it were uncommitted, so the longer copy proves a commit that an honest shorter one must
+have. Two disks that forget on their own will seldom stop within the same few records of a busy log, so this should catch most
+real cases, with no new state. It costs no gap: a host whose tally agrees settles the moments when it returns.
+
+A lapse now says whether the splitter found a loss (its tally, a flush, its session or an unexplained change of the primary).
+One trap: a new primary used to reset the tally before it was compared, which hid that finding.
+
+What is left cannot be refused selectively. If every copy stops at the same record, etcd has not heard of more, and the host is
+away, then every byte that the cluster can read is as after a power cut that lost nothing.
+
 ## Rolling forward before a full copy
 
 A splitter that distrusted the log used to leave its primary as the power cut had left it, without saved writes that the

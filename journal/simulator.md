@@ -81,9 +81,9 @@ byte: each must be the last saved one, or one sent since.
 
 With the stricter judge, seed 42407 alone of 50,000 failed at `c061f19`: a moment that had been restored was later inside
 a gap. A host was down through two recoveries. The first left slight doubt, which expired. The second, with a wiped copy,
-made it strong, and the gap reached back to the first. We kept that: the splitter then copies everything, so it can never
-say whether the first recovery lost writes, and a refusal is the safe answer. The judge now lets a point be withdrawn if
-one of its group's hosts was down at that moment, and may have come back to strong doubt.
+made it strong, and the gap reached back to the first. At first we kept that, as a refusal is the safe answer, and
+loosened the judge. That was wrong: nothing had been lost, and a pinned bookmark was gone. The product is fixed
+([log-recovery.md](log-recovery.md)), and the judge's excuse is removed.
 
 At `e34a209` two seeds of 100,000 failed. 26292 was a real false fence, which [log-recovery.md](log-recovery.md) has. In
 14517 a restore was called wrong although it equalled the primary: the splitter had rolled that forward and copied it, and
