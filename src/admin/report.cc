@@ -152,6 +152,9 @@ std::vector<std::string> ClusterReport::warnings() const {
     warnings.push_back(fmt::format("The etcd member at {} does not answer: start varve-etcd there.", member));
   }
   for (const NodeReport& node : nodes) {
+    if (node.health && node.health->loses_packets)
+      warnings.push_back(
+          fmt::format("{} loses packets, and is given no groups: check its link.", node.info.name));
     if (!node.health || abs(node.health->clock_error) < kWorstClockError) continue;
     warnings.push_back(fmt::format("The clock of {} is off by {}: check its time service.", node.info.name,
                                    format_rough_duration(node.health->clock_error)));

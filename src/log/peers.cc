@@ -34,11 +34,10 @@ Task<> Peers::ping(NodeName node, Peer& peer) {
     try {
       const Address address = directory_.address_of(node);
       const Instant asked = now();
+      if (peer.failures == 0) peer.packets_resent = rpc_.packets_resent(address);
       peer.health = co_await rpc_.call(address, HealthRequest{}, kPingTimeout);
-      if (peer.failures > 0 || now() - asked >= kLateFromLoss) {
-        const uint32_t resent = rpc_.packets_resent(address);
-        if (std::exchange(peer.packets_resent, resent) < resent) note_loss(peer);
-      }
+      const bool was_late = peer.failures > 0 || now() - asked >= kLateFromLoss;
+      if (was_late && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
       peer.pressure = {peer.health->fullness(), peer.health->group_limit};
       peer.failures = 0;
     } catch (const Error&) {

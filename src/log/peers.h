@@ -37,8 +37,8 @@ class Peers {
     std::optional<NodeHealth> health;
     Pressure pressure;
     int failures = 0;
-    uint32_t packets_resent = 0;
-    std::deque<Instant> losses;  // Of the last few seconds.
+    uint32_t packets_resent = 0;  // Before the first ping that is unanswered.
+    std::deque<Instant> losses;   // Of the last few seconds.
     Scope pinging;
   };
 

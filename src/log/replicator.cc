@@ -126,7 +126,7 @@ Replicator::Trouble Replicator::trouble() const {
     }
     const bool failing = link.failures >= kFailuresToBeLate && !uncommitted_.empty();
     const bool sluggish = link.sluggish.rate() > kSluggishShare * std::nano::den;
-    const bool lossy = health != nullptr && health->loses_packets;
+    const bool lossy = health != nullptr && health->loses_packets && !context_.peers.self_loses_packets();
     const bool stuck = failing || lossy || (link.behind_since && now() - *link.behind_since > kLate);
     if (stuck || sluggish) trouble.late.insert(link.node);
     trouble.is_stuck = trouble.is_stuck || stuck;

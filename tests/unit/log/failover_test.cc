@@ -126,6 +126,20 @@ TEST(Log, ANodeThatLosesPacketsIsLeftAndStaysOut) {
       10);
 }
 
+TEST(Log, LossThatAllNodesShareMovesLittle) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    host.keep_writing(20ms, 512);
+    for (const char* node : {"n1", "n2", "n3", "n4"}) cluster.network.lose_packets(node, 0.05);
+    co_await sleep_for(2min);
+    EXPECT_LE((co_await cluster.status()).epoch, Epoch{10});
+    co_await host.stop();
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
 TEST(Log, CopiesThatAreAllSluggishAreReplacedEverLessOften) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(4);
