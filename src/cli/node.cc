@@ -14,8 +14,12 @@
 namespace varve::cli {
 namespace {
 
-// Two of the shipper's batches, also if hosts could not compress them.
-constexpr uint64_t kMostRecentBytes = 2 * ShipOptions{}.batch_bytes;
+// With fewer, a batch's bases would leave the reducer's cache before it came to them.
+constexpr uint64_t kBatchesInCache = 6;
+constexpr uint64_t kSmallestBatch = 16 * kMiB;
+
+// Also if hosts could not compress them.
+constexpr uint64_t kBatchesOfRecentRecords = 2;
 
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
@@ -40,6 +44,8 @@ Task<> serve(Invocation& invocation) {
   }));
   S3Store store(config.store.s3);
   const Bucket bucket{store, *config.store.encryption_key};
+  const uint64_t batch_bytes =
+      std::clamp(config.node.cache_size / kBatchesInCache, kSmallestBatch, ShipOptions{}.batch_bytes);
   const auto node = co_await Node::start(
       {.self = {self.name, config.node.address, config.node.zone},
        .listen = config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen,
@@ -50,11 +56,12 @@ Task<> serve(Invocation& invocation) {
        .index_disk = index_disk,
        .journal_size = config.node.journal_size,
        .index_memory = config.node.index_memory,
-       .record_memory = std::min(kMostRecentBytes, config.node.journal_size / 8),
+       .record_memory = std::min(kBatchesOfRecentRecords * batch_bytes, config.node.journal_size / 8),
        .upload_cache = upload_cache_size(config.node),
        .shelf = {config.node.data_dir,
                  config.node.journal_size + upload_cache_size(config.node) + disk_cache_size(config.node)},
-       .ship = {.cache_size = config.node.cache_size,
+       .ship = {.batch_bytes = batch_bytes,
+                .cache_size = config.node.cache_size,
                 .disk_cache_size = disk_cache_size(config.node),
                 .effort = config.node.effort},
        .uplink = {config.store.uplink, std::bind_front(&S3Store::set_upload_rate, &store),
