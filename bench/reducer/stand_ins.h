@@ -104,7 +104,7 @@ class OneShard : public Index {
  public:
   explicit OneShard(Shard& shard) : shard_(shard) {}
 
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) override {
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim, Duration /*patience*/) override {
     co_return (co_await shard_.serve(FindHooksRequest{std::move(hooks), {.claim = claim}})).hits;
   }
   Task<> release(uint64_t claim) override { co_await shard_.serve(ReleaseHooksRequest{{.claim = claim}}); }

@@ -15,15 +15,16 @@ constexpr Duration kPatience = 500ms;
 constexpr Duration kRestAfterFailure = 5s;
 constexpr size_t kParallelCalls = 128;
 
-constexpr Duration kLongestWait = 8s;
-constexpr Duration kPollPause = 100ms;  // And up to as much again, so that two who gave way part.
+// For each dozen nodes, so that a shard's load does not grow with the cluster. And up to as much again, so
+// that two who gave way part.
+constexpr Duration kPollPause = 100ms;
 
 // A batch waits if others are storing so many of its hooks, and such a share of them.
 constexpr size_t kFewHooks = 4;
 constexpr size_t kShareWorthWaiting = 32;
 
 // A wait that finds nothing runs up a debt of so many times its length, which time pays off. While that is
-// over kLongestWait, nobody here waits.
+// over kLongestClaimWait, nobody here waits.
 constexpr int kDebtOfVainWait = 8;
 
 uint64_t number_of(const NodeName& node) { return checksum(as_view(node)); }
@@ -82,19 +83,21 @@ class ClusterIndex::Parts {
   }
 
   // A batch that waits holds no claim, and those behind it have not asked. So nobody waits for one who waits.
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) {
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim, Duration patience) {
     const size_t worth_waiting = std::max(kFewHooks, hooks.size() / kShareWorthWaiting);
     FoundHooks found = co_await ask_all(hooks, claim, true);
     const Instant began = now();
     const auto must_wait = [&](const FoundHooks& latest) {
-      return held_by_others(latest) >= worth_waiting && now() < began + kLongestWait &&
-             in_debt_until_ < began + kLongestWait;
+      return held_by_others(latest) >= worth_waiting && now() < began + patience &&
+             in_debt_until_ < began + kLongestClaimWait;
     };
     const size_t known_at_first = found.hits.size();
     while (must_wait(found)) {
       co_await release(claim);
       do {
-        co_await sleep_for(kPollPause + runtime().random() % (kPollPause / 1ms) * 1ms);
+        const Duration pause = kPollPause * (1 + std::ssize(directory_.nodes().all()) / 12);
+        co_await sleep_until(
+            std::min(began + patience, now() + pause + Duration(runtime().random() % pause.count())));
       } while (must_wait(co_await ask_all(hooks, claim, false)));
       found = co_await ask_all(hooks, claim, true);
     }
@@ -178,8 +181,8 @@ ClusterIndex::ClusterIndex(NodeName self, Directory& directory, RpcClient& clien
 
 ClusterIndex::~ClusterIndex() = default;
 
-Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks, uint64_t claim) {
-  return parts_->find(std::move(hooks), claim);
+Task<std::vector<Hit>> ClusterIndex::find(std::vector<Hook> hooks, uint64_t claim, Duration patience) {
+  return parts_->find(std::move(hooks), claim, patience);
 }
 Task<> ClusterIndex::release(uint64_t claim) { return parts_->release(claim); }
 Task<> ClusterIndex::add(PackId pack, PackHooks hooks) { return parts_->add(pack, std::move(hooks)); }

@@ -22,7 +22,7 @@ class ClusterIndex : public Index {
                ObjectStore& store, const Key& key, size_t memory = 4 * kGiB);
   ~ClusterIndex() override;
 
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) override;
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim, Duration patience) override;
   Task<> release(uint64_t claim) override;
   Task<> add(PackId pack, PackHooks hooks) override;
 

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace varve {
 
@@ -32,15 +33,17 @@ struct Hit {
 // The hooks of each frame of a pack.
 using PackHooks = std::vector<std::vector<Hook>>;
 
+constexpr Duration kLongestClaimWait = 8s;
+
 // No call throws, or takes more than a few seconds.
 class Index {
  public:
   virtual ~Index() = default;
 
   // A hit for each hook that is known, in any order. The caller is taken to be storing the rest, until it
-  // releases `claim`, a number of its choice. Meanwhile others with the same data may wait. One
-  // call at a time, in the order in which the batches will be stored.
-  virtual Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim) = 0;
+  // releases `claim`, a number of its choice. Meanwhile others with the same data wait, up to their
+  // `patience`. One call at a time, in the order in which the batches will be stored.
+  virtual Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t claim, Duration patience) = 0;
   virtual Task<> release(uint64_t claim) = 0;
 
   virtual Task<> add(PackId pack, PackHooks hooks) = 0;

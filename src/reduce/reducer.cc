@@ -34,7 +34,7 @@ class Reducer::Pipeline {
       disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
   }
 
-  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag) {
+  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag, Duration patience) {
     Call call;
     std::vector<std::vector<BuiltFrame>> packs;
     Reduced reduced{.announcement = {runtime().random()}};
@@ -52,7 +52,7 @@ class Reducer::Pipeline {
       {
         const auto turn = co_await looking_up_.acquire();
         batch = co_await scan(std::move(writes));
-        evidence = co_await look_up(*batch, reduced.announcement.claim);
+        evidence = co_await look_up(*batch, reduced.announcement.claim, patience);
       }
       std::vector<OldFrame> borrowed = co_await borrow_for(*batch, std::move(evidence));
       while (calls_.front() != &call) co_await turn_changed_.wait();
@@ -110,10 +110,10 @@ class Reducer::Pipeline {
     co_return batch;
   }
 
-  Task<Evidence> look_up(const Batch& batch, uint64_t claim) {
+  Task<Evidence> look_up(const Batch& batch, uint64_t claim, Duration patience) {
     if (index_ == nullptr) co_return Evidence();
     std::vector<Hook> hooks = co_await offload(Pool::kCompute, [&] { return batch.hooks(); });
-    co_return weigh(co_await index_->find(std::move(hooks), claim));
+    co_return weigh(co_await index_->find(std::move(hooks), claim, patience));
   }
 
   Task<std::vector<OldFrame>> borrow_for(const Batch& batch, Evidence evidence) {
@@ -217,8 +217,8 @@ Reducer::Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOption
 
 Reducer::~Reducer() = default;
 
-Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag) {
-  return pipeline_->reduce(std::move(writes), lag);
+Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag, Duration patience) {
+  return pipeline_->reduce(std::move(writes), lag, patience);
 }
 
 void Reducer::announce(Announcement announcement) { pipeline_->announce(std::move(announcement)); }

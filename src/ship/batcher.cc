@@ -22,6 +22,9 @@ constexpr double kCommitsPerSecond = 60;     // Of all a cluster's groups togeth
 constexpr double kLongestCommitPeriod = 15;  // Seconds.
 constexpr double kJournalLedInAPeriod = 0.03;
 
+// While a batch waits for another node to store the same data.
+constexpr double kJournalLedInAWait = 0.1;
+
 uint64_t untaken_size(const GroupShipper& group) {
   return group.queue().untaken_bytes() + group.queue().untaken_records() * kRecordMemory;
 }
@@ -67,19 +70,23 @@ Batcher::Batcher(GroupShipper::Shared& shared, const GroupShippers& groups, cons
   tasks_.spawn(run());
 }
 
+double Batcher::seconds_to_fill_journal() const {
+  double rate = 1;
+  for (const auto& [id, group] : groups_) rate += group->write_rate();
+  return std::min(static_cast<double>(journal_size_) / rate, to_seconds(24h));
+}
+
 Duration Batcher::commit_period() const {
   size_t busy = 0;
   uint64_t memory = 0;
-  double rate = 1;
   for (const auto& [id, group] : groups_) {
     busy += group->backlog_bytes() > 0 ? 1 : 0;
     memory += group->queue().memory();
-    rate += group->write_rate();
   }
   if (memory >= kMaxWindowMemory / 2) return {};
   const auto everywhere = static_cast<double>(busy * shared_.directory.nodes().all().size());
   return from_seconds(std::min({everywhere / kCommitsPerSecond, kLongestCommitPeriod,
-                                kJournalLedInAPeriod * static_cast<double>(journal_size_) / rate}));
+                                kJournalLedInAPeriod * seconds_to_fill_journal()}));
 }
 
 bool Batcher::has_room() const {
@@ -200,7 +207,9 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   });
   const Timestamp oldest = std::ranges::min(windows, {}, &Window::since)->since;
   const Duration lag = std::max(shared_.catalogue.logs.cluster_time() - oldest, Duration{});
-  Reduced reduced = co_await shared_.reducer.reduce(std::move(writes), lag);
+  Reduced reduced = co_await shared_.reducer.reduce(
+      std::move(writes), lag,
+      std::min(kLongestClaimWait, from_seconds(kJournalLedInAWait * seconds_to_fill_journal())));
 
   batch->needs = std::move(reduced.leans_on);
   uint64_t pack_bytes = 0;

@@ -25,6 +25,7 @@ class Batcher {
   };
 
   Task<> run();
+  double seconds_to_fill_journal() const;
   bool has_room() const;
   // Without `backlogs`, only the small groups that someone waits for.
   std::vector<Share> choose(bool backlogs) const;

@@ -188,13 +188,13 @@ TEST_F(ClusterIndexTest, ClaimsThatNeverBecomePacksTakeASmallShareOfTheTime) {
     Duration waited{};
     const Instant began = now();
     for (uint64_t claim = 0; now() < began + 5min; ++claim) {
-      co_await nodes_[0]->index->find(hooks, claim);
+      co_await nodes_[0]->index->find(hooks, claim, kLongestClaimWait);
       co_await parallel_for(2, 2, [&](size_t node) -> Task<> {
         const Instant asked = now();
         if (node == 0) {
           co_await sleep_for(2s);
         } else {
-          co_await nodes_[1]->index->find(hooks, claim);
+          co_await nodes_[1]->index->find(hooks, claim, kLongestClaimWait);
           waited += now() - asked;
         }
         co_await nodes_.at(node)->index->release(claim);
@@ -235,6 +235,16 @@ TEST_F(ClusterIndexTest, NobodyWaitsForWhatANodeClaimedBeforeItRestarted) {
     const Instant began = now();
     co_await nodes_[1]->reducer->reduce({write_at(0, noise(kPatch, 1))});
     EXPECT_LT(now() - began, 1s);
+  });
+}
+
+TEST_F(ClusterIndexTest, ABatchWaitsNoLongerThanItsJournalCanAfford) {
+  run([&]() -> Task<> {
+    co_await nodes_[0]->reducer->reduce({write_at(0, noise(kPatch, 1))});
+    const Instant began = now();
+    co_await nodes_[1]->reducer->reduce({write_at(0, noise(kPatch, 1))}, {}, 1s);
+    EXPECT_GE(now() - began, 1s);
+    EXPECT_LT(now() - began, 1500ms);
   });
 }
 

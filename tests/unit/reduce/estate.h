@@ -27,7 +27,7 @@ inline HostWrite write_at(uint64_t offset, Content content, uint64_t group = 1) 
 
 class MapIndex : public Index {
  public:
-  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t /*claim*/) override {
+  Task<std::vector<Hit>> find(std::vector<Hook> hooks, uint64_t /*claim*/, Duration /*patience*/) override {
     std::vector<Hit> found;
     for (const Hook hook : hooks) {
       if (entries.contains(hook)) found.push_back({entries[hook], kBytesPerHook});
