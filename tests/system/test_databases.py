@@ -85,8 +85,7 @@ def test_postgresql_recovers_at_random_moments_under_pgbench(shared_lab):
 
 
 @pytest.mark.skipif(not PROGRAMS, reason="PostgreSQL is not installed")
-def test_bisect_finds_a_dropped_table_and_rollback_brings_it_back(make_lab):
-    lab = make_lab(store_latency="5ms-20ms")
+def test_bisect_finds_a_dropped_table_and_rollback_brings_it_back(lab):
     uris = protect_postgres(lab, "shop")
     with postgres(*uris, create=True) as database, database.session() as ask:
         database.sql("create table orders (number int); create table noise (number int)")
