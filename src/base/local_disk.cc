@@ -43,8 +43,23 @@ struct LocalDisk::Directory : Descriptor {
       change(path() / name);
       last = call;
     }
-    sync();
+    sync_names();
     if (--unfinished == 0) last_change.clear();
+  }
+
+  // Callers that wait share the next sync. A failure is final, since the kernel reports it only once.
+  void sync_names() {
+    const uint64_t too_early = syncs_begun;
+    const std::lock_guard lock(syncing);
+    if (sync_failure) std::rethrow_exception(sync_failure);
+    if (syncs_begun > too_early) return;
+    ++syncs_begun;
+    try {
+      sync();
+    } catch (const Error&) {
+      sync_failure = std::current_exception();
+      throw;
+    }
   }
 
   std::vector<std::string> names() const {
@@ -67,7 +82,7 @@ struct LocalDisk::Directory : Descriptor {
     return ++calls;
   }
 
-  // Files in different queues change side by side, so the file system can join their syncs.
+  // Files in different queues change side by side.
   struct Queue {
     std::atomic<uint64_t> unfinished = 0;
     std::mutex changing;
@@ -80,6 +95,9 @@ struct LocalDisk::Directory : Descriptor {
 
   uint64_t calls = 0;
   std::array<Queue, 256> queues;
+  std::mutex syncing;
+  std::atomic<uint64_t> syncs_begun = 0;
+  std::exception_ptr sync_failure;
 };
 
 LocalDisk::LocalDisk(const fs::path& directory) {
@@ -98,7 +116,7 @@ Task<std::unique_ptr<File>> LocalDisk::open(std::string name) {
     const fs::path path = directory->path() / name;
     const bool is_new = access(path.c_str(), F_OK) != 0;
     auto file = std::make_shared<Descriptor>(path, O_RDWR | O_CREAT);
-    if (is_new) directory->sync();
+    if (is_new) directory->sync_names();
     // After a sync has failed in an earlier process, the cache may hold pages that the disk never got.
     posix_fadvise(file->number(), 0, 0, POSIX_FADV_DONTNEED);
     return file;

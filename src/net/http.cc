@@ -43,7 +43,7 @@ class HttpWorker {
   }
 
  private:
-  static constexpr long kKeptConnections = 512;
+  static constexpr long kKeptConnections = 1024;
   static constexpr std::chrono::milliseconds kCapTick = 5ms;
   static constexpr std::chrono::milliseconds kIdleTick = 250ms;
 

@@ -43,10 +43,8 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();
     if (!since || replica.path.failure()) continue;
-    if (!note.max_stall) {
-      warn_of_stall(replica, now() - *since);
-      continue;
-    }
+    warn_of_stall(replica, now() - *since);
+    if (!note.max_stall) continue;
     const Duration limit =
         std::min(*note.max_stall, group_alone >= *since ? kStallInsideGap : Duration::max());
 

@@ -47,6 +47,22 @@ TEST(Sessions, VolumesThatArriveTogetherShareTheirAnnouncement) {
   });
 }
 
+TEST(Sessions, VolumesThatArriveTogetherStopAtTheLimit) {
+  const auto body = [](LogCluster& cluster) -> Task<> {
+    constexpr size_t kVolumes = kMaxVolumesInGroup + 5;
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    size_t refused = 0;
+    co_await parallel_for(kVolumes, 300, [&](size_t index) -> Task<> {
+      const AttachRequest request{{}, fmt::format("v{}", index), kGiB, {index + 1}, {}};
+      if (co_await failure_of(host.client.call_leader("g", request, 10s)) == ErrorCode::kUsage) ++refused;
+    });
+    EXPECT_EQ(refused, 5);
+    EXPECT_EQ((co_await cluster.status()).state.volumes.size(), kMaxVolumesInGroup);
+  };
+  simulate(body, 1);
+}
+
 TEST(Sessions, AVolumeBelongsToItsHostUntilItIsMoved) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);
