@@ -197,3 +197,79 @@ most a fifth, and the splitter is the limit in both.
 
 **Several loops in one splitter** were measured as one splitter for each volume, and not built: at the end that gave 279, 236 and
 245 MB/s, against 245, 246 and 215 with one.
+
+## The third round
+
+The 8 KiB and 256 KiB goals were still missed by half. So this round first asked what any design could reach, by taking
+parts away. Commit 70333f9 has the switches, and `bench/trial.py`, which lets settings take turns in one warm lab. MB/s in
+three runs of 1 to 1.5 s, on a quiet 32-core machine:
+
+| | 8 KiB | 256 KiB |
+| --- | --- | --- |
+| QEMU, and the goal that follows from it | 110, 100, 109: about 425 | 383, 412, 413: about 805 |
+| Varve | 208, 242, 256 | 427, 539, 503 |
+| Shipping paused | 262, 244, 246 | 484, 568, 512 |
+| Every file in memory | 289, 331, 288 | 539, 597, 539 |
+| Both | 302, 317, 274 | 558, 664, 595 |
+| A splitter for each volume, and all loops polling | 310, 305, 256 | |
+| nbdkit, which protects nothing | 1,934, 2,112, 2,077 | 1,456, 1,634, 1,591 |
+
+So neither the disk nor shipping is the limit: with both gone, the goals are still a third away. What remains is the cost of
+moving a write through three processes. nbdkit, with no log at all, spends 20 µs of CPU on an 8 KiB write there, spread over
+its threads. The splitter's one loop spends 31 µs, and the goal allows it 19. More loops in the splitter move the limit to the
+nodes' loops, at about 3 times QEMU.
+
+### Kept: polling while busy
+
+The second round found no gain in polling under any load, from two runs. That was wrong. A loop that works over 35% of its time
+now polls for 0.1 ms after each turn. The sender is spared the interrupt, and the loop keeps its core and its caches.
+
+| | Sleeping | Polling |
+| --- | --- | --- |
+| 8 KiB, 8 cores, MB/s | 352, 305, 287 | 406, 379, 357 |
+| 8 KiB, 32 cores, files in memory | 298, 309, 304 | 322, 326, 313 |
+| 256 KiB, 32 cores, files in memory | 561, 595, 599 | 604, 684, 648 |
+| Its CPU, s/GB | 10.0, 9.2, 10.5 | 10.5, 9.4, 10.6 |
+| A steady 600 MB/s on 32 cores, p99 in ms | 10.5, 17.1, 35.8 | 8.5, 9.7, 17.8 |
+| Its CPU, s/GB | 23, 23, 22 | 26, 23, 23 |
+| A steady 200 MB/s on 8 cores, p99 in ms | 3.9, 4.5, 5.9 | 4.4, 4.4, 4.3 |
+
+The third run at 600 MB/s lost 77 CPU seconds to the host's other tenants. Polling without offering the core, or from 5% of load,
+made the steady p99 on 8 cores worse (5.3, 8.9, 4.3; and 8.8, 4.7, 5.9) for up to half more CPU.
+
+`std::ranges::copy` of constant bytes turned out to be a plain loop in libstdc++ 12, and 3% of the splitter's. It is `memmove` now.
+
+### One busy group on more cores
+
+Four splitters wrote 128 KiB at depth 16 to one group, which fills its leader's loop. Reduction and expanding already use all
+cores. The idea was to give the loop's TLS to other threads as well, from 100 KiB and not from 768:
+
+| 32 cores, polling | MB/s | The leader's loop |
+| --- | --- | --- |
+| As it is | 882, 828, 746 | 100% busy |
+| Sending on threads | 756, 883, 749 | 91 to 97% |
+| Receiving too | 710, 806, 567 | 89 to 92% |
+| Sending on threads, and a window of 4 MiB to each copy | 869, 986, 790 | 90 to 96% |
+
+The loop stayed nearly as busy without its TLS. Handing work to a far core and taking it back costs what the work did, and
+the copies for the journal and the shipper then read bytes that another core wrote. The larger window was not taken, because
+a quiet group pays for it (see [the tail](tail-latency.md#a-loud-neighbour)). So a group's writes still pass one loop, which
+carries about 0.8 GB/s there and 1.2 GB/s on the 8-core machine. That is a node's 10 Gbit/s link, and twice the whole estate's
+sustained load. Only striping would lift it, and that is not built.
+
+### What else lost
+
+| | With | Without |
+| --- | --- | --- |
+| Each loop pinned to a core; 8 KiB, 32 cores, MB/s | 335, 281, 328 | 322, 326, 313 |
+| And nothing else on those cores | 322, 288, 295 | |
+| Pinned; a steady 600 MB/s, p99 in ms | 19.3, 7.4, 8.4 | 24.8, 9.2, 11.2 |
+| The primary and LZ4 on threads; 8 KiB, 8 cores | 315, 333, 292 | 352, 305, 287 |
+| Link-time optimisation; 8 KiB, 8 cores, MB/s | 346, 346, 336 | 349, 341, 320 |
+| Its CPU, s/GB | 14.7, 14.2, 15.1 | 15.7, 14.7, 15.4 |
+| OpenSSL 3.5, beside Debian's 3.0; 256 KiB, 8 cores | 728, 677, 668 | 686, 697, 634 |
+
+Pinning may help the tail, but a product cannot know which cores are its own. Newer OpenSSL encrypts 3.6 times as fast on these
+processors, and encryption is a quarter of the leader's samples, so a gain was expected. None showed: those samples are probably
+where bytes from another core are first touched. One or four small journal batches in flight, LZ4 off or always, and sending at once
+or only at the end of a turn, all stayed within the runs' spread, as before.
