@@ -30,7 +30,7 @@ constexpr double kClearlyFuller = 0.08;
 // One kind of load. Both kinds are evened out, each against its own mean.
 class Measure {
  public:
-  Measure(const std::map<NodeName, NodeLoad>& nodes, double NodeLoad::*load) : load_(load) {
+  Measure(const std::map<NodeName, NodeLoad>& nodes, double NodeLoad::* load) : load_(load) {
     for (const auto& [name, node] : nodes) mean_ += node.*load / static_cast<double>(nodes.size());
   }
 
@@ -47,7 +47,7 @@ class Measure {
   }
 
  private:
-  double NodeLoad::*load_;
+  double NodeLoad::* load_;
   double mean_ = 1;
 };
 

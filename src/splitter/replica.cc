@@ -106,9 +106,8 @@ Task<uint64_t> Replica::survey(ReadVolumeRequest changes, Duration patience) {
   co_await host.read_history(changes, patience, [&](const VolumeRuns& reply) -> Task<> {
     for (const VolumeRun& run : reply.runs) {
       changed += run.length;
-      std::erase_if(changed_pages_, [&](Range page) {
-        return page.within({run.offset, run.length}).length > 0;
-      });
+      std::erase_if(changed_pages_,
+                    [&](Range page) { return page.within({run.offset, run.length}).length > 0; });
     }
     co_return;
   });
