@@ -4,8 +4,7 @@
 
 On separate machines, deploy a cluster, and run `hosts` on each host machine and `observe` on any one,
 all with the same --start. Each group has twelve volumes on two hosts. The busiest tenth of the volumes take
-about 55% of the bytes. Afterwards the busiest and some other groups are restored, and compared with their
-primaries.
+about 55% of the bytes. Afterwards the groups are restored, and compared with their primaries.
 """
 
 import argparse
@@ -114,12 +113,14 @@ def run_hosts(cluster: Cluster, config: Path, args: argparse.Namespace) -> Figur
         cpu = sum(cpu_seconds(host.pid) for host in hosts) - cpu_before
         writes = load.writes()
         busiest = volumes[0][1].split("/")[0]
+        restored = sorted(groups, key=lambda group: group != busiest)[: args.restore]
         phases = phases_of(args.schedule, writes["due"].min())
         figures = {
             "phases": [describe_phase(writes, probe.result(), *at) for at in phases],
             "splitter_cpu_s_per_GB": round(cpu / written * 1e9, 2),
             "splitter_peak_MB": max(peak_memory(host.pid) for host in hosts) // MB,
-            "exact": all(restores_exactly(cluster, g) for g in {busiest, *groups[: args.restore - 1]}),
+            "groups_restored": len(restored),
+            "exact": all(pool.map(lambda group: restores_exactly(cluster, group), restored)),
         }
     return figures
 
@@ -189,7 +190,7 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=400, help="on this machine (400)")
     parser.add_argument("--name", default="app", help="starts the names of this machine's groups")
     parser.add_argument("--volume-size", type=int, default=4, help="MiB (4)")
-    parser.add_argument("--restore", type=int, default=4, help="groups to restore and compare (4)")
+    parser.add_argument("--restore", type=int, help="how many groups, the busiest first (all)")
     parser.add_argument("--nodes", type=int, default=12, help="for `here` (12)")
     parser.add_argument("--journal-size", default="2GiB", help="for `here` (2GiB)")
     parser.add_argument("--kill-after", type=float, help="for `here`: seconds of load, then a node dies")

@@ -1,5 +1,6 @@
 """The network's share of a write's wait: 8 KiB go from a host to one machine and on to a second, and a byte
-comes back the same way. There is no encryption and no disk.
+comes back the same way. There is no encryption and no disk. It answers anyone,
+so keep it to a private network.
 
     /usr/bin/python3 -m bench.round_trip PORT NEXT_HOST     # on each node's machine
 """
