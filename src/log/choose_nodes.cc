@@ -21,14 +21,16 @@ double load_of(const NodeHealth& health, bool to_lead) {
 }
 
 // Where each node comes, lowest first. A lost node's logs all choose at the same moment and see the same
-// loads, so each draws a node in proportion to its room below the level that all would then share.
+// loads, so each draws a node in proportion to its room below the level that all would then share, and in its
+// journal.
 std::map<NodeName, double> draw_places(const std::vector<NodeHealth>& nodes) {
   double total = 1;
   for (const NodeHealth& health : nodes) total += load_of(health, false);
   const double level = total / std::max(1.0, static_cast<double>(nodes.size()) - 1);
   std::map<NodeName, double> places;
   for (const NodeHealth& health : nodes) {
-    const double room = std::max(level - load_of(health, false), kLeastRoom * level);
+    const double room = std::max(level - load_of(health, false), kLeastRoom * level) *
+                        std::max(1 - health.fullness(), kLeastRoom);
     // The least of exponential draws falls to each in proportion to its rate.
     places[health.name] = -std::log(std::ldexp((runtime().random() >> 32) + 1, -32)) / room;
   }
