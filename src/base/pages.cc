@@ -34,11 +34,17 @@ Buffer PageStack::take() {
 }
 
 void PageStack::give_back(Buffer page) {
+  free_unused();
+  const std::lock_guard lock(mutex_);
+  kept_.push_back({std::move(page), Instant::clock::now()});
+}
+
+void PageStack::free_unused() {
   const Instant time = Instant::clock::now();
   std::vector<Kept> unused;  // Freed after the lock.
   const std::lock_guard lock(mutex_);
-  kept_.push_back({std::move(page), time});
-  for (; time - kept_.front().since > kKeptFor; kept_.pop_front()) unused.push_back(std::move(kept_.front()));
+  for (; !kept_.empty() && time - kept_.front().since > kKeptFor; kept_.pop_front())
+    unused.push_back(std::move(kept_.front()));
 }
 
 PageStack& PageStack::for_shipping() {

@@ -21,6 +21,9 @@ class PageStack {
   // A whole page, which comes back once nothing shares it. It may take milliseconds if none is at hand.
   Buffer borrow();
 
+  // Frees the pages that nobody has wanted for a while. That also happens whenever one comes back.
+  void free_unused();
+
   // The one for data that waits to be shipped.
   static PageStack& for_shipping();
 

@@ -42,7 +42,8 @@ void RecentRecords::add(StreamId stream, const Record& record) {
 Task<> RecentRecords::keep_spares() {
   while (true) {
     if (spares_.size() >= kSpares) {
-      co_await spare_wanted_.wait();
+      co_await spare_wanted_.wait_for(kStale);
+      PageStack::for_shipping().free_unused();
     } else if (memory() + kHugePage > max_memory_) {
       std::erase_if(streams_, [&](const auto& kept) { return newest_ - kept.second.front().time > kStale; });
       co_await sleep_for(kPauseWhenFull);
