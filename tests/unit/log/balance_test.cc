@@ -136,7 +136,7 @@ TEST(Balance, ALostNodesCopiesSpreadOverTheOthers) {
         co_await sleep_for(3s);
         EXPECT_LT(co_await busiest_over_mean(cluster, kNodes - 1), 1.25);
       },
-      3);
+      5);
 }
 
 }  // namespace
