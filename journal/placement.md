@@ -39,3 +39,24 @@ fails without the fix and passes with it.
 With twelve nodes and 204 groups the busiest node carried 1.07 times the mean, after 14 to 16 moves, in each of two runs. In the first,
 one node was slow for 14 s and kept its groups, which put the p99 of most host machines above a second; that led to the rule for
 sluggish copies in [log-recovery.md](log-recovery.md).
+
+## When a node is lost
+
+Just after a kill in a burst, the busiest of the eleven carried 1.28 times the mean. Each leader replaced the lost follower of
+all its logs in one moment, from the same answers, so they all went to one node. New epochs may not move for 15 s, so that stayed.
+
+| How a replacement is chosen | Busiest over the mean, 3 s after a kill; 20 seeds of 8 simulated nodes and 128 groups |
+| --- | --- |
+| The least loaded | 1.04 to 1.37; over 1.25 in three |
+| **At random, with odds in proportion to the room below the level that all would share** | 1.01 to 1.12 |
+
+On the estate the second gave 1.08. Reserving load at the chosen node was only reasoned about: it adds a round trip to a
+failover, and choices that are already under way would not see it. New groups still go to the least loaded, as they come one by one.
+
+## A move that meets a release
+
+On saturated nodes, 2 of 16 moves failed with "the placement changed meanwhile". The new leader had read the placement and sealed the
+epoch, and the old leader's release then landed first. Nobody repeated the move, so writes waited until the old leader
+opened another epoch: 273 ms in the simulator, against a goal of 100. `bench.moves` never showed it, since the command retries.
+A move now starts over once, at once. Merging the release into the prepared placement would save a round, but would need an
+argument of its own for safety, and starting over needs none.
