@@ -158,7 +158,9 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
   // A primary that seems changed cannot be told from one that has writes which the log lost.
   const bool may_be_withdrawn =
-      is_harmed_beyond(estate_) || std::ranges::any_of(volumes_, &Application::is_confused);
+      is_harmed_beyond(estate_) || std::ranges::any_of(volumes_, [&](const Application* volume) {
+        return estate_.excuses.jumped_hosts.contains(fmt::format("host{}", volume->plan.host));
+      });
   require(!was_a_point || !(in_gap || too_early) || may_be_withdrawn,
           "{}@{} was a point, and is none any more", group_.name, target.name);
 

@@ -32,6 +32,7 @@ struct Excuses {
 
   // They lost their state directory, or their clock jumped so far that a primary seems written by another.
   std::set<std::string> confused_hosts;
+  std::set<std::string> jumped_hosts;  // The second kind.
 
   std::set<std::string> gap_groups;       // At any time.
   std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.

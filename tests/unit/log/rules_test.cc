@@ -55,6 +55,45 @@ TEST(Rules, ARestartedCopyTakesNoAppendsThoughItsDiskKnowsOfNoSeal) {
   });
 }
 
+TEST(Rules, ATailThatOnlyOneCopyHadIsOnTwoBeforeItIsAcknowledged) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    TestHost host(cluster);
+    co_await host.attach();
+    Peer peer(cluster);
+    co_await peer.learn();
+    const NodeName leader = peer.status.copies[0];
+    cluster.network.cut(peer.status.copies[1], leader);
+    const WriteId write = host.send();
+    co_await sleep_for(50ms);
+    EXPECT_LT(host.attachment->progress().saved, write);
+    cluster.kill(leader);
+    co_await host.attachment->wait_until_saved(write);
+
+    const Placement next = (co_await load<Placement>(*cluster.kv, placement_key(peer.stream.group))).value;
+    const LogSpan& tail = next.closed.back();
+    EXPECT_EQ(tail.last, peer.status.state.position + 1);
+    EXPECT_EQ(tail.nodes(), next.open.nodes());
+    for (const NodeName& node : tail.nodes())
+      EXPECT_TRUE(co_await peer.ask(node, HoldsRequest{peer.stream, tail.first, tail.last})) << node;
+  });
+}
+
+TEST(Rules, OfTwoRivalsOneLeads) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    Peer peer(cluster);
+    co_await peer.learn();
+    const std::vector<std::vector<NodeName>> rivals = {{"n1", "n2"}, {"n3", "n4"}};
+    std::vector<std::vector<NodeName>> winners;
+    co_await parallel_for(2, 2, [&](size_t index) -> Task<> {
+      const TakeOverRequest request{peer.stream.group, peer.stream.epoch, rivals[index]};
+      if (!co_await failure_of(peer.ask(rivals[index][0], request))) winners.push_back(rivals[index]);
+    });
+    EXPECT_EQ(winners, std::vector<std::vector<NodeName>>{(co_await cluster.status()).copies});
+  });
+}
+
 TEST(Rules, ALeaderThatCannotCommitAcknowledgesNoResend) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
