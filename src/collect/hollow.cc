@@ -7,7 +7,7 @@
 namespace varve {
 namespace {
 
-constexpr int kCompressionLevel = 9;
+constexpr int kCompressionLevel = 6;
 constexpr size_t kFramesAtOnce = 64;  // They queue for few threads, so packs end one after another.
 
 // About what a step takes once it is compressed, counted in literal bytes before they are.
@@ -71,26 +71,36 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
   co_return true;
 }
 
+Task<HollowEstimate> estimate_hollowed(FrameSource& frames, PackId pack, const Marks& needed) {
+  const auto tail = co_await frames.tail(pack);
+  const PackDirectory& directory = tail->directory;
+  const Cells wanted = cells_of(needed, pack, directory);
+  const auto live_share = [&](const FrameEntry& entry) {
+    return static_cast<double>(wanted.within(entry.content).bytes()) /
+           static_cast<double>(entry.content.length);
+  };
+  const FrameEntry& sample = *std::ranges::max_element(directory.frames, {}, [&](const FrameEntry& entry) {
+    return live_share(entry) * static_cast<double>(entry.stored.length);
+  });
+  double kept_share = 1;
+  co_await frames.with_frame(sample.content, [&](const FrameEntry& entry, const Frame& frame) {
+    return offload(Pool::kChore,
+                   [&] { kept_share = weight(keep_only(entry, frame, wanted)) / weight(frame); });
+  });
+  HollowEstimate estimate{directory.stored_size - directory.hooks.end(), sample.stored.length};
+  const double factor = kept_share / std::max(live_share(sample), 1e-9);
+  for (const FrameEntry& entry : directory.frames)
+    estimate.size += static_cast<uint64_t>(std::min(factor * live_share(entry), 1.0) *
+                                           static_cast<double>(entry.stored.length));
+  co_return estimate;
+}
+
 Task<HollowPack> HollowPack::fetch(Bucket bucket, PackId pack) {
   PackTail tail = co_await fetch_tail(bucket, pack, Urgency::kBackground);
   const Range whole{0, tail.directory.stored_size};
   std::optional<Bytes> stored = tail.find(whole);
   if (!stored) stored = co_await fetch_range(bucket, pack, whole, Urgency::kBackground, tail.version);
   co_return HollowPack(bucket.key, pack, std::move(tail), *std::move(stored));
-}
-
-Task<uint64_t> HollowPack::estimate(const Marks& needed) const {
-  const Cells wanted = cells_of(needed, pack_, directory_);
-  uint64_t total = size() - directory_.hooks.end();
-  co_await parallel_for(directory_.frames.size(), kFramesAtOnce, [&](size_t index) -> Task<> {
-    const FrameEntry& entry = directory_.frames[index];
-    const double share = co_await offload(Pool::kChore, [&] {
-      const Frame frame = open_frame(key_, entry, stored_frame(entry));
-      return weight(keep_only(entry, frame, wanted)) / weight(frame);
-    });
-    total += static_cast<uint64_t>(std::min(share, 1.0) * static_cast<double>(entry.stored.length));
-  });
-  co_return total;
 }
 
 Task<Chain> HollowPack::hollow(const Marks& needed) const {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "collect/marks.h"
-#include "pack/pack_file.h"
+#include "pack/frame_source.h"
 
 namespace varve {
 
@@ -17,6 +17,14 @@ inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);
 
+struct HollowEstimate {
+  uint64_t size = 0;
+  uint64_t downloaded_bytes = 0;
+};
+
+// About what the pack would take once hollowed, going by the frame that has most to keep.
+Task<HollowEstimate> estimate_hollowed(FrameSource& frames, PackId pack, const Marks& needed);
+
 class HollowPack {
  public:
   // Fetches the pack. Throws PackError if it is missing or damaged.
@@ -24,9 +32,6 @@ class HollowPack {
 
   uint32_t version() const { return version_; }
   uint64_t size() const { return stored_.size(); }
-
-  // About what hollow() would take, without the work of compressing it.
-  Task<uint64_t> estimate(const Marks& needed) const;
 
   Task<Chain> hollow(const Marks& needed) const;
 

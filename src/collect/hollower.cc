@@ -110,10 +110,10 @@ Task<> Hollower::choose(FrameSource& frames, const Marks& needed, const std::vec
     try {
       uint64_t estimate = needed.cells(pack)->bytes();
       if (!is_worth(estimate)) {
-        to_examine -= static_cast<double>(size);
-        report_.downloaded_bytes += size;
-        const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, pack);
-        estimate = co_await fetched.estimate(needed);
+        const HollowEstimate sampled = co_await estimate_hollowed(frames, pack, needed);
+        to_examine -= static_cast<double>(sampled.downloaded_bytes);
+        report_.downloaded_bytes += sampled.downloaded_bytes;
+        estimate = sampled.size;
       }
       if (!is_worth(estimate)) co_return;
       to_upload -= static_cast<double>(estimate);
