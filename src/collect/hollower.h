@@ -2,7 +2,7 @@
 #pragma once
 
 #include "collect/collector.h"
-#include "pack/frame_source.h"
+#include "collect/hollow.h"
 #include "ship/messages.h"
 
 namespace varve {
@@ -50,6 +50,7 @@ class Hollower {
   };
 
   Task<bool> uplink_is_full() const;
+  Task<Chain> compute(const HollowPack& pack, const Marks& needed);
   Task<> hollow_one(Choice& choice, const Marks& needed);
   Task<> return_versions();
 
@@ -58,7 +59,9 @@ class Hollower {
   Duration saved_up_;
   CollectReport& report_;
   std::vector<Choice> chosen_;
-  Semaphore memory_{96 * kMiB};
+  Semaphore memory_{48 * kMiB};
+  Semaphore computing_{1};
+  Instant rested_;
   Instant next_upload_;
 };
 
