@@ -39,6 +39,8 @@ class Checker {
   Archive& archive() { return archive_; }
 
  private:
+  static constexpr size_t kGroupsAtOnce = 8;
+
   struct Wanted {
     Piece piece;
     uint32_t group = 0;  // In the report's list.
