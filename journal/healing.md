@@ -66,6 +66,32 @@ The check of the promises then damaged a segment and a pack that only it named. 
 the present still spoiled. Our own test had harmed packs and timelines one after the other. A check now goes round again for as
 long as it has made something readable.
 
+A check condemns a damaged pack only at its end, hours after it pinned the catalogues. A group that began to lean on the pack in
+between was never named or healed, since the record said that all had been checked. Now a check that condemns goes round once more,
+without reading all data. Our first test of that passed with the cure taken out: its client had changed nodes, and so begun a second check.
+
+## Which points are spoiled
+
+`group show` went by retention and gaps alone, and so called spoiled points restorable. A record of damage had a start for each group but,
+for a pack, no end. The exact end is when the last byte that needs the pack was overwritten. Finding it takes a bisection of full scans
+of the group's map, for each pack, so we use the moment of healing, and call the range "may be spoiled". Later checks keep that end, unless
+some object has come back, which may show more that needs the pack.
+
+## Sharing a check
+
+On 405 groups, with 4.2 GB of history in one of them, three nodes, and a store 175 ms away. Two runs each, in seconds:
+
+| | One node | Shared |
+| --- | --- | --- |
+| `check` | 15.1, 15.5 | 11.9, 11.7 |
+| `check long --read-data` | 37.8, 38.9 | 20.7, 21.5 |
+| `check --read-data` | 132, 127 | 34.3, 34.0 |
+| `gc` | 24.7, 25.8 | 12.9, 13.2 |
+
+None of it was CPU. Groups were read back one after another, though they share packs. A node took three marks at once, however short, and
+a catalogue's survey is 15 requests. Sending findings back from the helpers would have needed the blame for bases, and its state, on every
+node. Damage is rare, so a helper only says yes or no, and the checking node does that share again.
+
 ## Reading directories
 
 One node read the directory of every needed pack, and again at each of up to five levels of bases once marks were coarse. A
