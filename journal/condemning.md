@@ -38,7 +38,7 @@ by every node at each change. A key cannot simply go once its objects have: a no
 The first three were only reasoned about. What must never happen is that a key comes back, and the model has a planted bug for each
 way: enrolling an id twice, and a late condemnation that writes the key. The second needs two collectors and two commits; at one
 commit the model missed it. In the simulator a random writer is retired about every 15 s, and a commit that ignores that is caught
-by seed 485. The price is one commit to etcd at each start, and no dedup against a peer for the first second after it starts.
+by seed 485. The price is one commit to etcd at each start, after which every node reads the list again (once a second at most), and no dedup against a peer for the first second after it starts.
 
 A node whose live writer was retired first reduced and uploaded the same window eleven times, until its timer enrolled another. A refused
 commit now enrols at once.

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kPiecesInRead = 500'000;
 constexpr uint64_t kLeastInShare = 64 * kMiB;
-constexpr uint64_t kMostInShare = 4 * kGiB;
+constexpr uint64_t kMostInShare = kGiB;
 
 PackRange range_of(const Piece& piece) { return {piece.pack, piece.offset, piece.length}; }
 

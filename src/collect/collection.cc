@@ -71,7 +71,7 @@ Task<CollectReport> Collection::run() {
     ObjectSet condemning = doomed;
     condemning += hollower.chosen();
     co_await condemned_.add(std::move(condemning));
-    std::vector<std::string> keys = co_await stock.find_superseded();
+    std::vector<std::string> keys = co_await stock.find_superseded(report_);
     if (!garbage.empty() || !keys.empty() || hollower.chosen().size() > 0) {
       // From here on no commit can begin to need any of those. Some may have begun since the first mark.
       roots = co_await load_roots(kv);

@@ -13,7 +13,7 @@ class Helpers {
 
   size_t size() const { return std::max<size_t>(nodes_.size(), 1); }
 
-  // The reply of the node whose turn it is. Nothing if that fails to answer, and it is not asked again.
+  // The reply of the node whose turn it is. Nothing if that node fails, and it is not asked again.
   template <class Request>
   Task<std::optional<typename Request::Reply>> try_ask(size_t turn, Request request) {
     using Reply = Request::Reply;
@@ -26,7 +26,7 @@ class Helpers {
     try {
       co_return co_await race(cluster_->rpc().call(node, std::move(request), 24h, Lane::kBulk), watch());
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) throw;
+      if (error.code() == ErrorCode::kDamaged) throw;
     }
     std::erase(nodes_, node);
     co_return std::nullopt;

@@ -125,7 +125,7 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
 }
 
 // The lower one may have been put back because the higher is lost.
-Task<std::vector<std::string>> Stocktake::find_superseded() const {
+Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report) const {
   std::vector<std::string> keys;
   Semaphore memory{64 * kMiB};
   co_await parallel_for(std::min(superseded_.size(), kMaxProbes), 32, [&](size_t index) -> Task<> {
@@ -134,10 +134,13 @@ Task<std::vector<std::string>> Stocktake::find_superseded() const {
     const auto room = co_await memory.acquire(higher.size);
     const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
     if (!object) co_return;
+    report.downloaded_bytes += object->size();
     try {
       co_await verify_pack(bucket_.key, higher.id, *object);
       keys.push_back(lower.key());
-    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): both stay.
+    } catch (const PackError&) {
+      report.problems.push_back(
+          fmt::format("{} is damaged, so {} is kept: delete the first", higher.key(), lower.key()));
     }
   });
   co_return keys;

@@ -2,7 +2,7 @@
 // short leaves garbage for next time, and one that is stale costs a request.
 #pragma once
 
-#include "collect/marks.h"
+#include "collect/messages.h"
 #include "format/bucket.h"
 #include "ship/messages.h"
 
@@ -32,7 +32,7 @@ class Stocktake {
   Task<std::vector<StoredObject>> find(const ObjectSet& ids, const ObjectSet& swept_before) const;
 
   // The keys of those versions of packs of which the store has a higher one that is sound.
-  Task<std::vector<std::string>> find_superseded() const;
+  Task<std::vector<std::string>> find_superseded(CollectReport& report) const;
 
   const ObjectSet& listed() const { return listed_; }
   uint64_t stored_bytes() const { return stored_bytes_; }

@@ -74,7 +74,11 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
     next.bookmarks = list.value.bookmarks;
     if (still_right && !still_right(next.group.policy, list.value)) co_return false;
     const CondemnedObjects& condemned = parts_.condemned.objects();
-    if (std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); })) co_return false;
+    const auto is_refused = [&] {
+      return std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); });
+    };
+    if (is_refused()) co_await parts_.condemned.refresh();  // Its writer may have enrolled just now.
+    if (is_refused()) co_return false;
 
     next.clock = clock(next.group.policy);
     const auto clock_read_before = std::exchange(clock_read_, now());
