@@ -1,5 +1,6 @@
 #include "collect/hollower.h"
 
+#include "collect/hollow.h"
 #include "collect/mark.h"
 
 namespace varve {
@@ -184,21 +185,11 @@ Task<> Hollower::hollow(const Marks& needed) {
   co_await return_versions();
 }
 
-// It rests for as long as it has worked: even one busy core slows the hosts' writes a little.
-Task<Chain> Hollower::compute(const HollowPack& pack, const Marks& needed) {
-  const auto alone = co_await computing_.acquire();
-  co_await sleep_until(rested_);
-  const Instant began = now();
-  Chain hollowed = co_await pack.hollow(needed);
-  rested_ = now() + (now() - began);
-  co_return hollowed;
-}
-
 Task<> Hollower::hollow_one(Choice& choice, const Marks& needed) {
   const auto room = co_await memory_.acquire(choice.size);
   const HollowPack fetched = co_await HollowPack::fetch(parts_.bucket, choice.pack);
   report_.downloaded_bytes += fetched.size();
-  const Chain hollowed = co_await compute(fetched, needed);
+  const Chain hollowed = co_await fetched.hollow(needed);
   const uint64_t size = size_of(hollowed);
   if (size + kLeastGain > fetched.size() || fetched.version() >= choice.version) co_return;
 

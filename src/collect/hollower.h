@@ -2,7 +2,7 @@
 #pragma once
 
 #include "collect/collector.h"
-#include "collect/hollow.h"
+#include "pack/frame_source.h"
 #include "ship/messages.h"
 
 namespace varve {
@@ -50,7 +50,6 @@ class Hollower {
   };
 
   Task<bool> uplink_is_full() const;
-  Task<Chain> compute(const HollowPack& pack, const Marks& needed);
   Task<> hollow_one(Choice& choice, const Marks& needed);
   Task<> return_versions();
 
@@ -59,9 +58,7 @@ class Hollower {
   Duration saved_up_;
   CollectReport& report_;
   std::vector<Choice> chosen_;
-  Semaphore memory_{48 * kMiB};
-  Semaphore computing_{1};
-  Instant rested_;
+  Semaphore memory_{96 * kMiB};
   Instant next_upload_;
 };
 
