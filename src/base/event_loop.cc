@@ -267,8 +267,11 @@ void EventLoop::stay_awake(Instant until) { state_->awake_until = std::max(state
 
 void EventLoop::submit(Pool pool, Callback job) {
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
+  const Duration offers = pool == Pool::kChore ? SpareTime::kEagerOffers : SpareTime::kUsualOffers;
   if (state_->spare_time)
-    job = [&spare_time = *state_->spare_time, work = std::move(job)] { spare_time.run(work); };
+    job = [&spare_time = *state_->spare_time, work = std::move(job), offers] {
+      spare_time.run(work, offers);
+    };
   if (pool == Pool::kChore) return state_->chores->submit(std::move(job));
   (pool == Pool::kCompute ? state_->compute : state_->brief)->submit(std::move(job));
 }

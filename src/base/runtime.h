@@ -15,7 +15,7 @@ namespace varve {
 enum class Pool : uint8_t {
   kCompute,   // One thread for each core, at low priority: hashing, compression.
   kBrief,     // As low, but never queued behind those: short jobs that feed them, or the uplink.
-  kChore,     // As kCompute, on an eighth of the cores: work that can wait. Every busy core slows the loops.
+  kChore,     // As kCompute, on an eighth of the cores, and quicker to give way: work that can wait.
   kBlocking,  // Threads that mostly wait in system calls.
 };
 

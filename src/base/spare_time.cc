@@ -13,7 +13,6 @@
 namespace varve {
 namespace {
 
-constexpr Duration kOfferEvery = 500us;
 constexpr Duration kStarved = 20ms;
 constexpr Duration kCrowdedFor = 200ms;
 
@@ -71,8 +70,8 @@ class SpareTime::Stint {
  public:
   explicit Stint(Alarm& alarm) : alarm_(alarm) {}
 
-  void begin() {
-    alarm_.ring_every(kOfferEvery);
+  void begin(Duration offer_every) {
+    alarm_.ring_every(offer_every);
     set_class(thread_, SCHED_IDLE);
   }
 
@@ -116,7 +115,7 @@ SpareTime::~SpareTime() {
 }
 
 // No thread holds the mutex while it is in the idle class.
-void SpareTime::run(const std::function<void()>& job) {
+void SpareTime::run(const std::function<void()>& job, Duration offer_every) {
   thread_local Alarm alarm;
   thread_local const bool is_able = alarm.exists() && may_leave_idle_class();
   Stint stint(alarm);
@@ -133,7 +132,7 @@ void SpareTime::run(const std::function<void()>& job) {
     lock.lock();
     stints_.erase(place);
   });
-  stint.begin();
+  stint.begin(offer_every);
   job();
 }
 
