@@ -117,11 +117,15 @@ def roll_back(lab: Lab, score: Scorecard, primary: Path, changes: dict[str, Call
             point = Point.at("g0", time.time_ns())
             change()
             lab.wait("g0", "shipped")
+            before = lab.status()["store"]
             moved, seconds = measure(lab, lambda: lab.varve("rollback", point))
             check(primary, expected)
             score.add(f"rollback of {name}, {held}", seconds, "s")
             score.add("  downloaded, of a full restore", moved / full * 100, "%", most=5)
             lab.wait("g0", "shipped")
+            after = lab.status()["store"]
+            both = sum(after[way] - before[way] for way in ("downloaded_bytes", "uploaded_bytes"))
+            score.add("  both ways, until it has been shipped", both / full * 100, "%")
         for node in lab.names("node"):
             lab.kill(node)
             lab.start(node)
@@ -187,7 +191,8 @@ def main() -> int:
 
     size = (args.size or {"fresh": 12288, "rollback": 4096, "aged": 1024}[args.part]) * MiB
     # A node keeps as much of its uploads as its journal holds.
-    journal = size // MiB // 3 if args.part == "rollback" else 512
+    stored = size // 3 if args.data == "rows" else size * 5 // 4
+    journal = stored // MiB if args.part == "rollback" else 512
     with scratch_lab(args.scratch, journal_size=f"{journal}MiB", set=args.set) as lab:
         if args.part == "fresh":
             fresh(lab, score, size, args.link, args.data)
