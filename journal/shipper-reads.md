@@ -3,8 +3,8 @@
 ## The problem
 
 The shipper read every record back from the journal. Groups lie interleaved there, and a read spans up to 32 KiB of other
-groups' records, so the disk that hosts wait for read 250 to 270 MB/s while they wrote 200. Those reads took four threads'
-hand-overs each, and a second check and parse of every record.
+groups' records, so the disk that hosts wait for read 250 to 270 MB/s while they wrote 200.
+Every record was also parsed and checked once more.
 
 ## The options
 
@@ -23,7 +23,7 @@ hand-overs each, and a second check and parse of every record.
 | Nodes' CPU, s/GB | 13.3, 16.4, 16.8 | 13.4, 15.3, 14.4 |
 | p99, ms | 4.4, 8.4, 9.2 | 5.3, 10.0, 6.6 |
 
-So it frees the disk and saves about 1.6 s/GB. It did not move p99 beyond the noise, although the first two pairs, of an
+So it frees the disk and saves about 1 s/GB. It did not move p99 beyond the noise, although the first two pairs, of an
 earlier form, promised that (6.0 and 4.6 against 11.1 and 5.0). With `bench.peers`, and edd38fb, it no longer costs throughput:
 
 | MB/s | From the disk | From memory |
@@ -44,7 +44,7 @@ The reads that remain are most likely the refresher's, which looks at these smal
 
 ## What was left alone
 
-- **The loop.** In its profile the copy is 0.3% of the nodes' samples, and no shipping function is larger. Three quarters of the loop's time
-  is in the kernel, on each write's messages and sync.
+- **The loop.** In its profile the copy is 0.3% of the nodes' samples, and no shipping function is larger. The largest entries
+  are the kernel's switching and waking, for each write's messages and sync.
 - **etcd** took 1.0 to 1.8 s/GB here, but that is a fixed cost. Three members took 0.08 of a core when idle, and 0.145 at 34 requests a second.
   `GOMAXPROCS=2` made that 0.13, and `GOGC=400` nothing. `GOMAXPROCS=1` gave 0.095, but a large cluster needs more than one core.
