@@ -49,16 +49,28 @@ A short memory took that for a faster drain, and ran into the stop. The swing th
 changed both things at once, so we do not know their separate worth.
 
 A third run of that row gave 95%. Later the splitter compressed smaller batches, so the same journals hold more, and the
-slowdown now starts after the kill. That makes the night easier: its 100 to 115% is not a gain of this design. In one of those three
-runs the quiet group's p99 was 28 ms, and in another, which shared its machine with a second night, 21 ms. The plot shows five stalls of 40 to 120 ms, and a like one
-after the slowdown had ended, so the limit is probably not their cause. They were not profiled.
-
-The full 20 minutes peaked 14% and then 15.5% above the planned lag, with the uplink full and the reduction as planned. After
-ten minutes the furthest group was 380 s behind, where strict oldest-first gives 280 s. So the suspect is the sharing of the link
-between nodes, not the plan's arithmetic. That is not confirmed.
+slowdown now starts after the kill. That makes the night easier: its 100 to 115% is not a gain of this design.
 
 Journals now settle at 82%, so the stop for `gap` groups moved from 80% to 90%. Otherwise one loud `slow` group would have
 pushed every modest `gap` group beside it into a gap.
 
 A `gap` group is never slowed. Under a smooth limit its writes would each wait less than `--max-stall`, and it would
 never get the gap that it asked for.
+
+## The quiet group's slowest writes
+
+The quiet group's p99 was 28 ms in one of three runs, and 21 ms in another that shared its machine with a second night. The plot showed
+five stalls of 40 to 120 ms, and a like one, in loud and quiet groups together, after the slowdown had ended. We suspected the limit,
+the balancer's moves, and ext4's journal behind segments that are written for the first time.
+
+So probes ran beside the night: a 4 KiB overwrite and sync every 5 ms, a sleep of 1 ms, and in the shared runs a sync of newly allocated
+blocks. Their stalls were laid beside the quiet group's and the nodes' logs.
+
+| | p99 in the slowdown, ms | Stalls over 10 ms |
+| --- | --- | --- |
+| Six nights, each alone on 8 cores | 3.1, 3.1, 3.2, 3.8, 3.7, 2.8 | 38: 4 in the failover, 17 while the disk's probe also took over 8 ms, and 17 with no probe stalled. The longest, the failover aside, took 28 ms. The sleep never overran |
+| Four nights, two at a time on 8 cores | 7.1, 6.4, 9.7, 9.1 | In the first two, the longest (25 to 33 ms) mostly hit both clusters and the disk's probe at the same moment |
+
+Stalls were no commoner during the slowdown than outside it. The balancer moved the quiet group seven times, at a cost of 11 ms at most. New
+blocks were no slower than old. The 28 ms did not come back, so its cause is not proven, and nothing was changed for it. What we could
+see points to the one disk that the journals, the store and the primaries share here.
