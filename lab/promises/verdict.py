@@ -286,7 +286,9 @@ class Verdict:
         sightings = [seen for seen in self.sightings if seen.time < calm_until]
         for group in self.groups:
             epochs = [seen.epoch for seen in sightings if seen.group == group] or [0]
-            if max(epochs) - min(epochs) > logs.count(f"{group}: moving to"):
+            changes = max(epochs) - min(epochs)
+            self.outcomes += ["new epochs before the first fault"] * changes
+            if changes > logs.count(f"{group}: moving to"):
                 self.broken.append(f"{group} failed over in a healthy cluster: epochs {sorted(set(epochs))}")
 
     def faults_between(self, start: int, end: int) -> list[Fault]:
