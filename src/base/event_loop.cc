@@ -14,6 +14,7 @@
 #include "base/scope.h"
 #include "base/spare_time.h"
 #include "base/thread_pool.h"
+#include "base/wakefulness.h"
 
 namespace varve {
 namespace {
@@ -26,18 +27,6 @@ constexpr int kComputeNiceness = 10;
 // Tasks that keep waking each other get this many rounds before sockets and timers have their turn.
 constexpr int kRoundsInTurn = 16;
 constexpr int kRoundsAfterClosing = 2;
-
-// A loop that polls waits for its core like any busy thread, while one that wakes goes first. So when another
-// thread keeps the core, the loop sleeps between events for a while, and for longer if that recurs.
-constexpr Duration kLongYield = 500us;
-constexpr Duration kCrowdingRecurs = 50ms;
-constexpr Duration kLongestCrowded = 2s;
-
-// A loop that works for this share of its time has its next event within moments, and waking it would take
-// about as long, some of that from the sender. So it polls for a while after each turn.
-constexpr double kBusyShare = 0.35;
-constexpr Duration kBusyJudgedEvery = 10ms;
-constexpr Duration kBusyPoll = 100us;
 
 thread_local EventLoop* this_threads_loop = nullptr;
 
@@ -110,14 +99,7 @@ struct EventLoop::State {
     for (int round = 0; round < kRoundsAfterClosing && !ready.empty(); ++round) run_all(ready);
     turn_scheduled = false;
     if (!ready.empty() || !closing.empty()) schedule_turn();
-    note_work(began, Instant::clock::now());
-  }
-
-  void note_work(Instant began, Instant ended) {
-    worked += ended - began;
-    if (ended - judged >= kBusyJudgedEvery)
-      is_busy = std::exchange(worked, {}) > kBusyShare * (ended - std::exchange(judged, ended));
-    if (is_busy) awake_until = std::max(awake_until, ended + kBusyPoll);
+    wakefulness.note_work(began, Instant::clock::now());
   }
 
   void run_all(std::vector<Callback>& callbacks) {
@@ -127,23 +109,13 @@ struct EventLoop::State {
   }
 
   void poll_while_awake() {
-    while (awake_until != Instant{} && !context.stopped()) {
+    while (wakefulness.should_poll(Instant::clock::now()) && !context.stopped()) {
       context.poll();
       const Instant polled = Instant::clock::now();
-      if (polled >= awake_until || polled < crowded_until) {
-        awake_until = {};
-      } else {
-        std::this_thread::yield();
-        if (Instant::clock::now() - polled > kLongYield) note_crowding();
-      }
+      if (!wakefulness.should_poll(polled)) return;
+      std::this_thread::yield();
+      wakefulness.note_yield(polled, Instant::clock::now());
     }
-  }
-
-  void note_crowding() {
-    const Instant time = Instant::clock::now();
-    crowded_for =
-        time - crowded_until < kCrowdingRecurs ? std::min(4 * crowded_for, kLongestCrowded) : kLongYield;
-    crowded_until = time + crowded_for;
   }
 
   void watch(asio::signal_set& signals) {
@@ -161,13 +133,7 @@ struct EventLoop::State {
   std::vector<Callback> closing;
   std::vector<Callback> running;
   bool turn_scheduled = false;
-
-  Duration worked{};  // Since `judged`.
-  Instant judged;
-  bool is_busy = false;
-  Instant awake_until;
-  Instant crowded_until;
-  Duration crowded_for = kLongYield;
+  Wakefulness wakefulness;
 
   bool in_run = false;
   bool stopping = false;
@@ -263,7 +229,7 @@ void EventLoop::compute_in_spare_time() {
   if (!state_->spare_time) state_->spare_time.emplace();
 }
 
-void EventLoop::stay_awake(Instant until) { state_->awake_until = std::max(state_->awake_until, until); }
+void EventLoop::stay_awake(Instant until) { state_->wakefulness.stay_awake(until); }
 
 void EventLoop::submit(Pool pool, Callback job) {
   if (pool == Pool::kBlocking) return state_->blocking->submit(std::move(job));
