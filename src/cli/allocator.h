@@ -6,8 +6,4 @@ namespace varve::cli {
 // core. The two then reuse none of each other's memory.
 void give_thread_own_arena();
 
-// For a command that goes through a gigabyte in seconds, and then ends. The kernel takes small pages back at
-// 0.15 s for each.
-void prefer_huge_pages();
-
 }  // namespace varve::cli

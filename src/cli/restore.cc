@@ -1,5 +1,4 @@
 #include "base/units.h"
-#include "cli/allocator.h"
 #include "cli/reading.h"
 #include "cli/scratch.h"
 #include "history/image_target.h"
@@ -67,7 +66,6 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
   confirm_overwriting(paths, options.yes);
 
-  prefer_huge_pages();
   const Instant began = now();
   co_await with_moment(invocation, options.reading, options.point, [&](Moment& moment) -> Task<> {
     const Shapes volumes = choose_volumes(moment, paths.empty() ? options.volumes : names_in(paths));
