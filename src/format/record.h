@@ -45,7 +45,6 @@ struct Record {
   Bytes payload;
   uint32_t uncommitted = 0;  // How many records before this one were uncommitted when it was made.
   std::optional<uint64_t> expanded_checksum;  // If set, the payload is compressed: see lz4_record.h.
-  Bytes old;                                  // See old_block.h.
 
   bool changes_content() const {
     return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;
@@ -53,7 +52,7 @@ struct Record {
   bool is_intact() const { return varve::checksum(payload) == checksum; }
 
   // About what it takes in a journal or a message.
-  size_t footprint() const { return payload.size() + old.size() + 64; }
+  size_t footprint() const { return payload.size() + 64; }
   size_t expanded_footprint() const { return expanded_checksum ? length + 64 : footprint(); }
 };
 

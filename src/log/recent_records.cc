@@ -37,7 +37,6 @@ void RecentRecords::add(StreamId stream, const Record& record) {
   Buffer copy = page_.cut_front(size + kRecordSize);
   copy_bytes(record.payload.view(), copy.data());
   streams_[stream].emplace_back(record).payload = copy.share(0, size);
-  if (!record.old.empty()) streams_[stream].back().old = Bytes::copy_of(record.old);
 }
 
 Task<> RecentRecords::keep_spares() {

@@ -65,27 +65,6 @@ std::vector<Hook> Batch::hooks() const {
   return hooks;
 }
 
-void Batch::adopt_old_pages(FrameCache& cache, const PagePlaces& places) const {
-  std::array<uint8_t, kOldPage> scratch{};
-  for (const HostWrite& write : writes_) {
-    if (write.old.empty()) continue;
-    const Bytes old = recover_old(write.content, write.old);
-    for (size_t at = -write.offset % kOldPage; at + kOldPage <= old.size(); at += kOldPage) {
-      const ByteView page = old.view().subspan(at, kOldPage);
-      const uint64_t key = address_key(volume_key(write), (write.offset + at) / kOldPage);
-      const auto place = places.find(key);
-      if (place == places.end() || place->second.checksum != checksum(page)) continue;
-      const auto [frame, offset] = cache.find(cache.addresses(), key);
-      if (frame != nullptr && offset >= 0 && offset + kOldPage <= frame->frame.length() &&
-          std::equal(page.begin(), page.end(), cache.read(*frame, offset, page, scratch.data())))
-        continue;
-      const OldFrame slice = make_slice(place->second.names, place->second.runs, page);
-      cache.adopt(slice);
-      cache.addresses().put(key, {slice.frame.get(), 0});
-    }
-  }
-}
-
 void Batch::skip_zeros() {
   while (!is_built() && parts_[built_].blocks.empty()) ++built_;
 }

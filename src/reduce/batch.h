@@ -22,9 +22,6 @@ class Batch {
       std::ranges::for_each(parts_[i].blocks, visit);
   }
 
-  // Gives the cache the old pages that it lacks, if they are what was last stored at their addresses.
-  void adopt_old_pages(FrameCache& cache, const PagePlaces& places) const;
-
   // Sorted, each once. Needs every share scanned.
   std::vector<Hook> hooks() const;
 

@@ -228,11 +228,6 @@ void FrameBuilder::add(const Block& block) {
   built_->inputs.push_back({start, block.content});
   matcher_.remember(block, {built_.get(), start});
   note_hooks(block, start);
-  for (size_t at = -block.address % kOldPage; plan_.places && at + kOldPage <= block.content.size();
-       at += kOldPage) {
-    pages_.add_page(start + at, block.content.subspan(at, kOldPage),
-                    address_key(block.volume, (block.address + at) / kOldPage));
-  }
   if (cutter_) cut_slices(block, start, matches);
 }
 
@@ -248,7 +243,6 @@ BuiltFrame FrameBuilder::finish() {
   stored_.content = built_->name.content;
   stored_.frame.literals = frame.literals;
   stored_.frame.literals_owner = frame.literals_owner;
-  if (plan_.places) pages_.note_pages(*plan_.places);
   if (cutter_) stored_.parcels = cutter_->finish();
   return std::move(stored_);
 }

@@ -21,8 +21,7 @@ struct FramePlan {
   size_t literal_limit = 0;
   Admission& admission;
   std::optional<uint64_t> slice_seed;  // Without one, nothing is cut for the disk cache.
-  PagePlaces* places;
-  bool refines = false;  // Uses fine anchors.
+  bool refines = false;                // Uses fine anchors.
 };
 
 class FrameBuilder {
@@ -62,7 +61,6 @@ class FrameBuilder {
   std::map<FrameId, uint16_t> stored_sources_;
 
   std::optional<SliceCutter> cutter_;
-  SliceCutter pages_{cache_, *built_, 0};
   std::vector<std::pair<FrameId, uint16_t>> block_sources_;
   size_t block_source_limit_ = 0;
   std::vector<Step> parts_;  // A stack, for add_copy().

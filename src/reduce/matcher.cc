@@ -3,8 +3,6 @@
 #include <bit>
 #include <cstring>
 
-#include "reduce/old_blocks.h"
-
 namespace varve {
 namespace {
 
@@ -24,7 +22,8 @@ constexpr int64_t kCostOfAlignment = 128;
 // Calls `visit` with the key of each page that the block touches, and where that page begins in the block.
 void for_each_page(const Block& block, const auto& visit) {
   for (uint64_t page = block.address / kPage; page * kPage < block.address + block.content.size(); ++page) {
-    visit(address_key(block.volume, page), static_cast<int64_t>(page * kPage - block.address));
+    const uint64_t mixed = (block.volume * 0xd6e8feb86659fd93 + page) * 0x9e3779b97f4a7c15;
+    visit((mixed ^ mixed >> 32) * 0xd6e8feb86659fd93, static_cast<int64_t>(page * kPage - block.address));
   }
 }
 
@@ -66,11 +65,6 @@ bool are_chance(std::span<const Match> runs, size_t block_size) {
 }
 
 }  // namespace
-
-uint64_t address_key(uint64_t volume, uint64_t page) {
-  const uint64_t mixed = (volume * 0xd6e8feb86659fd93 + page) * 0x9e3779b97f4a7c15;
-  return (mixed ^ mixed >> 32) * 0xd6e8feb86659fd93;
-}
 
 // Lists the window's runs of 15 bytes or more, and those at its edges, which may go on in the next window.
 // Widens `good` to those that are worth a step.

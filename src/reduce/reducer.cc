@@ -136,7 +136,7 @@ class Reducer::Pipeline {
       for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
     });
     const FramePlan plan{frame_size_, admission_, uses_disk() ? disk_->seed() : std::nullopt,
-                         kUsesOldBlocks ? &places_ : nullptr, dial_.refines()};
+                         dial_.refines()};
     co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
     std::vector<OldFrame> recalled;
     if (uses_disk()) {
@@ -152,10 +152,6 @@ class Reducer::Pipeline {
           std::ranges::move(cut_literals(cache_, old, *plan.slice_seed), std::back_inserter(parcels));
       }
       for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
-      if (kUsesOldBlocks) {
-        cache_.make_room(std::min(batch.size(), options_.cache_size / 3));
-        batch.adopt_old_pages(cache_, places_);
-      }
       batch.skip_zeros();
     });
     if (disk_) disk_->keep(std::move(parcels));
@@ -204,7 +200,6 @@ class Reducer::Pipeline {
   FrameCache cache_;  // The loop may touch it only while no batch is matching.
   std::optional<DiskCache> disk_;
   Admission admission_;
-  PagePlaces places_;
   EffortDial dial_;
   LevelChooser levels_;
   size_t frame_size_ = kLargestFrame;

@@ -20,7 +20,6 @@ struct HostWrite {
   uint64_t offset = 0;
   Bytes content;
   bool is_refresh = false;  // Stored whole, to let go of the old frames that hold it.
-  Bytes old;                // See format/old_block.h.
 };
 
 struct NewPack {

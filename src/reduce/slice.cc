@@ -143,19 +143,6 @@ void SliceCutter::add(uint32_t start, ByteView content, std::span<const Anchor> 
   draft.length += content.size();
 }
 
-void SliceCutter::add_page(uint32_t start, ByteView content, uint64_t key) {
-  drafts_.push_back({.keys = {key, checksum(content)}});
-  trace(frame_, start, content.size(), {});
-}
-
-void SliceCutter::note_pages(PagePlaces& places) {
-  for (SliceDraft& draft : drafts_) {
-    std::ranges::replace_if(
-        draft.names, [&](FrameId id) { return id == frame_.name.id; }, frame_.name, &FrameName::id);
-    places[draft.keys[0]] = {draft.keys[1], std::move(draft.names), std::move(draft.runs)};
-  }
-}
-
 std::vector<Parcel> SliceCutter::finish() {
   std::erase_if(drafts_, [](const SliceDraft& draft) {
     return draft.keys.empty() || stored_size(draft) > kMaxSliceSize;
@@ -191,16 +178,10 @@ std::optional<OldFrame> open_slice(ByteView stored, uint64_t seed) {
   ByteView rest = stored;
   const Head head = take<Head>(rest, 1).front();
   if (head.checksum != checksum_of(stored, seed)) return std::nullopt;
-  auto names = take<FrameName>(rest, head.names);
-  auto runs = take<Run>(rest, head.runs);
-  return make_slice(std::move(names), std::move(runs), rest.first(head.length));
-}
-
-OldFrame make_slice(std::vector<FrameName> names, std::vector<Run> runs, ByteView bytes) {
   const auto slice = std::make_shared<CachedFrame>();
-  slice->names = std::move(names);
-  slice->runs = std::move(runs);
-  const auto content = std::make_shared<Bytes>(Bytes::copy_of(bytes));
+  slice->names = take<FrameName>(rest, head.names);
+  slice->runs = take<Run>(rest, head.runs);
+  const auto content = std::make_shared<Bytes>(Bytes::copy_of(rest.first(head.length)));
   Frame& frame = slice->frame = {.literals = *content, .literals_owner = content};
   for (size_t i = 0; i < slice->runs.size(); ++i) {
     const Run& run = slice->runs[i];

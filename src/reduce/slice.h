@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "reduce/old_blocks.h"
+#include "reduce/frame_cache.h"
 
 namespace varve {
 
@@ -51,9 +51,6 @@ class SliceCutter {
   // `origin` in the frame. All must stay until finish().
   void add(uint32_t start, ByteView content, std::span<const Anchor> anchors, uint32_t origin);
 
-  void add_page(uint32_t start, ByteView content, uint64_t key);
-  void note_pages(PagePlaces& places);
-
   // The frame must be whole by now.
   std::vector<Parcel> finish();
 
@@ -78,8 +75,6 @@ class SliceCutter {
 
 // The literals of a frame that came from the store.
 std::vector<Parcel> cut_literals(const FrameCache& cache, const OldFrame& old, uint64_t seed);
-
-OldFrame make_slice(std::vector<FrameName> names, std::vector<Run> runs, ByteView bytes);
 
 // Nothing if it is damaged, or was made with another seed.
 std::optional<OldFrame> open_slice(ByteView stored, uint64_t seed);

@@ -200,7 +200,7 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
       for (Record& record : window->records) {
         if (record.kind != RecordKind::kWrite) continue;
         writes.push_back({window->group, record.volume, record.offset, record.payload,
-                          window->refreshes.contains(record.position), record.old});
+                          window->refreshes.contains(record.position)});
         record = slim(std::move(record));
       }
     }

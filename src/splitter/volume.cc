@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/defer.h"
-#include "format/old_block.h"
 #include "splitter/recheck.h"
 #include "splitter/verify.h"
 
@@ -60,21 +59,7 @@ Task<Bytes> Volume::read(uint64_t offset, size_t length) {
 }
 
 Task<> Volume::write(uint64_t offset, Bytes content) {
-  if (kUsesOldBlocks) return write_with_old(offset, std::move(content));
   return replica_.path.submit({make_write(offset, std::move(content))});
-}
-
-// Reads overlap, and the writes keep their order among themselves. Zeroing does not yet wait its turn.
-Task<> Volume::write_with_old(uint64_t offset, Bytes content) {
-  const auto turn = std::make_shared<Turn>();
-  const auto before = std::exchange(last_turn_, turn);
-  Record record = make_write(offset, content);
-  record.old = describe_old(content, co_await replica_.primary.read(offset, content.size()));
-  while (before && !before->is_over) co_await before->ended.wait();
-  Task<> done = replica_.path.submit({std::move(record)});
-  turn->is_over = true;
-  turn->ended.notify();
-  co_await done;
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {

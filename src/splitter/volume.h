@@ -34,13 +34,6 @@ class Volume : public nbd::Export {
   void on_disconnect() override { --clients_; }
 
  private:
-  struct Turn {
-    bool is_over = false;
-    Signal ended;
-  };
-  Task<> write_with_old(uint64_t offset, Bytes content);
-  std::shared_ptr<Turn> last_turn_;
-
   void require_service() const;
   void require_no_clients(std::string_view action) const;
   Task<> resize(uint64_t size);

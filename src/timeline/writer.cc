@@ -10,7 +10,6 @@ namespace varve {
 
 Record slim(Record record) {
   static constexpr std::string_view kOneByte = "r";
-  record.old = {};
   if (record.kind == RecordKind::kWrite) {
     record.payload = looks_random(record) ? Bytes(nullptr, as_view(kOneByte)) : Bytes();
   } else {
