@@ -29,7 +29,7 @@ constexpr size_t kNoiseProbe = 8;
 
 struct StoredHead {
   Bytes frame;
-  Key strip_key{};
+  Bytes strip_key;  // An array of numbers would be longer, and vary in length.
   uint32_t literal_count = 0;
   uint32_t strip_length = 0;
   Column sizes;
@@ -113,12 +113,13 @@ std::optional<Chain> seal_in_strips(const Key& key, std::string_view place, cons
   const auto [dictionary, is_cheap] = try_strips(literals, strip_length, level);
   if (!is_cheap) return std::nullopt;
 
-  StoredHead head{.strip_key = random_key(),
+  const Key strip_key = random_key();
+  StoredHead head{.strip_key = Bytes::copy_of(strip_key),
                   .literal_count = static_cast<uint32_t>(literals.size()),
                   .strip_length = strip_length};
   const size_t count = (literals.size() - dictionary.size() + strip_length - 1) / strip_length;
   StripCompressor compressor(dictionary, level);
-  NumberedCipher cipher(head.strip_key);
+  NumberedCipher cipher(strip_key);
   Buffer strips(literals.size() + (count * kTagSize));
   Buffer checksums(count * kChecksumSize);
   VarintWriter sizes;
@@ -159,7 +160,8 @@ StripHead::StripHead(const Key& key, std::string_view place, const FrameEntry& e
   auto stored = decode<StoredHead>(decrypt(key, place, head.subspan(kPrefixSize)));
   frame_ = decode_frame(stored.frame, entry.content.length, entry.base_lengths(), stored.literal_count);
   frame_.pieces = std::move(stored.vouched);
-  strip_key_ = stored.strip_key;
+  require(stored.strip_key.size() == strip_key_.size());
+  copy_bytes(stored.strip_key, strip_key_.data());
   literal_count_ = stored.literal_count;
   strip_length_ = stored.strip_length;
   checksums_ = std::move(stored.checksums);
