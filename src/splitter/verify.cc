@@ -65,13 +65,19 @@ class Verification {
                                     .end = span.end(),
                                     .check = options_.check,
                                     .or_later = true};
+    const auto must_stop = [&] {
+      return watch.overflowed() || must_pause() || spell != replica_.path.spell_in_log() ||
+             generation != replica_.ledger.generation();
+    };
     const auto compare_piece = [&](Range piece, Bytes expected) -> Task<> {
       const Bytes actual = co_await replica_.primary.read(piece.offset, piece.length);
-      if (watch.overflowed() || must_pause() || spell != replica_.path.spell_in_log() ||
-          generation != replica_.ledger.generation()) {
-        throw Pause{};
-      }
-      for (const Range& part : watch.untouched_parts(piece)) compare(part, piece.offset, actual, expected);
+      if (must_stop()) throw Pause{};
+      std::vector<Range> differing;
+      for (const Range& part : watch.untouched_parts(piece))
+        compare(part, piece.offset, actual, expected, differing);
+      if (!differing.empty()) co_await require_no_known_loss();
+      if (must_stop()) throw Pause{};
+      for (const Range& block : differing) report(block, wrong_);
       reached_ = piece.end();
       bytes_read_ += piece.length;
     };
@@ -88,6 +94,14 @@ class Verification {
     }
   }
 
+  // A gap may have opened of which this splitter has not heard yet.
+  Task<> require_no_known_loss() {
+    const VolumeView view = co_await replica_.host.cluster.call_leader(
+        replica_.name.group, DescribeVolumeRequest{.volume = replica_.name.volume}, kPatience);
+    if (const auto objection = object_to_log(replica_.ledger.note(), view, true))
+      throw Error(ErrorCode::kFailed, "{}: `varve wait --protected`, and try again", objection->text);
+  }
+
   Task<> compare_with_zeros(uint64_t until, const std::function<Task<>(Range, Bytes)>& compare_piece) {
     while (reached_ < until) {
       const nbd::Extent extent =
@@ -99,7 +113,8 @@ class Verification {
   }
 
   // Both contents begin at `origin`. No `expected` stands for zeros.
-  void compare(Range part, uint64_t origin, const Bytes& actual, const Bytes& expected) {
+  static void compare(Range part, uint64_t origin, const Bytes& actual, const Bytes& expected,
+                      std::vector<Range>& differing) {
     for (uint64_t start = part.offset / kBlock * kBlock; start < part.end(); start += kBlock) {
       const Range block = Range{start, kBlock}.within(part);
       const ByteView have = actual.view().subspan(block.offset - origin, block.length);
@@ -107,7 +122,7 @@ class Verification {
           expected.empty()
               ? is_all_zero(have)
               : std::ranges::equal(have, expected.view().subspan(block.offset - origin, block.length));
-      if (!same) report(block, wrong_);
+      if (!same) differing.push_back(block);
     }
   }
 

@@ -227,6 +227,24 @@ TEST(Blackout, OnceADiskIsSeenToBeOldNoLaterMomentIsRestoredUntilTheHostHasSpoke
   }
 }
 
+TEST(Blackout, AVerifyThatMeetsTheLossOfEveryCopyReportsNoDifference) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Site site(estate);
+        co_await site.begin();
+        co_await estate.ship();
+        co_await site.write(kFirst);
+        for (auto& [name, machine] : estate.machines) site.disks[name] = {};
+        co_await site.restart_nodes();
+        OrderStatus status;
+        auto& volume = dynamic_cast<Volume&>(site.host.volume());
+        co_await failure_of(volume.carry_out({.kind = OrderKind::kVerify}, status));
+        EXPECT_EQ(status.bytes, 0);
+        co_await site.host.expect_mirrored();
+      },
+      {}, 20);
+}
+
 TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
   at_site([](Site& site) -> Task<> {
     site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
