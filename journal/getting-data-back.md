@@ -36,10 +36,11 @@ A trace of every request then showed where that second went. Seconds at 4 GiB, w
 | --- | --- | --- | --- | --- |
 | As it was | 0.30 to 0.40 | 0.67 to 0.81 | 3.51 to 3.70 | 3.73 to 3.85 |
 | The timeline is opened on the catalogue's copy, beside the search | 0.07 to 0.20 | 0.41 to 0.58 | 3.28 to 3.40 | 3.47 to 3.62 |
-| And huge pages | 0.09 to 0.26 | 0.46 to 0.79 | 3.21 to 3.53 | 3.29 to 3.61 |
+| And huge pages, since taken out | 0.09 to 0.26 | 0.46 to 0.79 | 3.21 to 3.53 | 3.29 to 3.61 |
 
 We took the end for the disk. It was the kernel taking back a gigabyte of small pages: the image was synced 0.04 s after the last
-frame. The first attempt at the overlap changed nothing, because the newest moment opened its timeline only at the first read.
+frame. Huge pages for one command took a hook in jemalloc (commit df41d1f), and with it about one restore in 550 hung for ever: a
+thread whose first call was a `free` locked the same mutex twice. That was not worth 0.15 s. The first attempt at the overlap changed nothing, because the newest moment opened its timeline only at the first read.
 
 Three round trips are left before the first frame: the catalogue, the segments and the directories. Two more steps were only reasoned.
 Asking for directories as each segment arrives saves about 0.1 s, and only for a volume so young that it has no layer. Fetching the newest
