@@ -26,7 +26,7 @@ Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Se
       settings_(settings),
       doing_(doing),
       condemned_(parts.kv),
-      frames_(parts.bucket, parts.options.read_memory, Urgency::kData),
+      frames_(parts.bucket, parts.options.read_memory, Urgency::kData, Pool::kChore),
       needed_(parts.options.mark_memory, seed_) {}
 
 Task<CollectReport> Collection::run() {

@@ -161,7 +161,7 @@ Task<Trace> trace_bases(Bucket bucket, FrameSource& frames, Marks named, TraceOp
 }
 
 Task<Marked> answer_trace(Bucket bucket, size_t memory, TraceRequest request) {
-  FrameSource frames(bucket, memory, Urgency::kData);
+  FrameSource frames(bucket, memory, Urgency::kData, Pool::kChore);
   Marks level(kMarksInReply, request.seed);
   level.add_whole(ObjectSet(request.packs));
   const ObjectSet dense(request.dense);

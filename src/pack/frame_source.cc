@@ -30,9 +30,10 @@ size_t weigh_tail(const PackTail& tail) {
 
 }  // namespace
 
-FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency)
+FrameSource::FrameSource(Bucket bucket, size_t memory, Urgency urgency, Pool pool)
     : bucket_(bucket),
       urgency_(urgency),
+      pool_(pool),
       tails_(memory / 16, weigh_tail),
       stored_(memory / 4, [](const Bytes& stored) { return stored.size() + kEntryOverhead; }),
       open_(memory / 4, [](const Frame& frame) { return frame.memory() + kEntryOverhead; }),
@@ -88,7 +89,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     if (!frame) {
       frame = co_await open_.get(entry.content, [&]() -> Task<Frame> {
         Frame opened =
-            co_await offload(Pool::kCompute, [&] { return open_frame(bucket_.key, entry, stored.value()); });
+            co_await offload(pool_, [&] { return open_frame(bucket_.key, entry, stored.value()); });
         if (shelf_ && !shelf_->find(entry.content)) co_await shelf_->offer(entry.content, opened);
         co_return opened;
       });
@@ -127,7 +128,7 @@ Task<std::shared_ptr<const StripHead>> FrameSource::head_for(const PackTail& pac
   try {
     co_return co_await heads_.get({range, pack.version}, [&]() -> Task<StripHead> {
       const Bytes stored = co_await fetch(pack, range.pack, {entry.stored.offset, entry.head_size});
-      co_return co_await offload(Pool::kCompute, [&] { return open_head(bucket_.key, entry, stored); });
+      co_return co_await offload(pool_, [&] { return open_head(bucket_.key, entry, stored); });
     });
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
@@ -143,8 +144,7 @@ Task<bool> FrameSource::with_part(PackRange range, std::vector<Range> wanted, Us
   Semaphore::Permit in_use;
   Frame frame;
   try {
-    const std::vector<size_t> strips =
-        co_await offload(Pool::kCompute, [&] { return head->strips_of(wanted); });
+    const std::vector<size_t> strips = co_await offload(pool_, [&] { return head->strips_of(wanted); });
     std::vector<Range> places(strips.size());
     std::ranges::transform(strips, places.begin(), [&](size_t strip) { return head->place_of(strip); });
     const std::vector<Range> stretches = join_into_stretches(places, entry.stored.length);
@@ -158,7 +158,7 @@ Task<bool> FrameSource::with_part(PackRange range, std::vector<Range> wanted, Us
       fetched[offset] = std::move(stored);
     });
     in_use = co_await frames_in_use_.acquire();
-    frame = co_await offload(Pool::kCompute, [&] { return head->open_some(strips, fetched); });
+    frame = co_await offload(pool_, [&] { return head->open_some(strips, fetched); });
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
     co_return false;

@@ -10,7 +10,7 @@ namespace varve {
 
 class FrameSource {
  public:
-  FrameSource(Bucket bucket, size_t memory, Urgency urgency);
+  FrameSource(Bucket bucket, size_t memory, Urgency urgency, Pool pool = Pool::kCompute);
 
   Task<std::shared_ptr<const PackTail>> tail(PackId pack);
 
@@ -44,6 +44,7 @@ class FrameSource {
 
   Bucket bucket_;
   Urgency urgency_;
+  Pool pool_;
   SharedCache<PackId, PackTail> tails_;
   // Stored frames are several times smaller than open ones, so a base that is needed again is seldom
   // fetched again.
