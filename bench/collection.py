@@ -77,8 +77,8 @@ def latency(score: Scorecard, scratch: Path | None) -> None:
             lab.create_group(group, keep_all="120s", keep="none")
         host = lab.protect(*(f"{group}/v" for group in "abc"), size=256 * MiB)
         lab.load(host, rate="30MB/s", duration="150s").wait()
-        load = lab.load(host, rate="30MB/s", duration="15m")
-        load.wait(timeout=1200)
+        load = lab.load(host, rate="30MB/s", duration="40m")
+        load.wait(timeout=3000)
         writes, spans = load.writes(), collections_in_logs(lab)
     writes = np.sort(writes[writes["length"] <= 65536], order="due")
     due, waits = np.ascontiguousarray(writes["due"]), (writes["ended"] - writes["due"]) / 1e6
