@@ -73,6 +73,47 @@ cache still offered the first version of a pack that had been hollowed. And one 
 timeline object was damaged too. Our first guess at the former was a race between a pin and a sweep; the store's listing
 showed at once that the data was there.
 
-The other false alarm: 190 restores on separate machines "lost" their last writes. We had assumed that clocks agree within 100 ms,
-and not measured it. The servers were 98 to 135 ms ahead of the recording machine, and all 190 images are whole points
-within that offset. `watch` should measure this itself.
+A third reading added what the manual promises beyond the four: that a listed moment restores, that the points which a refusal
+names are exact, clean stops, a node that runs only in moments, and a lost state directory. Named points are the very edges of
+gaps, which a point every 3 s hardly ever meets. None of these found a bug.
+
+## Clocks on separate machines
+
+A time names a point on the cluster's clock, and the record is on the recorder's. At first the judge allowed a fixed 100 ms either
+way, for every point. Then 190 restores "lost" their last writes: the servers were 98 to 135 ms ahead, and all 190 images were whole
+points within that offset. The allowance was both too small for a right cluster and large enough to hide 100 ms of lost writes.
+
+| Option | |
+| --- | --- |
+| A larger allowance | Hides more. |
+| Ask the cluster for its time | A cluster that stamps wrongly would excuse itself. |
+| Judge only bookmarks | They need no clock, but cannot name a moment inside a failover. |
+| **ICMP timestamp requests** | Chosen. Each kernel answers, to a millisecond, with nothing to install. |
+
+A time now gets the spread of the clocks that agree, and bookmarks and `latest` get nothing. With the servers' clocks set just before
+a run, the spread was 7 to 8 ms. Left alone for 40 minutes they had drifted 72 ms apart. To see that so narrow a window still
+bites, we judged one run's 80 restores of times again with every reading falsified:
+
+| Readings shifted by | -30 ms | -10 ms | 0 | +10 ms | +30 ms |
+| --- | --- | --- | --- | --- | --- |
+| Restores judged wrong | 75 | 63 | 0 | 48 | 76 |
+
+## Earlier runs
+
+No run lost a saved write or gave wrong bytes. [The figures](../docs/performance/failures.md) have the current ones.
+
+| Commit | Where | Faults | Verdict |
+| --- | --- | --- | --- |
+| `e34a209`, `b4e1fa0` | One machine | 435, 400 | Held |
+| `e34a209` | Separate machines | 102 | **Failed**: 1.07 s after a power cut of a server that ran etcd. See [failover-time.md](failover-time.md) |
+| `b4e1fa0` | Separate machines | 47 | **Failed**: the clocks, above |
+| `f7eecd8` | Separate machines | 46 | Held |
+| `f7eecd8` | One machine, `--overload` | 45 | Held, but writes waited up to 7.2 s with no fault on file, which that mode does not judge. A new leader waited 8 s for claims of a node's earlier life, and 64 MiB filled meanwhile |
+| `66240b1` | Separate machines | 23 | **Failed**: 2.48 and 3.32 s while one server lost 30 and 20% of its packets |
+| `df41d1f` | Separate machines | 37 | Held |
+| `3d0fd1b` | Separate machines | 12 | Held, with the lossy node's fix: 1.58 s at worst over seven such faults |
+| `7c6dec3`, `0b7fe8a`, `24d7e2d` | One machine | 60, 70, 60 | Held |
+| `0b6ee60` | One machine, `--overload` | 46 | Held. Under 1 s with no fault on file |
+
+Every fault before the lossy one had been all or nothing: a process or a link worked, or it did not. A server that answers most
+pings was never counted as down, kept winning epochs, and looked so idle that the balancer moved groups onto it.
