@@ -63,11 +63,42 @@ The log showed collections 50 s apart where 18 s were meant, so garbage piled up
 
 The first change did little, as the downlink's allowance then made every second collection skip hollowing. Each pack was fetched
 twice, to estimate and to hollow. A live byte takes at most about a byte, so where even that pays, the first fetch tells nothing.
-That helps data that compresses badly, which is where the bytes are; other packs are still fetched twice.
+That helps data that compresses badly, which is where the bytes are. Of other packs, one frame is fetched first.
 
 ## What it costs the hosts
 
-One machine showed collection moving the p99 of writes by 13.5%, within the runs' spread, and we took that for noise. Six
-more machines showed 30% to 69%, or 1 to 2 ms, so it is real. With compression in the idle class and the store still on the
-journals' disk, three more sets of three pairs gave +13%, +38% and -30%. That machine lost CPU to its neighbours, and single runs
-ranged from 3.8 to 14.7 ms, so they show nothing either way. The rest is in [tail-latency.md](tail-latency.md).
+Separate runs with and without collection gave +13.5%, then +30% to +69%, then +13%, +38%, -30% and -13% for the p99 of writes. Runs
+differed by more than the limit for other reasons, so we could read into them what we liked. `bench.collection latency` now pairs
+each collection with the rest after it, in one run, and resamples the pairs for an interval. The first such run left no doubt. All
+are at 30 MB/s on two machines of 8 cores, with collections running four fifths of the time, and each row includes those above but the one removed:
+
+| | Minutes | p99 moves by, with 95% confidence |
+| --- | --- | --- |
+| As it was | 15 | +48% (41 to 56) |
+| Hollow on one thread for each 8 cores | 6, 7 | +14% (6 to 24), +21% (9 to 34) |
+| zstd level 6 for 9; judge a pack by one frame, without fetching it twice | 7 | +20% (12 to 30) |
+| Rest as long as each pack took (2d1e590, removed) | 7 | +12% (3 to 37) |
+| **That thread offers its core every 0.1 ms, not 0.5** | 7 | +4% (-3 to 12) |
+| The frames that marking opens go there too | 7 | +11% (0 to 22) |
+
+We sampled all cores, and compared the samples inside slow writes with the rest. An earlier profile had looked only at the loops,
+and found nothing. Collection averaged 0.8 cores, but during slow writes 3.3 were compressing: 16 packs were hollowed at once.
+
+With one thread we guessed that the rest was the amount of work, and cutting it did nothing. The median had moved too, by 10%, which
+no burst explains. So we took collection away, and ran one spinning thread beside the lab, changing its manner every 250 ms:
+
+| The thread | p50, p99 in ms |
+| --- | --- |
+| Asleep | 0.50, 1.22 |
+| Idle class, yielding every 0.5 ms | 0.52, 1.42 |
+| Idle class, yielding every 0.1 ms | 0.51, 1.19 |
+| Niceness 10 | 0.52, 1.49 |
+| Niceness 10, yielding every 0.5 ms | 0.51, 1.31 |
+
+Our reading is that the kernel takes a core that runs the idle class for a free one, and wakes loops there, where they may wait for
+the next yield. That experiment took two minutes, and should have come first. Seven minutes cannot tell the last two rows of the first
+table apart, so the benchmark now takes 40.
+
+The price is time. Under this load a collection uploaded about 13 MB/s of hollowed packs, and on one thread 9 MB/s, so collections
+are longer and garbage waits longer. On small nodes that binds before the uplink's 8% does. Sharing hollowing among the nodes
+would lift that, and is not built.

@@ -106,9 +106,7 @@ and refresh came after them: with those, the disk wrote 470 MB/s instead of 350,
 machine. Pacing the caches may also cost reduction at high rates: two streams at once on one node, at 250 MB/s, gave 33.9 with it and
 38.4 without, in one run each.
 
-Collection had moved p99 by 30 to 69%. A profile of the loops found next to none of its work there, so it got no cure of its own.
-It now runs in spare time like all computing, and its benchmark no longer has the store's syncs and deletes on the journals' disk.
-Which of the two did more is not known: with the store on the disk, one pair gave 2.4 while it was being traced, against 1.9.
+What collection adds is in [half-dead-packs.md](half-dead-packs.md#what-it-costs-the-hosts).
 
 ## What is left
 
