@@ -27,6 +27,10 @@ A second deployment, the same way, followed those fixes. Its restores matched to
 | `status` sat silent for 15 s, and a failed `restore` did not mention the kit | They say that no node answers after 2 s, and `restore` names `--from-store` |
 | The manual did not say what a host that survives the site should do | It does |
 
+A third, from the packages of `027693f`, met nothing new. The leader's machine was replaced by an empty one under load: writes
+waited 0.42 s, and the group showed as `degraded` for 2 s. The volume's checksum matched through the cluster, from the kit alone
+after the site was destroyed, after `adopt`, and after the surviving host had been copied again.
+
 ## The dashboard
 
 Neither Debian nor conda-forge had Grafana, so the dashboard has never been drawn. Instead a test runs each panel's query on a
@@ -53,6 +57,10 @@ Single runs, on eight cores.
 Rolling back a few volumes at a time would also have ended the storm. It was rejected, since a volume that waits its turn loses
 its reservation, and a client could then connect to a group that is half rolled back.
 
+That first pass also gave two figures that could not be repeated. On the same code, `rollback` and `verify` of the thousand volumes
+later took 275 s and 144 s, against 28 s and 15 s. Each volume opened the group's history by itself, and the nodes' cache of it
+lived only while some volume was being read. [Getting data back](getting-data-back.md) has the cure.
+
 ### Protecting a thousand volumes
 
 `protect` took 5.8 s to serve 1,000 new volumes. The guess was the leader, which wrote each attachment to etcd and committed it
@@ -70,7 +78,7 @@ What is left is ext4 creating thousands of files in one folder, under that folde
 time. One state file for all volumes would end that, and was rejected: a volume's note is what a person deletes or carries along
 when one volume changes.
 
-### Adopting 405 groups
+### Adopting 406 groups
 
 `adopt --yes` took 37 s, and `group list --from-store` 9.3 s. Finding a catalogue is about 15 requests, nearly all for keys that
 should not exist, and 6,000 requests of 175 ms through the client's limit of 128 for metadata are 8 s. `adopt` paid that three

@@ -56,5 +56,7 @@ a scripted server.
 | A full etcd stays read-only after space is freed, until its alarm is cleared | No shipping and no failover, for good, with nothing in the manual | A node compacts, defragments and clears it; tested on a 16 MiB quota |
 | etcd's bug tracker: a watch that starts at the revision of a compaction leaves out a deletion made in it. Debian 12's 3.4.23 does so in our test | A node that was paused between a listing and its watch could keep a deleted group or node in its mirror for good | A watch starts one revision early and drops what it knows, so etcd refuses it and the mirror lists again |
 
+A second reading, of the NBD server and both clients, found only that last row.
+
 The quota's deeper cause stays: each commit rewrites the group's whole catalogue, with its bookmarks. Keeping them out of
 etcd's copy was considered and left, because that copy is what mends a lost catalogue byte for byte.
