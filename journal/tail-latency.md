@@ -117,3 +117,8 @@ At 600 MB/s on 32 cores, p99 was 22 to 24 with six nodes, and 43 with twelve who
 quarters of all writes were slow while a loop ran without a pause, much of it waking threads and receiving. The one disk also read
 600 MB/s, because groups lie interleaved in a journal and the shipper reads across the others' records. Cheaper writes, and a
 shipper that reads each segment once for all groups, are the next things to try.
+
+Both were tried since: the shipper takes fresh records from memory, and [busy loops poll](write-path.md#kept-polling-while-busy).
+At 200 MB/s on 8 cores p99 is now 3.9, 3.9 and 3.7. At 600 MB/s on 32 it is 13 and 17, and 974 in a run that lost 124 CPU seconds to
+other tenants. With shipping paused it was 4.9, 5.5 and 16, so even a free shipper would only touch the goal there. One lead is
+untried: collection gained from offering its core every 0.1 ms, and reduction still offers it every 0.5 ms.

@@ -254,8 +254,8 @@ cores. The idea was to give the loop's TLS to other threads as well, from 100 Ki
 The loop stayed nearly as busy without its TLS. Handing work to a far core and taking it back costs what the work did, and
 the copies for the journal and the shipper then read bytes that another core wrote. The larger window was not taken, because
 a quiet group pays for it (see [the tail](tail-latency.md#a-loud-neighbour)). So a group's writes still pass one loop, which
-carries about 0.8 GB/s there and 1.2 GB/s on the 8-core machine. That is a node's 10 Gbit/s link, and twice the whole estate's
-sustained load. Only striping would lift it, and that is not built.
+carries about 0.8 GB/s there, and 1.5 GB/s of 1 MiB writes on the 8-core machine. That is about a node's 10 Gbit/s link, and more
+than the whole estate's sustained load. Only striping would lift it, and that is not built.
 
 ### What else lost
 
@@ -273,3 +273,25 @@ Pinning may help the tail, but a product cannot know which cores are its own. Ne
 processors, and encryption is a quarter of the leader's samples, so a gain was expected. None showed: those samples are probably
 where bytes from another core are first touched. One or four small journal batches in flight, LZ4 off or always, and sending at once
 or only at the end of a turn, all stayed within the runs' spread, as before.
+
+### Where it ended
+
+`baseline` (e98ec01) and 027693f in turn, three runs each, on 32 cores, by `bench.peers`:
+
+| | `baseline` | 027693f | QEMU |
+| --- | --- | --- | --- |
+| 8 KiB skewed, MB/s | 119, 155, 145 | 242, 226, 241 | 110, 109, 85 |
+| its p99, ms | 17.2, 5.5, 5.9 | 4.8, 4.8, 4.1 | 9.2, 9.9, 15.3 |
+| its CPU, s/GB | 33.1, 27.7, 29.1 | 20.6, 21.9, 21.4 | 77.7, 73.1, 81.6 |
+| 256 KiB, MB/s | 350, 331, 337 | 481, 507, 465 | 414, 419, 495 |
+| its CPU, s/GB | 10.8, 11.1, 10.4 | 9.8, 9.3, 10.1 | 7.1, 7.0, 6.3 |
+| 4 KiB one at a time, p50 in µs | 954, 995, 1,057 | 498, 528, 481 | 578, 514, 569 |
+| its p99 | 1,466, 1,532, 1,761 | 782, 856, 799 | 881, 823, 881 |
+| its CPU, s/GB | 233, 244, 261 | 417, 442, 403 | 151, 138, 154 |
+
+Against the second round's 262, 223, 236 and 461, 445, 481, that is no gain on small writes and 5% on large ones: less than
+the trials promised. The trials ran in a warm lab, and these start fresh. Shipping also changed meanwhile. It now takes records from
+memory, which costs the leader's loop a copy, and on 8 cores the 8 KiB job's p99 rose with it, from 3.6, 3.3, 3.9 ms to 5.0, 4.5, 4.4.
+
+Reads of 8 KiB were measured on 8 cores for the first time, and reach only half to two thirds of nbdkit's there. One loop serves
+all four volumes, where nbdkit has four processes. That, more than writes, is the case for several loops in a splitter.
