@@ -37,8 +37,7 @@ made every timeout later too, and the simulator would not have seen it.
 
 We expected that to cure the estate's p99. It did not: 35 to 59 ms, against 29 to 44 before. So we measured the floor, with
 two bare TCP exchanges between the same machines under the same load. Their p99 was 18 to 20 ms, and a bare synced write's 1 to
-7 ms. No design meets 5 ms there. The rest of ours is not explained; 34 splitters share each host machine's four cores
-with the load generator and the tunnel.
+7 ms. No design meets 5 ms there. The rest is looked at below.
 
 ## A storm of handshakes
 
@@ -47,11 +46,61 @@ writes for 41 s, and in a second run for 83 s, with 42% of all samples in libcry
 connection, so that a healed partition is noticed at once. On a machine that is short of CPU, each timeout then
 began another handshake, and abandoned the last.
 
-A connection whose TCP handshake succeeded is now given five seconds. The same run then stalled for 31 s, so that machine is
-still too small, and the gain is not proved. On separate machines there was no storm, and the longest wait was 0.45 s.
+A connection whose TCP handshake succeeded is now given five seconds. The same run then stalled for 31 s. The kill turned out not to be
+the cause: [failover-time.md](failover-time.md) has the rest, and what was done about idle connections and hand-overs past saturation.
+
+## The estate's p99, looked at again
+
+The 35 to 59 ms were mostly that day's network. On a quarter of the estate (three nodes and three host machines, with the same load on
+each), the old programs gave 7.4 to 9.1 ms beside a bare network's 4.4 to 6.2. So the fall to 6.7 to 8.8 on the whole estate is no gain of ours.
+
+| Suspect | Trial, on the quarter | |
+| --- | --- | --- |
+| BBR, whose probes shrink the window | CUBIC on every socket: 7.3 to 8.9 ms for 35 s. BBR: 6.4 to 6.7 for 60 s | The connections that we looked at never left BBR's first phase. Nothing changed |
+| The shipper's reads | [From memory](shipper-reads.md), a node's reads fell from 25 to 35 MB/s to under 1 | Kept, with no clear gain in p99 |
+| The load generator | It sent 99% of writes within 0.4 ms of their time | Not it |
+| A node's disk, machine or loop | A probe looked at each every 2 ms, for a minute | No stall of 15 ms, but for two in the first seconds |
+
+One run with BBR gave 11 to 23 ms while `perf` sampled every machine, and is left out.
+
+In most spells of 5 s, p99 was 4.4 to 5.5 ms. The rest comes from a few stalls a minute, of 60 to 90 ms, in which nearly all writes of two or three host
+machines waited while no node's probe saw anything. We take those for the network's. Its own probe hid them at first: it made one
+exchange at a time, so a stall was one sample in thousands. It now counts the exchanges that a stall held back.
+
+One stall is ours. At a node's first batch, threads touch the caches' huge pages for the first time, which takes these virtual machines many milliseconds
+each, and the loop waits for the lock on the address space. Writes wait up to 0.2 s, once. Touching that memory at the start was not tried.
+
+**On one machine** of 32 cores at 600 MB/s (6bd06d0, one run each, without the restores), 5 ms is still far off:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| 4 nodes | 3.7 | 17 |
+| 6 nodes | 4.0 | 89 |
+| 6 nodes, with no caches on disk and no refresh | 2.5 | 11 |
+| 6 nodes, with every file in memory | 2.5 | 12 |
+| 12 nodes | 5.4 | 15 |
+| 6 nodes at 400 MB/s | 2.4 | 8.6 |
+
+A quarter to half of the cores were idle, but the nodes' loops were 60 to 90% busy, at about 170 µs for each write with six nodes. More nodes make
+smaller batches, so they cost more in all. Only cheaper messages would help.
+
+## Saturation
+
+The first figure for 120 nodes, 88%, was an upper bound, because the 12 were not offered more than they could take. Now both are.
+
+| MB/s a node | 12 nodes | 120 nodes |
+| --- | --- | --- |
+| 5458e4f, offered 133; two runs | 121, 118 | |
+| 5f4c1f2, offered 150, with one node dead | | 120 |
+| 027693f, offered 150 | 116 | 108 |
+
+Nodes' processors differ from run to run, so we cannot say whether the last 120 were slower by chance. The tunnel, the kernel and the host take two thirds of such a node's
+core. Moves still cause nearly all epoch changes there: 111 of 118.
+
+The run at 5f4c1f2 found a false alarm. Of 120 nodes that began on an empty bucket at once, one read no label, then found the others'
+roster, and said that the bucket was another cluster's. It now reads the label again.
 
 ## Still open
 
-- Nodes pick peers at random for clocks and balancing and keep the connections, so in time each has one to every other.
-  The calls do not grow with the cluster, but the idle connections do.
-- Past saturation, slow copies are handed over although no other node has room: 190 epoch changes in 20 s at 120 nodes.
+- In that saturated run, 13 attempts at an epoch failed because the placement had changed meanwhile. We did not look at which change they met.
+- With two uneven groups for each node, the busiest of 120 stays at 1.33 times the mean. The estate has 17 for each.
