@@ -55,6 +55,8 @@ hidden a real unfairness.
 | Equal batches, 3.5 s under way; an older node holds room for its next batch only | 93.9% | 98 s |
 | **Batches of varying size, 4.5 s; an older node holds room for all its older bytes** | 97.6% | 87 s |
 
+With the second row, the full 20 minutes peaked at 1,071 s against the planned 1,065 s, with the uplink 99.7% busy (`e5f2571`).
+
 The first row already kept the long night's groups within 4 s of each other at 565 s, where the ideal is 551 s. It was never committed.
 What was wrong with it, and with the steps between:
 
