@@ -51,6 +51,7 @@ was 65 to 85% busy. That trigger comes from sharing one machine. What kept the s
 | All but the watches, at 150 ms | Writes waited up to 12 s, and it was calm after 30 s | |
 | All of it, at 150 ms | No leader in etcd, until memory ran out | |
 | All of it, at 250 ms | Writes waited up to 19 s, and the machine was calm again after 50 s. One needless epoch change | 0.25 s |
+| The same, at `027693f` | Writes waited up to 10 s. One needless epoch change | 0.09 s |
 
 One run each, and the outcome varies: a build with none of this also recovered once, after 24 s. So the work is gone, as tests show, but
 that machine proves no gain. Our first guess, the index's connections, was

@@ -89,6 +89,14 @@ At `e34a209` two seeds of 100,000 failed. 26292 was a real false fence, which [l
 14517 a restore was called wrong although it equalled the primary: the splitter had rolled that forward and copied it, and
 died before its start returned, so the judge had never seen that content. It now looks at the primary then too.
 
+With the judge tight again and lost packets added, two seeds in 12,000 had `verify` report a difference: every copy had just been lost, and
+it read history as it stood afterwards, before its splitter had heard. It now asks the leader before it reports one.
+
+At `027693f` seed 24849 alone of 100,000 failed, with a restore that lacked saved writes. One copy came back on an old disk. The other had many
+flipped bits, some in its last batch, which passed for a torn tail. Both then ended at the same record, etcd knew of no more, and the host was down
+for 12 s, so the doubt expired. The judge is unchanged. A journal that shows damage no longer takes a broken tail for torn. That does not close the whole
+kind: had only the last batch been hit, nothing would have shown. [log-recovery.md](log-recovery.md) says why we do not refuse in that case.
+
 ## Cost
 
 A seed first took 0.44 CPU s, with a flat profile: no function had over 6%. Drawing the storm's length evenly by order of

@@ -40,6 +40,7 @@ struct Evidence {
   std::map<StreamId, Last> streams;  // Since the last damage that could be any stream's.
   bool is_damaged = false;
   bool is_after_unknown_damage = false;
+  bool seems_torn = false;
 };
 
 // All up to `synced` should be there.
@@ -48,7 +49,9 @@ Evidence adopt(Segment& segment, const std::vector<FoundBatch>& batches, uint64_
   uint64_t end = 0;
   for (const FoundBatch& batch : batches) {
     if (batch.only_marks) continue;
-    if (batch.offset >= synced && (batch.offset != std::max(end, synced) || !batch.is_whole())) break;
+    evidence.seems_torn =
+        batch.offset >= synced && (batch.offset != std::max(end, synced) || !batch.is_whole());
+    if (evidence.seems_torn) break;
     if (batch.offset != end) evidence.meet_unknown_damage();
     evidence.meet(batch);
     for (const auto& [label, place] : batch.intact) segment.add(label, place);
@@ -88,6 +91,9 @@ Task<HiddenEnds> recover(std::list<Segment>& segments) {
 
   Evidence all;
   std::for_each(found.rbegin(), found.rend(), [&](const Evidence& next) { all.meet(next); });
+  // On a disk that spoils what it has synced, a broken last batch may have been synced too.
+  if (std::ranges::any_of(found, &Evidence::is_damaged) && std::ranges::any_of(found, &Evidence::seems_torn))
+    all.meet_unknown_damage();
   HiddenEnds hidden{.of_unlisted = all.is_after_unknown_damage};
   for (const auto& [stream, last] : all.streams) hidden.of_stream[stream] = last.spoilt > last.intact;
   co_return hidden;

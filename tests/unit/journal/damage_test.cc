@@ -68,6 +68,23 @@ TEST_F(JournalDamage, ToAStreamsLastRecordDisownsThatStreamForGood) {
   }
 }
 
+TEST_F(JournalDamage, ElsewhereMakesABrokenLastBatchDamageToo) {
+  for (const bool is_damaged_elsewhere : {false, true}) {
+    disk.wipe();
+    world.run([&]() -> Task<> {
+      co_await write_ten_blocks();
+      disk.flip_bit(kFirstSegment, (9 * kBlock) + 2000);
+      if (is_damaged_elsewhere) disk.flip_bit(kFirstSegment, (4 * kBlock) + 2000);
+      for (int restart = 0; restart < 2; ++restart) {
+        co_await cut_power();
+        EXPECT_EQ(disowns(kFirstStream), is_damaged_elsewhere);
+        co_await expect_records(kFirstStream, 6, 9);
+      }
+      journal.reset();
+    });
+  }
+}
+
 TEST_F(JournalDamage, ARecordThatWasFilledInAfterItDoesNotPassForTheLast) {
   world.run([&]() -> Task<> {
     co_await write_ten_blocks();
