@@ -31,12 +31,27 @@ The chosen row gave 16.3 on all six at once, with the default memory.
 before it goes home, and at that address the old content is an older log. The page is paid for in full there, and by the time
 the splitter could help, the log's copy is the better base. MariaDB gains, since its doublewrite copy shares a batch with the page.
 
-We built the node's half of it: a local store played the splitter, and gave each write the last version of its address and
-that version's place in the store. That flatters it. A real one also needs a read of the primary before each write, twice the
-bytes on the LAN and in the journal, and each volume's extent map, with depths, at hand on the node. Those costs are reasoned.
+That row came from a stand-in: a local store played the splitter. So we then built the real thing (`a6f7f90`, removed in `dfaf47e`).
+The splitter reads what each write replaces, and sends the two's XOR along in LZ4, if that is under half the write. The node keeps a checksum of each
+page and its place in the store, and turns a page that agrees into a slice. On a running cluster at 100 MB/s, with 128 MiB of memory, one run each:
 
-It has one real merit: it works on a page that the node has never seen. With nothing cached after the first copy, the four
-database streams gave 25.6 with it and 18.2 without; with borrowing too, 38.7 and 38.3. That is a gain on a page's first
+| Base, beside memory and borrowing | pg | pgtext | maria | Mean | CPU s/GB |
+| --- | --- | --- | --- | --- | --- |
+| Neither | 22.2 | 10.1 | 11.2 | 13.6 | 15 to 24 |
+| The splitter's old block | 23.3 | 9.9 | 18.6 | 16.3 | 18 to 25 |
+| **The disk cache** | 36.0 | 35.3 | 38.0 | **36.4** | 19 to 23 |
+| Both | 39.9 | 37.8 | 37.1 | 38.3 | 23 to 28 |
+
+Both together gain 5%, so the removing commit is wrong to say that it adds nothing. We kept the disk cache alone. The 5% costs a fifth more CPU, and a read of the
+primary before each write, which here came from the host's page cache and in life is a trip to a disk. The trial's map of pages was in memory, and took 90 to 180 MB for these
+volumes of 2 GiB. For 15 TB it would be another store on disk, to be rebuilt after each move of a group.
+
+Two rounds of this comparison were void. The first gave 13 for all four rows, since a batch of 128 MiB pushed its own bases out of 128 MiB of memory. That was a fault of the
+product's, and a batch is now at most a sixth of the cache. In the second the splitter gained nothing at all: the lab strips `VARVE_*` from the environment, and the
+trial's switch with it.
+
+The old block has one real merit: it works on a page that the node has never seen. With nothing cached after the first copy, the four
+database streams gave 25.6 with the stand-in and 18.2 without; with borrowing too, 38.7 and 38.3. That is a gain on a page's first
 visit only, against a cost on every write. **Fetching the last version by address from the store** has the same ratios at
 best, and downloads a frame for each page.
 

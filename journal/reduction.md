@@ -51,6 +51,32 @@ That led to [a cache on disk](disk-cache.md), where the splitter's old block is 
 - The batch's size hardly matters once bases cross batches: 24.1 at 16 MiB, 24.3 at 128 MiB.
 - With glibc's allocator a node grew to 4.2 GB, since buffers are freed on other threads than made them. jemalloc holds 1.1.
 
+## Rows that are written twice
+
+By now 85 to 90% of a database stream's stored bytes were literals. We dumped them, and tried what zstd's long-range matching would still find, at level 6.
+These are stored bytes beside frames of 4 MiB:
+
+| Window | pg | pgtext | pgcalm | maria | tree | batch |
+| --- | --- | --- | --- | --- | --- | --- |
+| One frame, with `--long` | 1.01 | 1.00 | 1.00 | 1.00 | 1.01 | 1.01 |
+| 64 MiB | 0.99 | 0.97 | 0.98 | 0.88 | 1.01 | 1.00 |
+| The whole stream | 0.99 | 0.97 | 0.98 | 0.88 | 1.00 | 1.00 |
+
+So the matcher had left nothing at long range, except in `maria`. A window of 64 MiB would have to be read from its start. But it pointed to the cause: a new
+row goes to the log, and later to its page, and is too short to be sure of an anchor. The reducer alone, on the four database streams:
+
+| Anchors | pg | pgtext | pgcalm | maria |
+| --- | --- | --- | --- | --- |
+| One in 300 bytes, with keys of 128 | 46.8 | 46.7 | 57.6 | 43.2 |
+| Keys of 64 | 46.6 | 46.7 | 57.6 | 43.7 |
+| Twice as many | 48.4 | 48.1 | 59.5 | 49.2 |
+| Four times as many, with keys of 64 | 49.1 | 48.6 | 60.5 | 53.8 |
+| **A second pass over what is left: one in 48, with keys of 48** (`6bd06d0`) | 48.1 | 48.1 | 60.1 | 54.6 |
+
+The second pass gains as much, leaves the hooks and the reach of the first table alone, and is easy to drop under load. It costs about a sixth of the reducer's CPU. The
+file streams gain nothing from any of these. Nor does it gain once the log has left memory (40.4 against 40.3, with 128 MiB): a slice has too few marks for one row. The
+matcher's other constants, each halved or doubled, gained nothing.
+
 ## Bounding a read
 
 | Requests behind a frame | 2 | **4** | 6 | 40 |
@@ -93,6 +119,20 @@ So the dial rests at level 6, and goes to 16 only while the uplink has a backlog
 lab's synthetic rows, from 17 to 32 s/GB, for 0.5%: on them level 6 is twenty times slower than level 1 and no smaller. Each frame now tries both on a sample of
 128 KiB. That brought the node back to 15 s/GB, and left the real streams at 26.3.
 
+### Other codecs
+
+On a sample of each stream's frames, stored literals beside zstd 6:
+
+| | Databases | tree | batch | CPU, beside zstd 6 |
+| --- | --- | --- | --- | --- |
+| zstd 6 with larger tables, or another shortest match | 0.98–1.02 | 0.99–1.00 | 0.99–1.01 | 1 |
+| zstd 16 | 0.91–0.95 | 0.94 | 0.90 | 11–15 |
+| xz 6 | 0.82–0.84 | 0.88 | 0.84 | 18–24 |
+| bzip3 | 0.80–0.84 | 0.90 | 0.72 | 5–6 |
+
+bzip3 is tempting: better than zstd 16 on all six, at under half its cost. But it expands about as slowly as it compresses, some 5 MB of the store each core-second (reasoned from
+its design). A first copy always has a backlog, so it would get the top effort, and every later restore would need tens of cores to fill the link. We kept zstd.
+
 ## A cheaper lowest effort
 
 Effort 1 missed 400 MB for each CPU second on `batch`. Its profile showed page faults first: each frame had a mapping of its own, under
@@ -106,3 +146,15 @@ machine, with `batch`'s files sent without a file system:
 | **And one anchor in 4** | **4.37, 663** | **1,317** |
 | One anchor in 16 | 4.13, 571 | 1,380 |
 | One in 4, and zstd level -10 or -30 instead of -5 | 4.03, 551 or 3.19, 722 | 1,283 or 1,236 |
+
+On a running cluster with fio's large writes, the reducer then took 1.6 of 6.1 s/GB: a quarter clearing new pages, and a ninth each copying, in zstd and in AES. Two copies fewer for strips,
+trying zstd on one strip in eight of noise, and prefetching the addresses (`f345a94`) gave 5.6, 4.8 and 5.6 s/GB in all, against 7.4, 6.3 and 5.3 in the runs between them.
+
+## CPU over 400 groups, and memory
+
+Over 400 groups the benchmark showed 50 to 73 s/GB, and we suspected the shipper. The profile showed TLS handshakes: the benchmark ran three commands for each group, inside the
+measured time, for under 1 GB of writes. It now names its moments by time. The same stream went from 41 to 34 s/GB, and what is left is flat: timers, ticks and
+commits for each group and second, over a run of which more than half is the wait for the last batch. The reducer's own part is about 5.
+
+Four streams at once at 400 MB/s took a node to 2.2 to 2.3 GB, and to 2.0 without the disk cache. Beside the cache's 768 MiB, about 690 MiB were three batches and the records kept for the
+next two. Batches of 64 MiB would save about 400 MB and double the packs and commits (reasoned), so we left the default. A smaller `node.cache_size` now shrinks them too.
