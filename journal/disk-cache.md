@@ -43,7 +43,8 @@ page and its place in the store, and turns a page that agrees into a slice. On a
 | Both | 39.9 | 37.8 | 37.1 | 38.3 | 23 to 28 |
 
 Both together gain 5%, so the removing commit is wrong to say that it adds nothing. We kept the disk cache alone. The 5% costs a fifth more CPU, and a read of the
-primary before each write, which here came from the host's page cache and in life is a trip to a disk. The trial's map of pages was in memory, and took 90 to 180 MB for these
+primary before each write. Even from the host's page cache, that took fio's 8 KiB job from 354–361 MB/s to 279–326 in three pairs of runs, and its p50 from 1.3 ms to 1.5–1.7.
+In life it is a trip to a disk. The trial's map of pages was in memory, and took 90 to 180 MB for these
 volumes of 2 GiB. For 15 TB it would be another store on disk, to be rebuilt after each move of a group.
 
 Two rounds of this comparison were void. The first gave 13 for all four rows, since a batch of 128 MiB pushed its own bases out of 128 MiB of memory. That was a fault of the

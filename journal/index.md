@@ -36,6 +36,16 @@ the dense index that does pay: it covers hours instead of a month, and a hit rea
 Each generation is an open hash table with a log of its additions. Nothing is ever merged or rewritten, a restart replays the
 logs, and the limit on memory drops a whole generation. A lookup probes every generation, but only for one hook in eight.
 
+All three, on one capture and the finished reducer but for the row on disk, whose cost is from the table above. Missed bytes are those uploaded beyond a dense index's; the recent
+table holds all of these streams, so there it is dense:
+
+| Index | Missed, cache of 256 MiB | Missed, cache emptied | Memory for 78 TB | Reads for 100 chunks |
+| --- | --- | --- | --- | --- |
+| None | 24% | 46% | | |
+| Dense, on disk | 0 | 0 | 2.5 GB | 7.7 |
+| Sampled | 1.2% | 0.8% | 2.8 GB | none |
+| **Both, by age** | 0 for the last 80 GB or so, then as sampled | The same | 2.8 GB | none |
+
 ## Borrowing too much
 
 The first rule fetched any frame whose stored size was under eight times the bytes that it seemed to share. With a small

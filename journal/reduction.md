@@ -156,5 +156,5 @@ Over 400 groups the benchmark showed 50 to 73 s/GB, and we suspected the shipper
 measured time, for under 1 GB of writes. It now names its moments by time. The same stream went from 41 to 34 s/GB, and what is left is flat: timers, ticks and
 commits for each group and second, over a run of which more than half is the wait for the last batch. The reducer's own part is about 5.
 
-Four streams at once at 400 MB/s took a node to 2.2 to 2.3 GB, and to 2.0 without the disk cache. Beside the cache's 768 MiB, about 690 MiB were three batches and the records kept for the
+Four streams at once at 400 MB/s took a node to 2.2 to 2.4 GB, and to 2.0 without the disk cache. Beside the cache's 768 MiB, about 690 MiB were three batches and the records kept for the
 next two. Batches of 64 MiB would save about 400 MB and double the packs and commits (reasoned), so we left the default. A smaller `node.cache_size` now shrinks them too.
