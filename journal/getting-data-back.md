@@ -49,6 +49,9 @@ segment's frames at once would fill the link 0.3 s sooner, but they are last in 
 At 12 GiB the link carried about 400 MB/s in each half second between the ends. We suspected the allocation of blocks under
 `O_DIRECT`, but allocating the image first changed nothing: 9.29 to 9.63 s against 9.33 to 9.38, in four pairs.
 
+At 12 GiB the link is now in use for 87 to 89% of the time. Against restic that gave 2.21, 2.14 and 2.06 times, and on the last build 2.33, 1.85
+and 1.95. Our time stayed within 9.1 to 9.3 s, and restic's varied from 17 to 21 s. Against its best, even a link that is never idle would give 2.1.
+
 ## A real database
 
 Every benchmark had used rows that are stored whole, or captures that fit in the cache. With the cache cut to a sixteenth, which
@@ -164,10 +167,12 @@ opened the timeline. One run each on 8 cores, with 1,000 volumes of 1 MiB:
 | As it was | 14; 19 | 8 to 10, from the nodes' uploads |
 | The volumes share a moment and its changes, for as long as one is reading | 3.7; 3.0 | 38 to 44, from the store |
 | And it outlives the pauses between them | 4.2; 6.3 | 1.0 |
+| At 027693f, where a splitter also saves its volumes' notes side by side | 1.3; 1.3 | 0.8 |
 
 Sixteen volumes waited for the same frame, ended together, and left nobody to hold the cache. Keeping it for a while needed care: a
 second `verify` must not pass on frames that the first fetched before they were damaged, so each command has its own. Reading the
 code for this showed that `verify` had never set the flag that passes the nodes' uploads by, and so missed a lost pack for as long as a node had it.
+Reading the store has its price: `verify` of 1 GiB after a million scattered writes takes 15 s, where it took 8.
 
 ## The first read
 

@@ -61,6 +61,9 @@ It read only the wanted frame in part, and fetched 11% of rows and 6.4% of rando
 a rollback's writes are stored as copies from the old frames. So about one changed page in thirty led to a base, which was fetched whole. Once
 the same code served bases too, it fetched 3.7% and 3.2%.
 
+Counting until the rollback's own writes have been shipped gives 7 to 8%. The shipper finds that they are duplicates, and borrows whole
+frames to compare them with, which is probably most of the difference. Borrowing in part was not tried.
+
 Parts are not cached. A reader that goes through a volume by address would ask each frame for a little again and again, so `verify` and
 large rollbacks fetch whole frames, and so does any reader once a frame has taken 24 requests.
 
