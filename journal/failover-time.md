@@ -18,6 +18,8 @@ alone, with that leader, or just before that leader goes silent. Longest wait of
 | 150 ms, and the swap is sent again | 87, 138 | 271, 392 | 283, 382 | **No leader for over 90 s** |
 | **250 ms** | 79, 125 | 346, 567 | 367, 585 | Recovers by itself |
 
+Three more runs of the first row, each beside one of the last, gave worst waits of 0.91 to 1.00 s with etcd's leader, and 1.4 to 2.1 s when it went silent.
+
 The 2.2 s were not the election. The swap had landed, its answer was lost, and the node then waited for a mirror that watched
 the silent member. A compare-and-set can be sent again, and its fate read.
 
