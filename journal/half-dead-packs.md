@@ -65,6 +65,9 @@ The first change did little, as the downlink's allowance then made every second 
 twice, to estimate and to hollow. A live byte takes at most about a byte, so where even that pays, the first fetch tells nothing.
 That helps data that compresses badly, which is where the bytes are. Of other packs, one frame is fetched first.
 
+`steady` writes data that does not compress, so it never needs an estimate. One run like it with 9 MB/s of rows on three times the
+volumes, taking what is needed to be a quarter of the hosts' bytes, gave 1.18 and at most 1.25, for 7.6% of the uplink and 19% of the downlink.
+
 ## What it costs the hosts
 
 Separate runs with and without collection gave +13.5%, then +30% to +69%, then +13%, +38%, -30% and -13% for the p99 of writes. Runs
@@ -80,6 +83,7 @@ are at 30 MB/s on two machines of 8 cores, with collections running four fifths 
 | Rest as long as each pack took (2d1e590, removed) | 7 | +12% (3 to 37) |
 | **That thread offers its core every 0.1 ms, not 0.5** | 7 | +4% (-3 to 12) |
 | The frames that marking opens go there too | 7 | +11% (0 to 22) |
+| The same, for longer | 40 | +8.5% (2 to 16) |
 
 We sampled all cores, and compared the samples inside slow writes with the rest. An earlier profile had looked only at the loops,
 and found nothing. Collection averaged 0.8 cores, but during slow writes 3.3 were compressing: 16 packs were hollowed at once.
@@ -96,8 +100,9 @@ no burst explains. So we took collection away, and ran one spinning thread besid
 | Niceness 10, yielding every 0.5 ms | 0.51, 1.31 |
 
 Our reading is that the kernel takes a core that runs the idle class for a free one, and wakes loops there, where they may wait for
-the next yield. That experiment took two minutes, and should have come first. Seven minutes cannot tell the last two rows of the first
-table apart, so the benchmark now takes 40.
+the next yield. That experiment took two minutes, and should have come first. We expected 40 minutes to narrow the interval to 4 points
+either way, and got 7. Slow writes come in lumps, with shipping's batches, and a rest holds only one or two of those. What is left of the
+effect was not traced; the transfers of whole packs, in the node and in the lab's store, are our suspect.
 
 The price is time. Under this load a collection uploaded about 13 MB/s of hollowed packs, and on one thread 9 MB/s, so collections
 are longer and garbage waits longer. On small nodes that binds before the uplink's 8% does. Sharing hollowing among the nodes
