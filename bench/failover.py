@@ -47,7 +47,7 @@ def main() -> int:
     parser = parser_for(__doc__)
     parser.add_argument("--each", type=int, default=20, help="faults of each kind (20)")
     parser.add_argument("--calm", type=float, default=30, help="seconds of load before the first (30)")
-    parser.add_argument("--rate", default="20MB/s")
+    parser.add_argument("--rate", default="50MB/s")
     args = parser.parse_args()
     score = Scorecard()
     with scratch_lab(args.scratch, ELSEWHERE, nodes=4) as lab:

@@ -75,8 +75,8 @@ names a process.
 
 Two waits of the last run, 2.0 and 2.5 s, are still over the limits for ordinary journals. Both came with a journal over 90% full, after faults a
 few seconds apart: that is flow control. The same showed with journals of 1 GiB at 50 MB/s and a fault every 3.5 s for three minutes, in 3 of 6
-runs, with waits of up to 15 s once journals passed 60% (the logs of one were kept). Each new leader begins its batches afresh. `bench.failover` writes 20 MB/s, and
-reports whether any group was slowed.
+runs, with waits of up to 15 s once journals passed 60% (the logs of one were kept). Each new leader begins its batches afresh. The figures were then taken at 20 MB/s,
+but `bench.failover` keeps the rate at which it misses, and reports whether any group was slowed.
 
 ## A link that loses packets
 
