@@ -114,6 +114,8 @@ No run lost a saved write or gave wrong bytes. [The figures](../docs/performance
 | `3d0fd1b` | Separate machines | 12 | Held, with the lossy node's fix: 1.58 s at worst over seven such faults |
 | `7c6dec3`, `0b7fe8a`, `24d7e2d` | One machine | 60, 70, 60 | Held |
 | `0b6ee60` | One machine, `--overload` | 46 | Held. Under 1 s with no fault on file |
+| `027693f` | One machine, on disks; `--overload` | 400; 60 | Held. 0.19 s on a kill, 1.22 s when silent |
+| `027693f` | Separate machines | 123 | Held. 0.65 s over 46 power cuts of one server, 12 of them with etcd's leader; 1.31 s when silent, with slow disks, lossy links and silent power cuts |
 
 Every fault before the lossy one had been all or nothing: a process or a link worked, or it did not. A server that answers most
 pings was never counted as down, kept winning epochs, and looked so idle that the balancer moved groups onto it.
