@@ -16,6 +16,11 @@ constexpr Reach kOfPages{.patience = 256, .first_window = 256, .growth = 4};
 // folds.
 constexpr Reach kOfRows{.patience = 32, .first_window = 128, .growth = 1.5};
 
+// Rows of one length agree wherever they are laid over each other, so each row of a block could have all of
+// it compared once more. When a search has compared so much for each byte, the rest get only their own rows.
+constexpr size_t kComparedPerByte = 4;
+constexpr Reach kOfOneRow{.patience = 1, .first_window = 128, .growth = 1, .most = 128};
+
 // An address's last version gets so long to show a good run.
 constexpr uint32_t kHope = 512;
 
@@ -67,6 +72,7 @@ bool are_chance(std::span<const Match> runs, size_t block_size) {
 // Widens `good` to those that are worth a step.
 void Matcher::compare(ByteView content, Match window, Match& good) {
   const uint32_t size = window.size();
+  compared_ += size;
   const uint8_t* ours = &content[window.begin];
   const uint8_t* theirs =
       cache_.read(*window.origin.frame, window.origin.offset + window.begin, {ours, size}, scratch_.data());
@@ -92,8 +98,10 @@ void Matcher::compare(ByteView content, Match window, Match& good) {
 // Compares outwards from `at`, in growing windows, for as long as they hold good runs.
 void Matcher::align(ByteView content, Place origin, uint32_t at, uint32_t hopeful_until) {
   if (origin.frame == nullptr || (only_own_batch_ && origin.frame->inputs.empty())) return;
-  const int64_t low = std::max<int64_t>(0, -origin.offset);
-  const int64_t high = std::min<int64_t>(std::ssize(content), origin.frame->frame.length() - origin.offset);
+  const Reach& reach = compared_ < budget_ ? reach_ : kOfOneRow;
+  const auto low = std::max<int64_t>({0, -origin.offset, int64_t{at} - reach.most});
+  const auto high = std::min<int64_t>(
+      {std::ssize(content), origin.frame->frame.length() - origin.offset, int64_t{at} + reach.most});
   const auto did_compare = [&](const Alignment& tried) {
     return tried.compared.origin == origin && tried.compared.begin <= at && at < tried.compared.end;
   };
@@ -103,17 +111,17 @@ void Matcher::align(ByteView content, Place origin, uint32_t at, uint32_t hopefu
   Match& done = alignment.compared;
   Match good{at, std::max(at, hopeful_until)};
   const auto grown = [&](int64_t size) {
-    return std::min(static_cast<int64_t>(static_cast<double>(size) * reach_.growth), std::ssize(scratch_));
+    return std::min(static_cast<int64_t>(static_cast<double>(size) * reach.growth), std::ssize(scratch_));
   };
-  for (int64_t size = reach_.first_window; done.end < std::min<int64_t>(high, good.end + reach_.patience);
+  for (int64_t size = reach.first_window; done.end < std::min<int64_t>(high, good.end + reach.patience);
        size = grown(size)) {
     const auto end = static_cast<uint32_t>(std::min(high, done.end + size));
     compare(content, {done.end, end, origin}, good);
     done.end = end;
   }
   const bool equal_at_start = runs_.size() > alignment.first_run && runs_[alignment.first_run].begin == at;
-  for (int64_t size = reach_.first_window;
-       equal_at_start && done.begin > low && done.begin + reach_.patience > good.begin; size = grown(size)) {
+  for (int64_t size = reach.first_window;
+       equal_at_start && done.begin > low && done.begin + reach.patience > good.begin; size = grown(size)) {
     const auto begin = static_cast<uint32_t>(std::max(low, done.begin - size));
     const auto later_runs = std::ssize(runs_);
     compare(content, {begin, done.begin, origin}, good);
@@ -187,11 +195,12 @@ void Matcher::try_anchors(ByteView content, std::span<const Anchor> anchors, con
       prefetch(anchors.subspan(index, std::min(kPrefetchedAnchors, anchors.size() - index)), place_of);
     for (; seen < runs_.size(); ++seen) {
       if (runs_[seen].size() < span || runs_[seen].end <= anchor.offset) continue;
-      covered_.insert(std::ranges::upper_bound(covered_, runs_[seen].begin, std::greater{}, &Match::begin),
-                      runs_[seen]);
+      covered_.push_back(runs_[seen]);
+      std::ranges::push_heap(covered_, std::greater{}, &Match::begin);
     }
-    while (!covered_.empty() && covered_.back().end <= anchor.offset) covered_.pop_back();
-    if (!covered_.empty() && covered_.back().begin <= anchor.offset) continue;
+    for (; !covered_.empty() && covered_.front().end <= anchor.offset; covered_.pop_back())
+      std::ranges::pop_heap(covered_, std::greater{}, &Match::begin);
+    if (!covered_.empty() && covered_.front().begin <= anchor.offset) continue;
     Place place = place_of(anchor);
     place.offset -= anchor.offset;
     align(content, place, anchor.offset, 0);
@@ -240,6 +249,7 @@ void Matcher::try_fine_anchors(ByteView content) {
   find_fine_anchors(content, begin, fine_anchors_);
   for (const Anchor& anchor : fine_anchors_) cache_.fine_anchors().prefetch(anchor.key);
   if (is_early_ || only_own_batch_) reach_ = kOfRows;
+  budget_ = compared_ + (kComparedPerByte * content.size());
   const auto place_of = [&](const Anchor& anchor) { return cache_.find(cache_.fine_anchors(), anchor.key); };
   try_anchors(content, fine_anchors_, place_of, kFineAnchorSpan, runs_.size());
 }
@@ -253,6 +263,7 @@ std::span<const Match> Matcher::match(const Block& block) {
   if (!block.may_copy) return chosen_;
   only_own_batch_ = block.early_matches.has_value();
   reach_ = block.is_unfolded ? kOfRows : kOfPages;
+  budget_ = compared_ + (kComparedPerByte * block.content.size());
   align(block.content, carried_, 0, 0);
   try_previous_versions(block);
   const auto place_of = [&](const Anchor& anchor) {

@@ -26,6 +26,7 @@ struct Reach {
   uint32_t patience = 0;  // It stops so far past the last good run.
   uint32_t first_window = 0;
   double growth = 0;
+  uint32_t most = kMaxBlock;  // To each side of where it begins.
 };
 
 class Matcher {
@@ -41,6 +42,9 @@ class Matcher {
 
   // Lets later blocks find this one.
   void remember(const Block& block, Place place);
+
+  // Bytes, in all its calls. Whatever the blocks hold, they stay in proportion to the blocks' length.
+  uint64_t compared() const { return compared_; }
 
  private:
   struct Alignment {
@@ -67,12 +71,14 @@ class Matcher {
   bool is_early_ = false;
   bool only_own_batch_ = false;
   Reach reach_;
+  uint64_t compared_ = 0;
+  uint64_t budget_ = 0;  // For compared_, in the search that is under way.
 
   std::vector<Anchor> fine_anchors_;
   std::vector<Place> prefetched_;
   std::vector<Match> runs_;
   std::vector<Alignment> alignments_;
-  std::vector<Match> covered_;
+  std::vector<Match> covered_;  // A heap, with the run that begins first on top.
   std::vector<Match> chosen_;
   std::vector<Match> gained_;
   Place carried_;  // Continues the last block's last match.

@@ -1,5 +1,6 @@
 #include "estate.h"
 #include "node/reduce/effort.h"
+#include "node/reduce/frame_builder.h"
 
 namespace varve {
 namespace {
@@ -23,6 +24,45 @@ TEST_F(DeltaTest, ARewrittenPageCostsAboutWhatChanged) {
     EXPECT_LT(shipped.uploaded, volume.size() / 50);
     co_await expect_exact(shipped);
   });
+}
+
+// Each names one of a few tenants.
+Content lines_of_one_length(size_t size, size_t words_in_id, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::string text;
+  while (text.size() < size) {
+    text +=
+        fmt::format(R"({{"ts":"19:{:06}Z","level":"info","service":"tracking-gateway","event":"scan","id":")",
+                    random() % 1'000'000);
+    std::mt19937_64 id(random() % 300);
+    for (size_t word = 0; word < words_in_id; ++word) text += fmt::format("{:016x}", id());
+    text += fmt::format(R"(","parcel":"{:016x}"}})", random());
+  }
+  return {text.begin(), text.begin() + static_cast<ptrdiff_t>(size)};
+}
+
+TEST(Matcher, ComparesInProportionToABlockThoughEachOfItsRowsLeadsToAnAlignmentThatFitsThemAll) {
+  for (const size_t words : {5, 13}) {
+    for (const size_t size : {4 * kKiB, size_t{kMaxBlock}}) {
+      FrameCache cache(16 * kMiB);
+      Admission admission;
+      FrameBuilder builder(cache, {}, 0, {kMiB, admission, false, true}, size);
+      std::list<Content> contents;
+      const auto next_block = [&] {
+        const uint64_t number = contents.size();
+        const ByteView content = contents.emplace_back(lines_of_one_length(size, words, number));
+        return Block{.address = number * size, .content = content, .anchors = find_anchors(content)};
+      };
+      while (contents.size() * size < 512 * kKiB) builder.add(next_block());
+      Matcher matcher(cache, true);
+      size_t matched = 0;
+      for (int i = 0; i < 4; ++i) {
+        for (const Match& match : matcher.match(next_block())) matched += match.size();
+      }
+      EXPECT_LT(matcher.compared(), 16 * 4 * size) << words << " " << size;
+      EXPECT_GT(matched, 0) << words << " " << size;
+    }
+  }
 }
 
 TEST_F(DeltaTest, AMovedAndEditedPageIsFoundByItsContent) {
