@@ -144,6 +144,20 @@ void Batch::match_early(size_t share, FrameCache& cache, bool refines) {
   }
 }
 
+std::vector<CachedFrame::Base> Batch::early_sources() const {
+  std::vector<CachedFrame::Base> sources;
+  for (size_t share = 0; share < shares(); ++share) {
+    for_each_block(share, [&](const Block& block) {
+      if (!block.early_matches) return;
+      for (const EarlyMatch& match : *block.early_matches) {
+        if (match.block == nullptr && (sources.empty() || sources.back().serial != match.frame.serial))
+          sources.push_back(match.frame);
+      }
+    });
+  }
+  return sources;
+}
+
 std::vector<Hook> Batch::hooks() const {
   std::vector<Hook> hooks;
   for (size_t share = 0; share < shares(); ++share) {
@@ -191,6 +205,8 @@ void Batch::build_part(Part& part, FrameBuilder& builder, FrameId frame) {
 
 std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const FramePlan& plan,
                                           std::set<PackId>& leans_on) {
+  // Beginning a frame pushes old ones out of the cache, and early matches were read through those too.
+  if (frames_.empty()) cache.list_packs(early_sources(), leans_on);
   std::vector<BuiltFrame> frames;
   uint64_t offset = 0;
   size_t literals = 0;
@@ -210,7 +226,7 @@ std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const 
     CachedFrame& frame = *frames_.emplace_back(builder.cached());
     frames.emplace_back(builder.finish()).frame.pieces = std::move(pieces);
     frames.back().sums = std::move(sums);
-    cache.list_packs(frame, leans_on);
+    cache.list_packs({&frame.self, 1}, leans_on);
     literals += frame.frame.literals.size();
   }
   return frames;

@@ -85,6 +85,7 @@ class Batch {
 
   void add_part(size_t write, Range left, std::span<const PartCover> covers);
   void build_part(Part& part, FrameBuilder& builder, FrameId frame);
+  std::vector<CachedFrame::Base> early_sources() const;
   void release_inputs();
 
   std::vector<HostWrite> writes_;

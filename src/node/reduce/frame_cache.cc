@@ -193,16 +193,18 @@ void FrameCache::prefetch(std::vector<Place>& places) const {
   }
 }
 
-void FrameCache::list_packs(CachedFrame& frame, std::set<PackId>& packs) {
-  frame.last_walk = ++walks_;
-  std::vector<CachedFrame*> reached{&frame};
-  for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
-    for (const size_t end = reached.size(); done < end; ++done) {
-      for (const CachedFrame::Base base : reached[done]->bases) {
-        CachedFrame* next = find(base);
-        if (next != nullptr && std::exchange(next->last_walk, walks_) != walks_) reached.push_back(next);
-      }
+void FrameCache::list_packs(std::span<const CachedFrame::Base> frames, std::set<PackId>& packs) {
+  ++walks_;
+  std::vector<CachedFrame*> reached;
+  const auto reach = [&](std::span<const CachedFrame::Base> bases) {
+    for (const CachedFrame::Base base : bases) {
+      CachedFrame* next = find(base);
+      if (next != nullptr && std::exchange(next->last_walk, walks_) != walks_) reached.push_back(next);
     }
+  };
+  reach(frames);
+  for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
+    for (const size_t end = reached.size(); done < end; ++done) reach(reached[done]->bases);
   }
   for (CachedFrame* one : reached) {
     if (std::exchange(one->last_batch, batches_) == batches_) continue;

@@ -74,8 +74,9 @@ class FrameCache {
   // turn, and for each frame on the way.
   void prefetch(std::vector<Place>& places) const;
 
-  // Adds the packs of the frame, and of all that it may lean on, to `packs`, which is the batch's.
-  void list_packs(CachedFrame& frame, std::set<PackId>& packs);
+  // Adds the packs of the frames, and of all that they may lean on, to `packs`, which is the batch's. It
+  // knows only the bases that are still here, so nothing may have left since the bytes were compared.
+  void list_packs(std::span<const CachedFrame::Base> frames, std::set<PackId>& packs);
 
   Slabs& slabs() { return slabs_; }
   PlaceTable& anchors() { return anchors_; }

@@ -177,6 +177,29 @@ TEST_F(Folds, ATraceReachesTheBasesOfAFoldsText) {
   });
 }
 
+// A batch with a fold is compared with the cache before its first frame is begun, and its frames then push
+// the oldest out. Each size of cache has that happen at another moment.
+TEST_F(Folds, ABatchNamesTheBaseOfItsBaseThoughThatLeavesTheCacheMeanwhile) {
+  world_.run([&]() -> Task<> {
+    const Content first = noise(256 * kKiB, 1);
+    Content second = first;
+    for (size_t at = 1000; at < second.size(); at += 4 * kKiB) ++second[at];
+    const std::vector last{write_at(0, noise(5 * kMiB, 2), 2),
+                           write_at(kGiB, deflated(kGzip, 6)(rows(64 * kKiB, 3)), 2),
+                           write_at(2 * kGiB, second, 2)};
+    size_t leaning = 0;
+    for (size_t cache = 5 * kMiB; cache <= 9 * kMiB; cache += 512 * kKiB) {
+      const auto node = start_node(nullptr, cache);
+      co_await ship(*node, {write_at(0, first), write_at(kGiB, noise(2 * kMiB, 4))});
+      co_await ship(*node, {write_at(0, second)});
+      const Shipped shipped = co_await ship(*node, last);
+      leaning += shipped.leans_on.empty() ? 0 : 1;
+      co_await expect_exact_from_what_it_names(shipped);
+    }
+    EXPECT_GT(leaning, 0);
+  });
+}
+
 size_t content_of(const std::vector<FoundFold>& folds) {
   size_t size = 0;
   for (const FoundFold& fold : folds) size += fold.unfolded.content.size();
