@@ -25,7 +25,7 @@ std::vector<FoundFold> unfold_all(const Bytes& input) {
   const std::vector<HostWrite> writes{{.content = input.slice(0, third)},
                                       {.offset = third, .content = input.slice(third, third)},
                                       {.offset = 2 * third, .content = input.slice(2 * third)}};
-  BlockSearch search;
+  BlockSearch search(std::max(input.size(), 64 * kKiB));
   fold::FoldWriter writer;
   fold::Expansion stream;
   std::vector<FoundFold> folds;

@@ -34,9 +34,12 @@ constexpr size_t kLookahead = 24;  // What the tests before a parser may read.
 
 }  // namespace
 
+BlockSearch::BlockSearch(size_t bytes) : allowance_(kMostExpansion * static_cast<int64_t>(bytes)) {}
+
 std::optional<BlockSearch::Block> BlockSearch::parse_at(ByteView bytes, size_t at) {
   std::optional<Block> found;
   const auto parses = [&](Scheme scheme, size_t start, const auto& parse) {
+    block_.set_ceiling(std::max<int64_t>(allowance_, 0));
     block_.begin(0);
     const size_t size = parse(bytes.subspan(start), block_);
     allowance_ -= static_cast<int64_t>(block_.effort());
@@ -81,7 +84,6 @@ void BlockSearch::finish_fold(const Track& track, size_t origin) {
 void BlockSearch::search(const Track& track, Range range, size_t overhang) {
   const Bytes held = track.read({range.offset, range.length + overhang});
   const ByteView bytes = held;
-  allowance_ = kMostExpansion * static_cast<int64_t>(range.length);
   const uint64_t most_work = work() + (kMostWork * range.length);
   for (size_t at = 0; at < range.length && at + kLookahead <= bytes.size() && allowance_ > 0; ++at) {
     const std::optional<Block> block = parse_at(bytes, at);

@@ -8,6 +8,9 @@ namespace varve {
 // Whatever the bytes are, its time and memory stay in proportion to their count. One thread at a time.
 class BlockSearch {
  public:
+  // All its searches together make text in proportion to so many bytes, and then find nothing more.
+  explicit BlockSearch(size_t bytes);
+
   // Unfolds the blocks that begin in `range`. They may end up to `overhang` later.
   void search(const Track& track, Range range, size_t overhang);
 
@@ -34,7 +37,7 @@ class BlockSearch {
   size_t in_blocks_ = 0;
   bool is_entropy_coded_ = false;
   uint64_t work_ = 0;
-  int64_t allowance_ = 0;  // Of text that the parsers may still make.
+  int64_t allowance_;  // Of text that the parsers may still make.
 };
 
 }  // namespace varve

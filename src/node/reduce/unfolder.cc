@@ -93,8 +93,8 @@ void unfold_sections(Job& job) {
 }
 
 bool sample_has_blocks(const Job& job) {
-  BlockSearch search;
   size_t left = std::max(job.size / kSampleShare, kLeastSample);
+  BlockSearch search(std::min(job.size, left + kSampleOverhang));
   for (auto next = job.ranges.begin(); next != job.ranges.end() && left > 0; ++next) {
     const Range sample = next->second.within({next->second.offset, left});
     search.search(*next->first, sample, kSampleOverhang);
@@ -104,7 +104,7 @@ bool sample_has_blocks(const Job& job) {
 }
 
 void unfold_blocks(Job& job) {
-  BlockSearch search;
+  BlockSearch search(job.size);
   for (const auto& [track, range] : job.ranges) search.search(*track, range, kOverhang);
   job.found = search.take();
   job.work = search.work();

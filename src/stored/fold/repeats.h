@@ -58,9 +58,12 @@ inline uint32_t repeat_length(const uint8_t* text, uint32_t at, uint32_t distanc
 // What a parser makes of a block. Hosts choose the input, so each step says whether it was possible.
 class Expansion {
  public:
+  // From now on no text is longer than this, whatever its parser asks for.
+  void set_ceiling(size_t ceiling) { ceiling_ = std::min<size_t>(ceiling, kMaxText); }
+
   // The text may grow to `limit`, which is at most kMaxText. It begins with `window`.
   void begin(uint32_t limit, ByteView window = {}) {
-    limit_ = limit;
+    limit_ = std::min(limit, ceiling_);
     size_ = 0;
     decoded_ = 0;
     repeats_.clear();
@@ -132,6 +135,7 @@ class Expansion {
   const uint8_t* start_ = text_.data();
   uint32_t size_ = 0;
   uint32_t limit_ = 0;
+  uint32_t ceiling_ = kMaxText;
   size_t decoded_ = 0;
   std::vector<Repeat> repeats_;
   VarintWriter layout_;

@@ -219,6 +219,26 @@ TEST_F(Folds, BombsExpandOnlySoFar) {
   });
 }
 
+TEST_F(Folds, SmallBombsExpandOnlySoFarThoughEachLiesApartOrInItsOwnVolume) {
+  world_.run([&]() -> Task<> {
+    Content tile(512 * kKiB, 0xff);
+    for (size_t spot = 0; spot < 100; ++spot) std::ranges::copy(noise(4, spot), &tile[spot * 5003]);
+    for (const Compressor& encode : {zstd(3), Compressor(counted_lz4), Compressor(sized_lz4)}) {
+      Content file = encode(tile);
+      EXPECT_LT(file.size(), 4 * kKiB);
+      file.resize(4 * kKiB);
+      for (const uint64_t groups : {1, 64}) {
+        std::vector<HostWrite> writes;
+        for (uint64_t i = 0; i < 64; ++i) writes.push_back(write_at(i * 8 * kKiB, file, 1 + (i % groups)));
+        const auto folds = co_await Unfolder(kGiB).unfold(writes, {});
+        EXPECT_LT(content_of(folds), 25 * writes.size() * file.size());
+        EXPECT_EQ(folds.empty(), groups > 1);
+        co_await expect_exact(co_await ship(*start_node(nullptr), writes));
+      }
+    }
+  });
+}
+
 TEST_F(Folds, WritesThatWereBeingUnfoldedAtACrashAreStoredAsTheyCameAndNoOthers) {
   sim::SimDisk disk(world_);
   world_.run([&]() -> Task<> {
@@ -243,7 +263,7 @@ TEST(BlockSearch, WorksInProportionToTheBytesHoweverSmallOrFalseTheBlocksAre) {
     Content file;
     while (file.size() < 64 * kKiB) append(file, block);
     const std::vector<HostWrite> writes = writes_of(file, 0, kMiB);
-    BlockSearch search;
+    BlockSearch search(file.size());
     search.search(join_into_tracks(writes, {0}).at(0), {0, file.size()}, 0);
     EXPECT_GT(search.work(), 0);
     EXPECT_LT(search.work(), 1100 * file.size());
