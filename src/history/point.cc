@@ -18,8 +18,8 @@ constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for ru
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 
 std::string nearest_points(Timestamp time, const GroupState& state, const Retention& kept) {
-  const auto before = point_at_or_before(time, state, kept);
-  const auto after = point_at_or_after(time, state, kept);
+  const auto before = point_at_or_before(time, state, kept, Naming::kByTime);
+  const auto after = point_at_or_after(time, state, kept, Naming::kByTime);
   if (before && after)
     return fmt::format("The nearest points are {} and {}.", format_time(*before), format_time(*after));
   if (before || after) return fmt::format("The nearest point is {}.", format_time(before ? *before : *after));

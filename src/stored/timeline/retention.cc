@@ -12,6 +12,22 @@ constexpr Duration kUnsettledAreKept = 30s;
 
 Timestamp start_of_period(Timestamp time, Duration every) { return time - (time.time_since_epoch() % every); }
 
+const Outage* obstacle_at(Timestamp time, const GroupState& state, Naming naming) {
+  const Outage* outage = state.outage_at(time);
+  return outage == nullptr && naming == Naming::kByTime ? find_outage(state.mistimed, time) : outage;
+}
+
+// A period's point stays until the whole period is too old.
+void keep_first_of_each_period(const RetentionTier& tier, const GroupState& state, const Retention& kept,
+                               Timestamp now, Naming naming, Retention& plan) {
+  if (tier.every <= 0s) return;
+  const auto first_from = [&](Timestamp time) { return point_at_or_after(time, state, kept, naming); };
+  auto point = first_from(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every));
+  for (; point && *point < plan.all_since;
+       point = first_from(start_of_period(*point, tier.every) + tier.every))
+    plan.points.push_back(*point);
+}
+
 }  // namespace
 
 bool Retention::keeps(Timestamp time) const {
@@ -24,10 +40,11 @@ Task<Retention> load_retention(Bucket bucket, Timeline timeline) {
   co_return kept;
 }
 
-std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& state, const Retention& kept) {
+std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& state, const Retention& kept,
+                                            Naming naming) {
   time = std::min(time, state.settled_until());
   while (state.first_point && time >= *state.first_point) {
-    if (const Outage* outage = state.outage_at(time)) {
+    if (const Outage* outage = obstacle_at(time, state, naming)) {
       time = outage->from;
     } else if (kept.keeps(time)) {
       return time;
@@ -40,11 +57,12 @@ std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& st
   return std::nullopt;
 }
 
-std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& state, const Retention& kept) {
+std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& state, const Retention& kept,
+                                           Naming naming) {
   if (!state.first_point) return std::nullopt;
   time = std::max(time, *state.first_point);
   for (const Timestamp settled = state.settled_until(); time <= settled;) {
-    if (const Outage* outage = state.outage_at(time)) {
+    if (const Outage* outage = obstacle_at(time, state, naming)) {
       if (!outage->to) break;
       time = *outage->to;
     } else if (kept.keeps(time)) {
@@ -71,6 +89,10 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   const Timestamp settled = std::max(state.settled_until(), state.time - kUnsettledAreKept);
   Retention plan{std::max(kept.all_since, std::min(now - policy.keep_all, settled)), pinned};
 
+  // A `keep_all` that was lengthened reaches over points that were thinned under the shorter one.
+  plan.points.insert(plan.points.end(), std::ranges::lower_bound(kept.points, now - policy.keep_all),
+                     kept.points.end());
+
   // Unsettled moments may yet become points, or a gap. What either outcome needs is kept.
   GroupState vouched = state;
   vouched.volumes.clear();
@@ -85,14 +107,8 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     if (volume.rechecked_since) keep_newest_until(*volume.rechecked_since);
   }
   for (const RetentionTier& tier : policy.keep) {
-    if (tier.every <= 0s) continue;
-    // A period's point stays until the whole period is too old.
-    auto point =
-        point_at_or_after(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every), vouched, kept);
-    for (; point && *point < plan.all_since;
-         point = point_at_or_after(start_of_period(*point, tier.every) + tier.every, vouched, kept)) {
-      plan.points.push_back(*point);
-    }
+    for (const Naming naming : {Naming::kAny, Naming::kByTime})
+      keep_first_of_each_period(tier, vouched, kept, now, naming, plan);
   }
   std::erase_if(plan.points, [&](Timestamp time) { return time >= plan.all_since || !kept.keeps(time); });
   std::ranges::sort(plan.points);

@@ -18,9 +18,14 @@ struct Retention {
 
 Task<Retention> load_retention(Bucket bucket, Timeline timeline);
 
+// A bookmark or `latest` may name a moment that the clock stepped over, but a time may not.
+enum class Naming : uint8_t { kAny, kByTime };
+
 // The nearest moments that are both retained and restorable: at or before `time`, and at or after it.
-std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& state, const Retention& kept);
-std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& state, const Retention& kept);
+std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& state, const Retention& kept,
+                                            Naming naming = Naming::kAny);
+std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& state, const Retention& kept,
+                                           Naming naming = Naming::kAny);
 
 // What is left of `kept` at `now`: all of the last `keep_all`, the first point in each period of each tier,
 // those of `pinned` that it still has, and always the newest point and the last proven one. `state` is the

@@ -65,5 +65,33 @@ TEST(Retention, NearestPointsSkipGapsAndThinnedTime) {
   EXPECT_EQ(point_at_or_after(at(11h), state, kept), std::nullopt);
 }
 
+TEST(Retention, ALongerKeepAllKeepsThinnedPointsUntilItHasPassed) {
+  const Retention thinned =
+      plan_retention({.keep_all = 1h, .keep = {{2h, 24h}}}, state_until(6h), {}, at(6h), {});
+  ASSERT_THAT(thinned.points, ElementsAre(at(10min), at(2h), at(4h)));
+  const GroupPolicy longer{.keep_all = 24h, .keep = {}};
+  EXPECT_EQ(plan_retention(longer, state_until(7h), thinned, at(7h), {}), thinned);
+  EXPECT_THAT(plan_retention(longer, state_until(26h), thinned, at(26h), {}).points,
+              ElementsAre(at(2h), at(4h)));
+  EXPECT_THAT(plan_retention(longer, state_until(30h), thinned, at(30h), {}).points, testing::IsEmpty());
+}
+
+TEST(Retention, APeriodThatBeginsInAStepOfTheClockKeepsAPointThatATimeCanName) {
+  GroupState state = state_until(6h);
+  state.mistimed = {{at(2h - 4s), at(2h + 1s)}};
+  const Retention plan = plan_retention({.keep_all = 1h, .keep = {{2h, 24h}}}, state, {}, at(6h), {});
+  EXPECT_THAT(plan.points, testing::Contains(at(2h + 1s)));
+  EXPECT_EQ(point_at_or_after(at(90min), state, plan, Naming::kByTime), at(2h + 1s));
+  EXPECT_EQ(point_at_or_before(at(2h), state, plan, Naming::kByTime), at(10min));
+}
+
+// An earlier release kept nothing else of the period, and a bookmark can still name it.
+TEST(Retention, APeriodsOnlyPointStaysThoughNoTimeCanNameIt) {
+  GroupState state = state_until(6h);
+  state.mistimed = {{at(2h - 4s), at(2h + 1s)}};
+  const Retention kept{at(5h), {at(2h), at(4h)}};
+  EXPECT_EQ(plan_retention({.keep_all = 1h, .keep = {{2h, 24h}}}, state, kept, at(6h), {}), kept);
+}
+
 }  // namespace
 }  // namespace varve
