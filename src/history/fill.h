@@ -6,7 +6,7 @@
 
 namespace varve {
 
-// An interrupted fill begins again: a change that was never flushed may lie anywhere in an image.
+// An interrupted fill begins again: a change that was never acknowledged may lie anywhere in an image.
 Task<> fill_overlays(Moment& moment, std::map<VolumeId, Overlay*> overlays, File& scratch,
                      std::function<void(uint64_t done, uint64_t total)> progress);
 

@@ -1,4 +1,4 @@
-// What `serve --fill` keeps in its state folder, so that its clients' flushed writes outlast a crash.
+// What `serve --fill` keeps in its state folder, so that its clients' writes outlast a crash.
 #pragma once
 
 #include "base/io/local_disk.h"

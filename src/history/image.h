@@ -16,6 +16,7 @@ class Image {
   Image(const std::filesystem::path& path, uint64_t size);
 
   Descriptor& file() { return file_; }
+  const std::filesystem::path& path() const { return file_.path(); }
   bool is_device() const { return is_device_; }
   uint64_t free_room() const;  // In its file system. A device has no limit.
   uint64_t allocated() const;

@@ -62,25 +62,30 @@ Task<Bytes> Overlay::read(Range range) {
 }
 
 Task<> Overlay::write(uint64_t offset, Bytes content) {
-  return offload(Pool::kBlocking, [this, offset, content = std::move(content)] {
+  co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
     image_.file().write(offset, {content});
     claim({offset, content.size()});
   });
+  co_await flush();
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {
-  return offload(Pool::kBlocking, [this, offset, length] {
+  co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
     image_.zero(offset, length);
     claim({offset, length});
   });
+  co_await flush();
 }
 
-// The data first, so that the log never names a range that lacks it.
+// The data first, so that the log never names a range that lacks it. Callers that wait together share one.
 Task<> Overlay::flush() {
   if (!log_) co_return;
+  const uint64_t begun_before = flushes_begun_;
   const auto turn = co_await flushing_.acquire();
+  if (last_flush_ended_ > begun_before) co_return;
+  ++flushes_begun_;
   co_await offload(Pool::kBlocking, [this, &log = *log_] {
     std::vector<Range> logging;
     {
@@ -99,6 +104,7 @@ Task<> Overlay::flush() {
     const std::lock_guard lock(ranges_);
     for (const Range& range : logging) unlogged_.remove(range);
   });
+  last_flush_ended_ = flushes_begun_;
 }
 
 Task<> Overlay::fill(std::vector<Filled> parts) {

@@ -10,9 +10,11 @@ namespace varve {
 
 class Overlay {
  public:
-  // With a `log`, flush() makes the ranges durable there, and those that it has are taken up again.
+  // With a `log`, a change is durable, and its range is in the log, before it is acknowledged: a client that
+  // reconnects is never told that the server has restarted. The ranges that the log has are taken up again.
   Overlay(const std::filesystem::path& image, uint64_t size, const std::optional<std::filesystem::path>& log);
 
+  const std::filesystem::path& path() const { return image_.path(); }
   uint64_t free_room() const { return image_.free_room(); }
 
   // The parts of a range that the image holds, in order.
@@ -39,7 +41,9 @@ class Overlay {
   std::optional<Descriptor> log_;
   uint64_t log_size_ = 0;
   Semaphore flushing_{1};
-  std::mutex writing_;  // Keeps a fill from landing on a change.
+  uint64_t flushes_begun_ = 0;
+  uint64_t last_flush_ended_ = 0;  // Its number among those that have begun.
+  std::mutex writing_;             // Keeps a fill from landing on a change.
   mutable std::mutex ranges_;
   RangeSet changed_;
   RangeSet unlogged_;

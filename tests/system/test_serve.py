@@ -118,7 +118,7 @@ def test_writes_go_to_a_scratch_layer_and_change_no_history(shared_lab, folder):
     assert (lab.restore("scratch@latest") / "v.img").read_bytes() == content
 
 
-def test_a_fill_keeps_flushed_writes_through_a_crash_and_hands_over(lab, folder):
+def test_a_fill_keeps_acknowledged_writes_through_a_crash_and_hands_over(lab, folder):
     _, content = protect_random(lab, "fill", 24 * MiB)
     lab.bookmark("fill", "other")
     lab.wait("fill", "shipped")
@@ -130,6 +130,7 @@ def test_a_fill_keeps_flushed_writes_through_a_crash_and_hands_over(lab, folder)
     client.flush()
     changed[5000:5007] = b"flushed"
     client.pwrite(b"never flushed", 9000)
+    changed[9000:9013] = b"never flushed"
     server.kill()
     assert "filled" not in server.log.read_text()
 

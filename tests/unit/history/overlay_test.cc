@@ -48,10 +48,26 @@ TEST_F(OverlayLog, DamageToAFlushedEntryIsRefused) {
 TEST_F(OverlayLog, ATornFlushLosesNothingEarlierOrLater) {
   write_and_flush({10});
   write_and_flush({20, 30});
+  const Descriptor entries(log, O_RDWR);  // As if the last two had shared a sync, which never ended.
+  entries.write(3 * kEntry, {entries.read(4 * kEntry, kEntry)});
   fs::resize_file(log, 4 * kEntry);
   spoil(2);
   write_and_flush({40});
   EXPECT_EQ(held(), (std::vector<Range>{{10, 1}, {30, 1}, {40, 1}}));
+}
+
+TEST_F(OverlayLog, AnAcknowledgedChangeOutlastsARestartWithoutAFlush) {
+  EventLoop().run([&]() -> Task<> {
+    Overlay overlay(image, kMiB, log);
+    co_await parallel_for(8, 8, [&](size_t i) { return overlay.write(i, Bytes(std::string("x"))); });
+    co_await overlay.zero(8, 2);
+  });
+  EventLoop().run([&]() -> Task<> {
+    Overlay overlay(image, kMiB, log);
+    std::vector<Filled> moment{{{}, Bytes(std::string(12, 'o'))}};
+    co_await overlay.fill(std::move(moment));
+    EXPECT_EQ((co_await overlay.read({0, 12})).text(), std::string_view("xxxxxxxx\0\0oo", 12));
+  });
 }
 
 }  // namespace
