@@ -55,7 +55,8 @@ void serve(const Bytes& input) {
     Scope reader;
     reader.spawn(deliver(client.skip(UINT64_MAX), Promise<>()));
     nbd::Terms terms = co_await nbd::negotiate(server, exports, nullptr);
-    nbd::Transmission transmission(server, std::move(terms), budget);
+    nbd::Roster roster;
+    nbd::Transmission transmission(server, std::move(terms), budget, roster);
     co_await transmission.receive();
     co_await transmission.settle();
     co_await server.finish_sending();

@@ -1,5 +1,6 @@
 """The NBD server, against the protocol's own rules and real clients."""
 
+import json
 import os
 import random
 import socket
@@ -108,6 +109,22 @@ def test_each_refusal_has_its_error_and_keeps_the_connection(host):
             call(*arguments)
         assert error.value.errno == expected
     client.flush()
+
+
+def test_a_sector_that_holds_any_data_is_no_hole(shared_lab, folder):
+    lab = shared_lab
+    lab.create_group("odd")
+    live = lab.protect("odd/v", size=4 * MiB + 700).client("odd/v")
+    for offset in (MiB + 100, 2 * MiB - 5, 2 * MiB + 600, 4 * MiB + 690):
+        live.pwrite(b"a record", offset)
+    server = lab.serve("odd@latest", "--writable")
+    client = server.client("odd/v")
+    client.pwrite(b"a change", 3 * MiB + 511)
+    extents = json.loads(run("nbdinfo", "--map", "--json", server.uri("odd/v")).stdout)
+    data = [(extent["offset"], extent["length"]) for extent in extents if extent["type"] == 0]
+    assert data == [(MiB, 512), (2 * MiB - 512, 1536), (3 * MiB, 1024), (4 * MiB + 512, 188)]
+    run("qemu-img", "convert", "-f", "raw", "-O", "raw", server.uri("odd/v"), folder / "copy")
+    assert (folder / "copy").read_bytes()[: 4 * MiB + 700] == client.pread(4 * MiB + 700, 0)
 
 
 def test_block_status_and_allocation(shared_lab, host):

@@ -33,7 +33,7 @@ Task<> Client::serve() {
 Task<> Client::shake_hands() {
   Terms terms = co_await race(negotiate(*stream_, house_.exports, house_.tls.get()), give_up_on_handshake());
   name_ = terms.name;
-  transmission_.emplace(*stream_, std::move(terms), house_.budget);
+  transmission_.emplace(*stream_, std::move(terms), house_.budget, house_.rosters[name_]);
 }
 
 Task<Terms> Client::give_up_on_handshake() {
@@ -51,7 +51,7 @@ Task<> Client::take_up() {
   co_await wait_while_held();
   stream_.emplace(socket_from(*std::exchange(inherited_, std::nullopt)->socket));
   stream_->go_on_from(state.input, state.output);
-  transmission_.emplace(*stream_, std::move(terms), house_.budget, state.dropped);
+  transmission_.emplace(*stream_, std::move(terms), house_.budget, house_.rosters[name_], state);
 }
 
 void Client::hold(bool is_held) {

@@ -13,6 +13,7 @@ class Client {
     Exports exports;
     std::unique_ptr<TlsContext> tls;
     Budget budget;
+    std::map<std::string, Roster> rosters;  // By export.
   };
 
   Client(House& house, Socket socket);

@@ -36,7 +36,10 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
     put(kStructuredReplyMagic, kLastChunk, kind, request.cookie, static_cast<uint32_t>(length));
   };
   const bool returns_data = request.command == Command::kRead || request.command == Command::kBlockStatus;
-  if (!returns_data || !are_structured_) {
+  const bool is_begun = is_next_begun_;
+  if (is_begun) {
+    put(status, request.cookie);
+  } else if (!returns_data || !are_structured_) {
     put(kSimpleReplyMagic, status, request.cookie);
   } else if (status != Status::kOk) {
     constexpr uint16_t kMessageLength = 0;
@@ -49,7 +52,14 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
     chunk(kStatusChunk, reply.body.size());
   }
   wire_->queue(std::move(reply));
+  if (is_begun) is_next_begun_ = false;
   --owed_;
+}
+
+void Replies::begin_next_early() {
+  if (is_next_begun_.exchange(true)) return;
+  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic))});
+  send_answers();
 }
 
 void Replies::add_failure(const Request& request, const Error& error) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/defer.h"
+
 namespace varve::nbd {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr size_t kMaxStatusSize = sizeof kAllocationContext + (kMaxExtents * 8);
 // A client that has left this many replies unread must read some before more of its requests are taken.
 constexpr size_t kMaxUnsentReplies = 4096;
 
+// No application dies and is followed by another within this.
+constexpr Duration kLongUnread = 100ms;
+
 bool changes_content(Command command) {
   return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
 }
@@ -22,14 +27,45 @@ size_t memory_for(const Request& request) {
   return request.command == Command::kWrite || request.command == Command::kRead ? request.length : 0;
 }
 
+// Clients count in sectors, and would take one that begins in a hole for zeros. So holes shrink, and no
+// extent begins or ends inside a sector unless the request does.
+std::vector<Extent> in_whole_sectors(const std::vector<Extent>& exact, const Request& request,
+                                     uint64_t sector) {
+  const uint64_t limit = request.offset + request.length;
+  const auto down = [&](uint64_t at) { return at == limit ? at : at - (at % sector); };
+  const auto up = [&](uint64_t at) {
+    return at == request.offset ? at : std::min(limit, (at + sector - 1) / sector * sector);
+  };
+  std::vector<Extent> extents;
+  uint64_t told = request.offset;
+  const auto tell = [&](uint64_t end, bool is_hole) {
+    if (end <= told) return;
+    extents.push_back({end - told, is_hole});
+    told = end;
+  };
+  uint64_t at = request.offset;
+  for (const Extent& extent : exact) {
+    const uint64_t first = up(at);
+    at += extent.length;
+    if (!extent.is_hole || first >= down(at)) continue;
+    tell(first, false);
+    tell(down(at), true);
+  }
+  tell(up(at), false);
+  return extents;
+}
+
 }  // namespace
 
-Transmission::Transmission(Stream& stream, Terms terms, Budget& budget, uint32_t dropped)
+Transmission::Transmission(Stream& stream, Terms terms, Budget& budget, Roster& roster,
+                           const ClientState& inherited)
     : stream_(stream),
       terms_(std::move(terms)),
       share_(budget),
-      replies_(std::make_shared<Replies>(stream.wire(), terms_.name, terms_.structured_replies)),
-      dropped_(dropped) {}
+      replies_(std::make_shared<Replies>(stream.wire(), terms_.name, terms_.structured_replies,
+                                         inherited.is_next_begun)),
+      seat_(roster, *stream.wire(), *replies_, inherited.is_doubted),
+      dropped_(inherited.dropped) {}
 
 Task<> Transmission::receive() {
   try {
@@ -45,6 +81,8 @@ Task<> Transmission::receive() {
 
 ClientState Transmission::describe() const {
   ClientState state{terms_.name, terms_.structured_replies, terms_.block_status, stream_.untaken(), dropped_};
+  state.is_next_begun = replies_->is_next_begun();
+  state.is_doubted = seat_.is_doubted();
   if (!arriving_) return state;
   const auto& [request, refusal, memory, received] = *arriving_;
   const Bytes head(pack_fields(kRequestMagic, request.flags, request.command, request.cookie, request.offset,
@@ -58,8 +96,13 @@ ClientState Transmission::describe() const {
 Task<> Transmission::receive_requests() {
   Wire& wire = *stream_.wire();
   const auto keeps_up = [&] { return wire.unsent_replies() <= kMaxUnsentReplies && !wire.has_shed_reads(); };
+  co_await seat_.wait_for_leavers();
   while (true) {
     if (!arriving_) {
+      if (replies_->is_next_begun()) {  // No other reply may come before that one.
+        pass_on();
+        co_await settle();
+      }
       if (stream_.buffered() < kRequestSize || !keeps_up()) {
         pass_on();
         if (!keeps_up()) co_await wire.wait_until(keeps_up);
@@ -74,6 +117,10 @@ Task<> Transmission::receive_requests() {
       std::optional<Buffer> memory = share_.try_take(size, is_write);
       if (!memory) {
         pass_on();
+        const Instant since = now();
+        const Defer note_backlog([&] {
+          if (now() - since > kLongUnread) seat_.note_backlog();
+        });
         memory = co_await share_.take(size, is_write);
       }
       stream_.take(kRequestSize);
@@ -82,6 +129,13 @@ Task<> Transmission::receive_requests() {
     while (!receive_payload(*arriving_)) {
       pass_on();
       co_await (arriving_->refusal == Status::kOk ? stream_.wait_for_input() : stream_.buffer_at_least(1));
+    }
+    if (arriving_->refusal == Status::kOk && changes_content(arriving_->request.command)) {
+      if (!seat_.may_change()) {
+        pass_on();
+        co_await seat_.confirm();
+      }
+      seat_.note_change();
     }
     begin(*std::exchange(arriving_, std::nullopt));
   }
@@ -208,7 +262,9 @@ Task<> Transmission::perform(Request request, Buffer memory) {
 }
 
 Task<Bytes> Transmission::block_status(const Request& request) {
-  std::vector<Extent> extents = co_await terms_.chosen->extents(request.offset, request.length);
+  Export& device = *terms_.chosen;
+  std::vector<Extent> extents = in_whole_sectors(co_await device.extents(request.offset, request.length),
+                                                 request, device.sector_size());
   extents.resize(std::min(extents.size(), (request.flags & kOneExtent) != 0 ? 1 : kMaxExtents));
   std::string body = pack_fields(kAllocationContext);
   for (const Extent& extent : extents)

@@ -6,13 +6,15 @@
 #include "host/nbd/client_state.h"
 #include "host/nbd/negotiation.h"
 #include "host/nbd/read_queue.h"
+#include "host/nbd/roster.h"
 
 namespace varve::nbd {
 
 class Transmission {
  public:
-  // `dropped` is as in ClientState.
-  Transmission(Stream& stream, Terms terms, Budget& budget, uint32_t dropped = 0);
+  // The stream already has the input and output of what is `inherited`.
+  Transmission(Stream& stream, Terms terms, Budget& budget, Roster& roster,
+               const ClientState& inherited = {});
 
   // Begins requests until the client leaves. It may be cancelled and called again, and then loses nothing.
   Task<> receive();
@@ -48,6 +50,7 @@ class Transmission {
   Terms terms_;
   Budget::Share share_;
   std::shared_ptr<Replies> replies_;
+  Roster::Seat seat_;
   std::optional<Arrival> arriving_;
   uint32_t dropped_;
   bool has_ended_ = false;

@@ -1,7 +1,9 @@
 #include "host/nbd/wire.h"
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -181,6 +183,25 @@ bool Wire::has_decrypted_input() {
   if (!tls_) return false;
   const std::lock_guard lock(tls_mutex_);
   return SSL_pending(tls_.get()) > 0;
+}
+
+Wire::Peer Wire::peer() const {
+  pollfd state{.fd = socket_, .events = POLLRDHUP};
+  ::poll(&state, 1, 0);
+  if (is_broken_ || (state.revents & (POLLHUP | POLLERR)) != 0) return Peer::kGone;
+  return (state.revents & POLLRDHUP) != 0 ? Peer::kSilent : Peer::kOpen;
+}
+
+bool Wire::is_tcp() const {
+  int family = 0;
+  socklen_t size = sizeof family;
+  if (::getsockopt(socket_, SOL_SOCKET, SO_DOMAIN, &family, &size) != 0) throw_errno("a bad socket");
+  return family != AF_UNIX;
+}
+
+bool Wire::is_all_delivered() const {
+  int unacknowledged = 0;
+  return unsent_ == 0 && ::ioctl(socket_, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
 }
 
 Task<> Wire::wait_until_full() {

@@ -32,6 +32,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   enum class Wants : uint8_t { kNothing, kInput, kRoom };
 
+  // Over TCP, a client that has closed its socket looks open until all that it sent has come, and then
+  // silent.
+  enum class Peer : uint8_t { kOpen, kSilent, kGone };
+
   // Takes over a socket that does not block.
   explicit Wire(int socket, KeyRenewal renewal = KeyRenewal()) : socket_(socket), renewal_(renewal) {}
   Wire(const Wire&) = delete;
@@ -48,6 +52,12 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // Returns 0 if nothing has come. Throws kUnavailable once the client has gone.
   size_t receive(std::span<uint8_t> room);
   bool has_decrypted_input();
+
+  Peer peer() const;
+  bool is_tcp() const;
+
+  // Whether the client's machine has acknowledged every reply. For TCP.
+  bool is_all_delivered() const;
 
   // Nothing is sent while the socket is full, until resume().
   Task<> wait_until_full();

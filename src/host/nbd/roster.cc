@@ -1,0 +1,57 @@
+#include "host/nbd/roster.h"
+
+#include <algorithm>
+
+namespace varve::nbd {
+namespace {
+
+// Neither an acknowledgement nor another client's reply wakes the loop, so it looks, less and less often.
+Task<> poll_until(std::function<bool()> is_so) {
+  constexpr Duration kLongestPause = 20ms;
+  for (Duration pause = 500us; !is_so(); pause = std::min(2 * pause, kLongestPause))
+    co_await sleep_for(pause);
+}
+
+}  // namespace
+
+Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted)
+    : roster_(roster),
+      wire_(wire),
+      replies_(replies),
+      changes_seen_(roster.changes_),
+      has_successor_(is_doubted) {
+  for (Seat* older : roster.seats_) older->has_successor_ = true;
+  place_ = roster.seats_.insert(roster.seats_.end(), this);
+}
+
+Task<> Roster::Seat::wait_for_leavers() const {
+  return poll_until([this] {
+    return std::none_of(roster_.seats_.begin(), place_, [](const Seat* older) {
+      return older->replies_.is_any_owed() && older->wire_.peer() != Wire::Peer::kOpen;
+    });
+  });
+}
+
+Wire::Peer Roster::Seat::require_peer() const {
+  const Wire::Peer peer = wire_.peer();
+  if (peer == Wire::Peer::kGone) throw Error(ErrorCode::kUnavailable, "the client has gone");
+  return peer;
+}
+
+bool Roster::Seat::may_change() {
+  if (!is_doubted()) return true;
+  const bool is_open = require_peer() == Wire::Peer::kOpen;
+  if (wire_.is_tcp()) return is_open && !has_successor_ && !has_backlog_;
+  has_successor_ = false;
+  return true;
+}
+
+Task<> Roster::Seat::confirm() {
+  co_await replies_.wait_until_none_is_owed();
+  replies_.begin_next_early();
+  co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
+  require_peer();
+  has_successor_ = has_backlog_ = false;
+}
+
+}  // namespace varve::nbd

@@ -1,0 +1,150 @@
+"""A change of a client that has gone never lands over what another client has read or written since."""
+
+import socket
+import struct
+from contextlib import suppress
+
+import nbd
+import pytest
+
+from lab.harness.exports import free_port
+from lab.harness.programs import KiB, MiB, wait_until
+
+SIZE, PIECE = 16 * MiB, 64 * KiB
+OLD, NEW = b"OLD!" * (PIECE // 4), b"NEW!" * (SIZE // 4)
+WRITE, DISCONNECT = 1, 2
+SO_MAX_PACING_RATE = 47
+
+
+def protect(lab, group, over_tcp):
+    lab.create_group(group)
+    return lab.protect(f"{group}/v", size=SIZE, port=free_port() if over_tcp else 0)
+
+
+def open_export(connection, volume):
+    connection.settimeout(60)
+    connection.recv(18, socket.MSG_WAITALL)
+    connection.sendall(struct.pack(">IQII", 3, 0x49484156454F5054, 1, len(volume)) + volume.encode())
+    connection.recv(10, socket.MSG_WAITALL)
+    return connection
+
+
+def request(kind, offset=0, payload=b""):
+    return struct.pack(">IHHQQI", 0x25609513, 0, kind, offset, offset, len(payload)) + payload
+
+
+def send_until_full(connection):
+    """Leaves writes unread in every buffer on the way."""
+    connection.settimeout(1)
+    with suppress(TimeoutError):
+        for index in range(4 * SIZE // PIECE):
+            connection.sendall(request(WRITE, index * PIECE % SIZE, OLD))
+        raise AssertionError("the splitter took it all")
+
+
+def wait_until_no_client(lab, group):
+    """The splitter lets a volume shrink only once every connection to it has ended."""
+    shrink = ("volume", "resize", f"{group}/v", SIZE - PIECE, "--yes")
+    wait_until(lambda: lab.varve(*shrink, expect=None).returncode == 0, "the clients to have gone", 120)
+
+
+def assert_holds(lab, host, group, content):
+    content = content[: SIZE - PIECE]
+    assert host.client(f"{group}/v").pread(len(content), 0) == content
+    assert (lab.restore(f"{group}@latest") / "v.img").read_bytes()[: len(content)] == content
+
+
+@pytest.mark.parametrize("is_standby", [False, True], ids=["restarted", "standby"])
+@pytest.mark.parametrize("over_tcp", [False, True], ids=["unix", "tcp"])
+def test_writes_left_unread_in_a_stall(lab, over_tcp, is_standby):
+    host = protect(lab, "g", over_tcp)
+    second = host.client("g/v") if is_standby else None
+    first = open_export(host.connect(), "g/v")
+    lab.pause(*lab.names("node"))
+    try:
+        send_until_full(first)
+        first.close()
+        second = second or host.client("g/v")
+        cookie = second.aio_pwrite(NEW, 0)
+        for _ in range(10):
+            second.poll(100)
+    finally:
+        lab.resume(*lab.names("node"))
+    while not second.aio_command_completed(cookie):
+        second.poll(-1)
+    second.flush()
+    second.shutdown()
+    wait_until_no_client(lab, "g")
+    assert_holds(lab, host, "g", NEW)
+
+
+def test_writes_that_are_still_on_their_way(shared_lab):
+    """A closed TCP socket goes on sending. This one is slow, as after a partition."""
+    host = protect(shared_lab, "slow", over_tcp=True)
+    first = socket.socket()
+    first.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1000)
+    first.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200 * KiB)
+    first.connect(("127.0.0.1", host.address))
+    open_export(first, "slow/v").setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 20 * KiB)
+    first.sendall(request(WRITE, 0, OLD) + request(WRITE, PIECE, OLD))
+    first.close()
+    second = host.client("slow/v")
+    second.pwrite(NEW[: 2 * PIECE], 0)
+    second.shutdown()
+    wait_until_no_client(shared_lab, "slow")
+    assert_holds(shared_lab, host, "slow", NEW[: 2 * PIECE])
+
+
+def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab):
+    host = protect(lab, "g", over_tcp=False)
+    first = open_export(host.connect(), "g/v")
+    lab.pause(*lab.names("node"))
+    try:
+        send_until_full(first)
+        first.close()
+        second, seen = host.client("g/v"), nbd.Buffer(SIZE)
+        cookie = second.aio_pread(seen, 0)
+        for _ in range(10):
+            second.poll(100)
+    finally:
+        lab.resume(*lab.names("node"))
+    while not second.aio_command_completed(cookie):
+        second.poll(-1)
+    second.shutdown()
+    wait_until_no_client(lab, "g")
+    assert_holds(lab, host, "g", bytes(seen.to_bytearray()))
+
+
+@pytest.mark.parametrize("over_tcp", [False, True], ids=["unix", "tcp"])
+def test_a_client_that_has_only_stopped_sending_is_served(shared_lab, over_tcp):
+    group = f"half{over_tcp:d}"
+    host = protect(shared_lab, group, over_tcp)
+    first = open_export(host.connect(), f"{group}/v")
+    host.client(f"{group}/v").pwrite(NEW[: 8 * PIECE], 0)
+    offsets = range(0, 8 * PIECE, PIECE)
+    first.sendall(b"".join(request(WRITE, offset, OLD) for offset in offsets) + request(DISCONNECT))
+    first.shutdown(socket.SHUT_WR)
+    replies = struct.iter_unpack(">IIQ", first.makefile("rb").read())
+    assert sorted(replies) == [(0x67446698, 0, offset) for offset in offsets]
+    assert_holds(shared_lab, host, group, OLD * 8)
+
+
+def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(shared_lab):
+    """Each newcomer makes the older ones prove that they are there, amid their reads."""
+    host = protect(shared_lab, "busy", over_tcp=True)
+    clients = [host.client("busy/v") for _ in range(3)]
+    for turn in range(12):
+        host.client("busy/v").shutdown()
+        content, work = bytes([turn + 1]) * PIECE, []
+        for index, client in enumerate(clients):
+            before, after = nbd.Buffer(PIECE), nbd.Buffer(PIECE)
+            cookies = client.aio_pread(before, 8 * MiB), client.aio_pwrite(content, index * PIECE)
+            work.append((client, (*cookies, client.aio_pread(after, 9 * MiB)), (before, after)))
+        if turn % 4 == 3:
+            host.replace()
+        for client, cookies, buffers in work:
+            for cookie in cookies:
+                while not client.aio_command_completed(cookie):
+                    client.poll(-1)
+            assert all(buffer.is_zero() for buffer in buffers)
+        assert clients[0].pread(3 * PIECE, 0) == content * 3
