@@ -7,6 +7,7 @@
 
 #include "base/util/units.h"
 #include "cli/help.h"
+#include "cli/verbatim.h"
 #include "config/settings.h"
 #include "config/suggestion.h"
 
@@ -75,7 +76,7 @@ std::string summarise(const CLI::App& command) {
 
 std::string describe_stray(const CLI::App& varve) {
   const CLI::App& command = innermost(varve);
-  const std::string word = varve.remaining(true).front();
+  const std::string word = as_typed(varve.remaining(true).front());
   std::vector<std::string> known;
   for (const CLI::App* inner : command.get_subcommands({})) known.push_back(inner->get_name());
   for (const CLI::App* owner : {&command, &varve}) {
@@ -91,9 +92,8 @@ bool parse(CLI::App& varve, int argc, char** argv) {
     words.erase(words.begin());
     words.emplace_back("--help");
   }
-  std::ranges::reverse(words);  // As CLI11 takes them.
   try {
-    varve.parse(words);
+    parse_verbatim(varve, std::move(words));
     return true;
   } catch (const CLI::Success& done) {
     varve.exit(done);
