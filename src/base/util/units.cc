@@ -108,15 +108,19 @@ uint64_t parse_size(std::string_view text) {
 }
 
 uint64_t parse_rate(std::string_view text) {
-  std::string size = boost::to_lower_copy(trim(text));
-  uint64_t per_byte = 1;
-  if (size.ends_with("/s")) size.resize(size.size() - 2);
-  if (size.ends_with("bit") || size.ends_with("bps")) {
-    size.resize(size.size() - 2);
-    per_byte = trim(text).ends_with("Bps") ? 1 : 8;
-  }
-  if (auto count = match_size(size)) return *count / per_byte;
-  throw Error(ErrorCode::kUsage, "'{}' is not a rate; write it like 400MB/s or 10Gbit/s", text);
+  static const std::regex kPattern(R"((.*?[\d ])([kmgtp]i?)?(b|bit|bps)?(?:/s)?)", std::regex::icase);
+  const std::string trimmed = trim(text);
+  std::smatch match;
+  const bool is_rate = std::regex_match(trimmed, match, kPattern);
+  const std::string amount = match.str(1) + match.str(2);
+  const std::string unit = match.str(3);
+  const auto count = match_size(boost::to_lower_copy(amount) + (unit.empty() ? "" : "b"));
+  if (!is_rate || !count)
+    throw Error(ErrorCode::kUsage, "'{}' is not a rate; write it like 400MB/s or 10Gbit/s", text);
+  if (unit == "B" || unit == "Bps" || (unit.empty() && !match[2].matched)) return *count;
+  if (unit == "bps" || boost::iequals(unit, "bit")) return *count / 8;
+  // Network people write `1G` and `1Gb/s` for bits, and others mean bytes.
+  throw Error(ErrorCode::kUsage, "'{0}' may mean bits or bytes; write {1}bit/s or {1}B/s", text, amount);
 }
 
 nanoseconds parse_duration(std::string_view text) {

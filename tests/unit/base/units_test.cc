@@ -1,5 +1,6 @@
 #include "base/util/units.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -28,7 +29,21 @@ TEST(Units, Rates) {
   EXPECT_EQ(parse_rate("400MBps"), 400'000'000U);
   EXPECT_EQ(parse_rate("10Gbit/s"), 1'250'000'000U);
   EXPECT_EQ(parse_rate("8 Mbps"), 1'000'000U);
-  EXPECT_THROW(parse_rate("fast"), Error);
+  EXPECT_EQ(parse_rate(" 1.5 MiB/s "), 3U << 19);
+  EXPECT_EQ(parse_rate("8GBit/s"), 1'000'000'000U);
+  EXPECT_EQ(parse_rate("4096"), 4096U);
+  for (const char* bad : {"fast", "", "B/s", "1XB/s", "1MB/h", "1.5"})
+    EXPECT_THROW(parse_rate(bad), Error) << bad;
+}
+
+TEST(Units, ARateThatMayMeanBitsOrBytesIsRefusedWithBothSpellings) {
+  for (const char* unclear : {"1Gb/s", "1Gb", "1G", "1G/s", "1GBPS"}) {
+    EXPECT_THAT([&] { parse_rate(unclear); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("1Gbit/s or 1GB/s")))
+        << unclear;
+  }
+  for (const char* unclear : {"400mb/s", "1Gib/s", "9600b/s"})
+    EXPECT_THROW(parse_rate(unclear), Error) << unclear;
 }
 
 TEST(Units, Durations) {
