@@ -77,14 +77,13 @@ Task<bool> rests_on_its_pin(Invocation& invocation, const Options& options) {
   co_return !plan_retention(group.group.policy, group.state(), kept, group.state().time, others).keeps(*time);
 }
 
-// A script that names a bookmark means it, so only a person is asked.
 Task<> unpin(Invocation& invocation, const Options& options) {
   if (co_await rests_on_its_pin(invocation, options)) {
     confirm(fmt::format(
                 "Only its pin keeps {0}@{1}, so the next collection drops that moment for good. Until then, "
                 "`varve bookmark pin {0} {1}` saves it.",
                 options.group, options.name),
-            options.yes || !can_ask());
+            options.yes);
   }
   co_await report(invocation, options,
                   co_await ask(invocation, options, PinBookmarkRequest{.pinned = false}));

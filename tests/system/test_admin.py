@@ -62,7 +62,7 @@ def test_bookmarks(shared_lab):
     lab.varve("bookmark", "create", "marks", "d", "--at", "2099-01-01T00:00:00Z", expect=5)
 
 
-def test_unpinning_asks_a_person_if_only_the_pin_keeps_the_moment(shared_lab):
+def test_unpinning_needs_consent_if_only_the_pin_keeps_the_moment(shared_lab):
     lab = shared_lab
 
     def unpin_at_a_terminal(group, answer):
@@ -83,7 +83,10 @@ def test_unpinning_asks_a_person_if_only_the_pin_keeps_the_moment(shared_lab):
     lab.bookmark("brief", "later")
     assert unpin_at_a_terminal("long", b"n\n") == (0, False)
     assert unpin_at_a_terminal("brief", b"n\n") == (1, True)
-    assert "for good" in lab.varve("bookmark", "unpin", "brief", "a").stderr
+    refusal = lab.varve("bookmark", "unpin", "brief", "a", expect=2).stderr
+    assert "for good" in refusal and "--yes" in refusal
+    assert lab.json("bookmark", "list", "brief")[0]["pinned"]
+    assert "for good" in lab.varve("bookmark", "unpin", "brief", "a", "--yes").stderr
     assert not lab.json("bookmark", "list", "brief")[0]["pinned"]
 
 

@@ -64,7 +64,7 @@ def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
     assert lab.json("check", "--read-data")["read_bytes"] >= 7 * MiB
     assert lab.json("check", "--read-data", "--from-store", lab.kit)["ok"]
 
-    lab.varve("bookmark", "unpin", "g", "pinned")
+    lab.varve("bookmark", "unpin", "g", "pinned", "--yes")
     lab.varve("gc")
     assert pack_bytes(lab) <= 1.4 * 4 * MiB
     lab.assert_exact(latest, from_store=True)
