@@ -1,9 +1,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <sstream>
-
 #include "base/util/units.h"
+#include "cli/file_system.h"
 #include "cli/reading.h"
 #include "cli/scratch_copy.h"
 
@@ -23,15 +22,26 @@ class Mounts {
  public:
   explicit Mounts(const ScratchCopy& copy) : copy_(copy) {}
 
-  // A file system on the whole volume goes to `place`, and those in partitions to `place`/1 and so on.
-  Task<> add_volume(const VolumeShape& volume, const fs::path& place) {
-    const std::string image = copy_.images() / (volume.name + ".img");
-    if (co_await add(image, {0, volume.size}, place)) co_return;
-    // A table counts in its disk's sectors, whose size history does not hold.
-    for (const char* sector_size : {"512", "4096"}) {
-      if (co_await add_partitions(image, sector_size, place)) co_return;
+  // A file system on a whole volume goes to `folder`/VOLUME, and those in partitions to `folder`/VOLUME/1 and
+  // so on.
+  Task<> add_all(const Shapes& volumes, fs::path folder) {
+    std::map<fs::path, FileSystem> by_place;
+    for (const auto& [id, volume] : volumes) {
+      const auto found =
+          co_await find_file_systems(copy_.images() / (volume.name + ".img"), volume.size, copy_.folder());
+      if (copy_.read_failure()) throw Error(*copy_.read_failure());
+      if (found.empty())
+        spdlog::warn("{} has no file system to mount: `varve serve` gives its blocks", volume.name);
+      for (const FileSystem& each : found) {
+        const fs::path place = folder / volume.name;
+        if (each.is_journal()) {
+          journals_.emplace(each.uuid, each);
+        } else {
+          by_place[each.partition.empty() ? place : place / each.partition] = each;
+        }
+      }
     }
-    spdlog::warn("{} has no file system to mount: `varve serve` gives its blocks", volume.name);
+    for (const auto& [place, found] : by_place) co_await add(found, place);
   }
 
   Task<> remove_all() {
@@ -44,42 +54,61 @@ class Mounts {
   const Json& left_out() const { return left_out_; }
 
  private:
-  // Returns whether any of them holds a file system.
-  Task<bool> add_partitions(std::string image, std::string sector_size, fs::path place) {
-    constexpr uint64_t kUnit = 512;  // Of what partx prints, whatever the sector's size.
-    std::istringstream table(co_await ask({"partx", "--raw", "--noheadings", "--sector-size", sector_size,
-                                           "--output", "NR,START,SECTORS", image}));
-    bool found = false;
-    for (uint64_t number = 0, start = 0, length = 0; table >> number >> start >> length;)
-      found = co_await add(image, {start * kUnit, length * kUnit}, place / std::to_string(number)) || found;
-    co_return found;
-  }
-
-  // Returns whether the range holds a file system. One that the kernel refuses is reported and left out.
+  // One that cannot be mounted is reported and left out.
   // The copy is writable, so that the file system can replay its journal. Then the mount turns read-only.
-  Task<bool> add(std::string image, Range range, fs::path place) {
-    const std::string type = co_await ask(
-        {"blkid", "--probe", "--usages", "filesystem", "--offset", std::to_string(range.offset), "--size",
-         std::to_string(range.length), "--match-tag", "TYPE", "--output", "value", image});
-    if (type.empty()) co_return false;
+  Task<> add(const FileSystem& found, fs::path place) {
     make_folder(place);
-    const std::string flags = fmt::format("loop,offset={},sizelimit={},nodev,nosuid,noexec{}", range.offset,
-                                          range.length, type == "xfs" ? ",nouuid" : "");
-    std::vector<std::string> mount{"mount", "-t", type, "-o", flags, image, place};
     try {
-      co_await run_tool(std::move(mount), copy_.folder());
+      co_await (found.spans_devices ? mount_with_journal(found, place) : mount(found, place, ""));
     } catch (const Error& error) {
       if (copy_.read_failure()) throw;
-      spdlog::warn("left out {}, whose {} cannot be mounted: {}", place.string(), type, error.what());
-      left_out_.push_back({{"path", place}, {"type", type}, {"error", error.what()}});
+      spdlog::warn("left out {}, whose {} cannot be mounted: {}", place.string(), found.type, error.what());
+      left_out_.push_back({{"path", place}, {"type", found.type}, {"error", error.what()}});
       std::error_code ignored;
       fs::remove(place, ignored);  // An empty folder would pass for an empty file system.
-      co_return true;
+      co_return;
     }
-    mounted_[place] = type;
     std::vector<std::string> protect{"mount", "-o", "remount,bind,ro,nodev,nosuid,noexec", place};
     co_await run_tool(std::move(protect), copy_.folder());
-    co_return true;
+  }
+
+  Task<> mount(const FileSystem& found, fs::path place, std::string more_flags) {
+    const std::string flags =
+        fmt::format("loop,offset={},sizelimit={},nodev,nosuid,noexec{}{}", found.range.offset,
+                    found.range.length, found.type == "xfs" ? ",nouuid" : "", more_flags);
+    std::vector<std::string> words{"mount", "-t", found.type, "-o", flags, found.image, place};
+    co_await run_tool(std::move(words), copy_.folder());
+    mounted_[place] = found.type;
+  }
+
+  // Every device must be of this moment.
+  Task<> mount_with_journal(const FileSystem& found, fs::path place) {
+    if (found.journal_uuid.empty()) {
+      throw Error(ErrorCode::kFailed,
+                  "it spans several devices, and the kernel would take the live ones for the others. Use "
+                  "`varve serve "
+                  "--writable` or `varve restore` on a machine that does not have those");
+    }
+    if (journals_.count(found.journal_uuid) != 1) {
+      throw Error(
+          ErrorCode::kFailed,
+          "its journal, with the UUID {}, must be on just one of the volumes that are mounted. Choose them "
+          "with "
+          "--volume, or else use `varve serve --writable` on a machine that does not have the live journal",
+          found.journal_uuid);
+    }
+    const FileSystem& journal = journals_.find(found.journal_uuid)->second;
+    std::vector<std::string> attach{"losetup",
+                                    "--find",
+                                    "--show",
+                                    "--offset",
+                                    std::to_string(journal.range.offset),
+                                    "--sizelimit",
+                                    std::to_string(journal.range.length),
+                                    journal.image};
+    const std::string device = co_await run_tool(std::move(attach), copy_.folder());
+    const auto detach_once_unused = [&]() -> Task<> { co_await ask({"losetup", "--detach", device}); };
+    co_await finally(mount(found, place, ",journal_path=" + device), detach_once_unused());
   }
 
   void make_folder(const fs::path& place) {
@@ -89,26 +118,20 @@ class Mounts {
     made_.push_back(place);
   }
 
-  // Nothing if the tool finds nothing.
   Task<std::string> ask(std::vector<std::string> words) const {
-    try {
-      co_return co_await run_tool(std::move(words), copy_.folder());
-    } catch (const Error& error) {
-      spdlog::debug("{}", error.what());
-    }
-    co_return "";
+    return ask_tool(std::move(words), copy_.folder());
   }
 
   const ScratchCopy& copy_;
-  std::map<std::string, std::string> mounted_;  // The type at each place.
+  std::multimap<std::string, FileSystem> journals_;  // By UUID.
+  std::map<std::string, std::string> mounted_;       // The type at each place.
   Json left_out_ = Json::array();
   std::vector<fs::path> made_;
 };
 
 Task<> mount_all(Invocation& invocation, const Options& options, Moment& moment, const Shapes& volumes,
                  Mounts& mounts) {
-  for (const auto& [id, volume] : volumes)
-    co_await mounts.add_volume(volume, fs::absolute(options.folder) / volume.name);
+  co_await mounts.add_all(volumes, fs::absolute(options.folder));
   if (mounts.mounted().empty())
     throw Error(ErrorCode::kFailed, "found no file system that can be mounted in {}", options.point);
   Json places = Json::array();

@@ -22,6 +22,15 @@ Task<std::string> run_tool(std::vector<std::string> words, const fs::path& scrat
   co_return printed;
 }
 
+Task<std::string> ask_tool(std::vector<std::string> words, const fs::path& scratch) {
+  try {
+    co_return co_await run_tool(std::move(words), scratch);
+  } catch (const Error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  co_return "";
+}
+
 ScratchCopy::ScratchCopy(Moment& moment, Shapes volumes, size_t memory, const std::string& scratch)
     : group_(moment.source().group()),
       volumes_(std::move(volumes)),

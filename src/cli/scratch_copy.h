@@ -12,6 +12,9 @@ namespace varve::cli {
 // Returns what the program printed. Throws, with that, unless it exits with 0.
 Task<std::string> run_tool(std::vector<std::string> words, const std::filesystem::path& scratch);
 
+// The same, but it returns nothing if the program fails, as those do that find nothing.
+Task<std::string> ask_tool(std::vector<std::string> words, const std::filesystem::path& scratch);
+
 class ScratchCopy {
  public:
   ScratchCopy(Moment& moment, Shapes volumes, size_t memory, const std::string& scratch);

@@ -1,0 +1,83 @@
+#include "cli/file_system.h"
+
+#include <fcntl.h>
+
+#include <boost/endian/conversion.hpp>
+#include <sstream>
+
+#include "base/runtime/background.h"
+#include "cli/scratch_copy.h"
+
+namespace varve::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The 32 bits of a superblock that say whether the file system is all on one device.
+struct Field {
+  std::string_view type;
+  uint64_t offset;
+  bool (*spans_devices)(uint32_t value);
+};
+
+// XFS, EROFS and bcachefs are not here: the kernel opens only those of their devices that `mount` names.
+constexpr std::array kFields{
+    Field{"btrfs", (64 * kKiB) + 0x88, [](uint32_t devices) { return devices != 1; }},
+    Field{"f2fs", kKiB + 2201, [](uint32_t start_of_first_path) { return start_of_first_path != 0; }},
+    Field{"jfs", (32 * kKiB) + 36, [](uint32_t flags) { return (flags & 0x800) == 0; }},  // An inline log.
+    Field{"reiserfs", (64 * kKiB) + 16, [](uint32_t journal_device) { return journal_device != 0; }},
+};
+constexpr uint64_t kExtJournalInode = kKiB + 0xe0;
+
+// Off the loop, which serves the image.
+Task<uint32_t> read_field(const FileSystem& found, uint64_t offset) {
+  return in_background([image = found.image, at = found.range.offset + offset] {
+    std::array<uint8_t, sizeof(uint32_t)> bytes{};
+    copy_bytes(Descriptor(image, O_RDONLY).read(at, bytes.size()), bytes.data());
+    return boost::endian::load_little_u32(bytes.data());
+  });
+}
+
+Task<std::optional<FileSystem>> probe(FileSystem found, fs::path scratch) {
+  std::istringstream lines(co_await ask_tool(
+      {"blkid", "--probe", "--offset", std::to_string(found.range.offset), "--size",
+       std::to_string(found.range.length), "--usages", "filesystem,other", "--output", "export", found.image},
+      scratch));
+  std::map<std::string, std::string> tags;
+  for (std::string name, value; std::getline(lines, name, '=') && std::getline(lines, value);)
+    tags[name] = value;
+  found.type = tags["TYPE"];
+  found.uuid = tags["UUID"];
+  if (tags["USAGE"] != "filesystem" && !found.is_journal()) co_return std::nullopt;
+
+  if (const auto* field = std::ranges::find(kFields, found.type, &Field::type); field != kFields.end()) {
+    found.spans_devices = field->spans_devices(co_await read_field(found, field->offset));
+  } else if (tags.contains("EXT_JOURNAL") && co_await read_field(found, kExtJournalInode) == 0) {
+    found.spans_devices = true;
+    found.journal_uuid = tags["EXT_JOURNAL"];
+  }
+  co_return found;
+}
+
+}  // namespace
+
+Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, fs::path scratch) {
+  if (auto whole = co_await probe({image, {0, size}}, scratch)) co_return std::vector{*whole};
+  std::vector<FileSystem> found;
+  // A table counts in its disk's sectors, whose size history does not hold.
+  for (const char* sector_size : {"512", "4096"}) {
+    constexpr uint64_t kUnit = 512;  // Of what partx prints, whatever the sector's size.
+    std::istringstream table(co_await ask_tool({"partx", "--raw", "--noheadings", "--sector-size",
+                                                sector_size, "--output", "NR,START,SECTORS", image},
+                                               scratch));
+    for (uint64_t number = 0, start = 0, length = 0; table >> number >> start >> length;) {
+      if (auto part =
+              co_await probe({image, {start * kUnit, length * kUnit}, std::to_string(number)}, scratch))
+        found.push_back(*part);
+    }
+    if (!found.empty()) break;
+  }
+  co_return found;
+}
+
+}  // namespace varve::cli

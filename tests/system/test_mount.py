@@ -1,0 +1,83 @@
+"""`varve mount` never lets the kernel join a copy with a live device."""
+
+import json
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from lab.harness.machine import KEEP_ONLY_OWN_MOUNTS
+from lab.harness.mounts import CAN_MOUNT
+from lab.harness.programs import MiB, run, wait_until
+
+pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="mounting needs root")
+
+
+@pytest.fixture
+def make_device(folder):
+    devices = []
+
+    def make(name, size):
+        run("truncate", "--size", size, folder / name)
+        devices.append(Path(run("losetup", "--find", "--show", folder / name).stdout.strip()))
+        return devices[-1]
+
+    yield make
+    for device in devices:
+        run("losetup", "--detach", device)
+
+
+@contextmanager
+def live_mount(device, folder, options="defaults"):
+    (place := folder / "live").mkdir(exist_ok=True)
+    run("mount", "-o", options, device, place)
+    try:
+        yield place
+    finally:
+        run("umount", place)
+
+
+def keep_as_moment(lab, group, **devices):
+    lab.create_group(group)
+    for name, device in devices.items():
+        shutil.copyfile(device, lab.primary(f"{group}/{name}"))
+    lab.protect(*(f"{group}/{name}" for name in devices))
+
+
+def test_ext4_gets_its_journal_from_the_same_moment(shared_lab, folder, make_device):
+    lab, data, journal = shared_lab, make_device("data", 32 * MiB), make_device("journal", 8 * MiB)
+    run("mkfs.ext4", "-q", "-b", "4096", "-O", "journal_dev", journal)
+    run("mkfs.ext4", "-q", "-b", "4096", "-J", f"device={journal}", data)
+    with live_mount(data, folder) as live:
+        (live / "before").write_text("only the journal knows of this")
+        run("sync", live / "before")
+        keep_as_moment(lab, "split", data=data, journal=journal)
+        (live / "before").rename(live / "after")
+    untouched = journal.read_bytes()
+
+    with lab.start_varve("mount", "split@latest", folder / "past") as mount:
+        wait_until(lambda: "stop this command" in mount.log.read_text() or not mount.running(), "the mount")
+        try:
+            assert sorted(path.name for path in (folder / "past/data").iterdir()) == ["before", "lost+found"]
+        finally:
+            assert mount.stop() == 0, mount.log.read_text()
+    assert journal.read_bytes() == untouched
+
+    alone = lab.varve("mount", "split@latest", folder / "past", "--volume", "data", expect=1, timeout=120)
+    assert "its journal" in alone.stderr and "--volume" in alone.stderr
+    assert journal.read_bytes() == untouched
+
+
+@pytest.mark.skipif("btrfs" not in Path("/proc/filesystems").read_text(), reason="the kernel has no btrfs")
+def test_a_btrfs_on_two_devices_is_refused(shared_lab, folder, make_device):
+    lab, left, right = shared_lab, make_device("left", 128 * MiB), make_device("right", 128 * MiB)
+    # It examines every mount that it can see, and fails at one whose server another test has killed.
+    mkfs = f"{KEEP_ONLY_OWN_MOUNTS} mkfs.btrfs -q -d raid1 -m raid1 {left} {right}"
+    run("unshare", "--mount", "sh", "-c", mkfs, folder)
+    keep_as_moment(lab, "mirror", left=left, right=right)
+    with live_mount(left, folder, f"device={right}") as live:
+        (live / "after").touch()
+    refusal = lab.varve("mount", "mirror@latest", folder / "past", "--json", expect=1, timeout=120)
+    assert "spans several devices" in refusal.stderr and "varve serve" in refusal.stderr
+    assert "error" in json.loads(refusal.stdout) and not (folder / "past").exists()
