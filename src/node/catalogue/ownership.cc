@@ -40,12 +40,18 @@ Task<> require_current(Kv& kv, const Series::Survey& stored, uint64_t decided, s
   throw Error(ErrorCode::kFailed, "the bucket has a newer {} than etcd knows, so {}", what, kOutdated);
 }
 
+std::vector<std::string> joined(const std::vector<std::string>& names, const std::vector<std::string>& more) {
+  std::set<std::string> all(names.begin(), names.end());
+  all.insert(more.begin(), more.end());
+  return {all.begin(), all.end()};
+}
+
 // For a bucket with no label that can be read. A new one has no roster, and ours has the one that etcd has.
 Task<bool> roster_shows_it_is_ours(Kv& kv, const Bucket& bucket, const Owner& owner) {
   const Series series = roster_series(bucket);
   const Series::Survey stored = co_await series.survey();
   const Roster ours = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
-  co_return stored.readable ? stored.readable->content == encode(ours)
+  co_return stored.readable ? encode(decode<Roster>(stored.readable->content)) == encode(ours)
                             : stored.highest == 0 && !owner.labelled;
 }
 
@@ -157,14 +163,13 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
       co_await series.publish(roster.sequence, encode(roster));
       if (roster.sequence > 1) spent.push_back(series.copy_key_of(roster.sequence - 1));
     }
-    std::set<std::string> all(roster.names.begin(), roster.names.end());
-    all.insert(names.begin(), names.end());
-    if (all.size() == roster.names.size()) {
+    const Roster next{next_sequence(roster.sequence, era), joined(roster.names, names),
+                      joined(roster.begun, names)};
+    if (next.begun == roster.begun) {
       co_await delete_copies(bucket, std::move(spent));
       co_return roster;
     }
-    co_await replace(kv, std::string(kRosterKey), revision,
-                     Roster{next_sequence(roster.sequence, era), {all.begin(), all.end()}});
+    co_await replace(kv, std::string(kRosterKey), revision, next);
   }
 }
 

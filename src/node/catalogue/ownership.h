@@ -55,7 +55,8 @@ Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucke
 // store had.
 Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string group);
 
-// Returns once the bucket's roster is whole and has all of `names`, with that roster.
+// Returns once the bucket's roster is whole and has all of `names`, with that roster. The bucket must have a
+// whole catalogue of each.
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);
 
 // Deletes copies that later versions have superseded, or leaves them to a collection if the store objects.

@@ -44,7 +44,7 @@ Task<> CatalogueWriter::fence() {
   if (era_ > 0) co_await parts_.condemned.refresh();
   const Promise<void> enrolled;
   Scope enrolling;
-  enrolling.spawn(deliver(parts_.tenancy.enrol(name), enrolled));
+  enrolling.spawn(deliver(parts_.tenancy.check_roster(), enrolled));
   while (true) {
     Series::Survey stored;
     auto [record, revision] = co_await load_checked_record(parts_.kv, parts_.bucket, name, &stored);

@@ -48,6 +48,7 @@ Task<> Tenancy::vouch_for(const Catalogue& catalogue) {
   const std::string spent =
       catalogue_series(bucket_, catalogue.group.name).copy_key_of(catalogue.sequence - 1);
   const bool has_predecessor = catalogue.sequence % kEraLength > 0 && catalogue.sequence > 1;
+  co_await enrol(catalogue.group.name);
   if (co_await read_label(bucket_, era_ + 1)) co_await confirm_since(now());
   if (has_predecessor) spent_copies_.push_back(spent);
 }
@@ -72,13 +73,23 @@ Task<> Tenancy::delete_spent_copies() {
   co_await delete_copies(bucket_, std::exchange(spent_copies_, {}));
 }
 
-Task<> Tenancy::enrol(std::string group) {
+Task<> Tenancy::check_roster() {
+  if (has_checked_roster_) co_return;
   const uint32_t era = co_await confirm();
   const auto alone = co_await enrolling_.acquire();
+  if (!has_checked_roster_) enrolled_ = (co_await varve::enrol(kv_, bucket_, era, {})).begun;
+  has_checked_roster_ = true;
+}
+
+// One version of the roster takes all the names that have waited for it.
+Task<> Tenancy::enrol(std::string group) {
   if (std::ranges::binary_search(enrolled_, group)) co_return;
-  std::vector<std::string> names = {std::move(group)};
-  for (const auto& [name, info] : directory_.groups().all()) names.push_back(name);
-  enrolled_ = (co_await varve::enrol(kv_, bucket_, era, std::move(names))).names;
+  const uint32_t era = co_await confirm();
+  to_enrol_.push_back(group);
+  const auto alone = co_await enrolling_.acquire();
+  if (std::ranges::binary_search(enrolled_, group)) co_return;
+  to_enrol_.push_back(std::move(group));  // An attempt that failed may have taken it.
+  enrolled_ = (co_await varve::enrol(kv_, bucket_, era, std::exchange(to_enrol_, {}))).begun;
 }
 
 }  // namespace varve

@@ -23,8 +23,8 @@ class Tenancy {
   // Throws kFailed if the bucket has been adopted or is ahead of etcd. A store that is down is no obstacle.
   Task<> refuse_if_superseded();
 
-  // Returns once the bucket's roster has the name.
-  Task<> enrol(std::string group);
+  // Throws kFailed if the bucket's roster is ahead of etcd. Only the first call asks.
+  Task<> check_roster();
 
   // Why the bucket may not be used, if that is known.
   const std::string& refusal() const { return refusal_; }
@@ -33,6 +33,7 @@ class Tenancy {
   Task<uint32_t> confirm_since(Instant since);
   Task<> delete_spent_copies();
   Task<> keep_up();
+  Task<> enrol(std::string group);
 
   Kv& kv_;
   Directory& directory_;
@@ -40,7 +41,9 @@ class Tenancy {
   uint32_t era_ = 0;
   std::optional<Instant> confirmed_at_;  // When the question was asked.
   std::string refusal_;
+  bool has_checked_roster_ = false;
   std::vector<std::string> enrolled_;
+  std::vector<std::string> to_enrol_;
   std::vector<std::string> spent_copies_;
   Semaphore confirming_{1};
   Semaphore enrolling_{1};

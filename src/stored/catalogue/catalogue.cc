@@ -17,6 +17,12 @@ Task<> require_our_bucket(const Bucket& bucket) {
   }
 }
 
+// A group's first catalogue is empty.
+bool is_first(const Series::Version& version) {
+  const auto catalogue = decode<Catalogue>(version.content);
+  return !catalogue.deleted && catalogue.state.position == Position{};
+}
+
 // Each catalogue has its group's name, so a listing makes up for a roster that is lost.
 Task<> add_listed(const Bucket& bucket, std::set<std::string>& names) {
   std::set<std::string> folders;
@@ -42,27 +48,41 @@ std::optional<Timestamp> newest_point(const GroupState& state) {
   return point_at_or_before(state.settled_until(), state, Retention{});
 }
 
+Task<std::optional<Catalogue>> find_any_catalogue(const Bucket& bucket, std::string group,
+                                                  std::function<void(Catalogue)> on_likely) {
+  const Series series = catalogue_series(bucket, group);
+  auto newest = co_await series.newest([&](const Series::Version& likely) {
+    if (on_likely) on_likely(decode<Catalogue>(likely.content));
+  });
+  // A group's first catalogue, or its copy, may be on its way until the roster says otherwise.
+  bool is_beginning = !newest || (newest->later == Series::Later::kPossible && is_first(*newest));
+  if (is_beginning && std::ranges::binary_search((co_await read_roster(bucket)).begun, group)) {
+    is_beginning = false;
+    newest = co_await series.newest();
+    if (!newest) {
+      throw Error(ErrorCode::kDamaged, "the catalogues of {}, in {}, are missing from the store", group,
+                  series.folder());
+    }
+  }
+  if (!newest) co_return std::nullopt;
+  auto catalogue = decode<Catalogue>(newest->content);
+  catalogue.later_is_damaged = newest->later != Series::Later::kNone && !is_beginning;
+  co_return catalogue;
+}
+
 Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group,
                                std::function<void(Catalogue)> on_likely) {
   check_name("group", group);
-  const Series series = catalogue_series(bucket, group);
-  const auto newest = co_await series.newest([&](const Series::Version& likely) {
-    if (on_likely) on_likely(decode<Catalogue>(likely.content));
-  });
-  if (!newest) {
+  std::optional<Catalogue> catalogue = co_await find_any_catalogue(bucket, group, std::move(on_likely));
+  if (!catalogue) {
     co_await require_our_bucket(bucket);
     throw Error(ErrorCode::kNotFound, "the store has no group {}: see `varve group list --from-store KIT`",
                 group);
   }
-  auto catalogue = decode<Catalogue>(newest->content);
-  // A group's first is empty, so nothing is restored from it, and its copy may be on its way.
-  const bool is_first = !catalogue.deleted && catalogue.state.position == Position{};
-  catalogue.later_is_damaged =
-      newest->later == Series::Later::kDamaged || (newest->later == Series::Later::kPossible && !is_first);
-  if (catalogue.deleted && catalogue.later_is_damaged)
+  if (catalogue->deleted && catalogue->later_is_damaged)
     throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing", group);
-  if (catalogue.deleted) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group);
-  co_return catalogue;
+  if (catalogue->deleted) throw Error(ErrorCode::kNotFound, "the group {} was deleted", group);
+  co_return *std::move(catalogue);
 }
 
 Task<std::vector<std::string>> find_group_names(const Bucket& bucket) {

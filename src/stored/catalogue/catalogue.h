@@ -49,6 +49,11 @@ std::optional<Timestamp> newest_point(const GroupState& state);
 Task<Catalogue> find_catalogue(const Bucket& bucket, std::string group,
                                std::function<void(Catalogue)> on_likely = {});
 
+// The same, but that of a deleted group too, and nothing for an unknown one. Both throw kDamaged if the
+// roster shows that the group had catalogues, and none can be read.
+Task<std::optional<Catalogue>> find_any_catalogue(const Bucket& bucket, std::string group,
+                                                  std::function<void(Catalogue)> on_likely = {});
+
 // Every name that a group has had in this bucket, deleted ones too. Throws as find_catalogue().
 Task<std::vector<std::string>> find_group_names(const Bucket& bucket);
 

@@ -16,6 +16,12 @@ Series catalogue_series(const Bucket& bucket, std::string_view group) {
 
 Series roster_series(const Bucket& bucket) { return {bucket, fmt::format("{}roster/", kCataloguesFolder)}; }
 
+Task<Roster> read_roster(const Bucket& bucket) {
+  const Series series = roster_series(bucket);
+  const auto newest = (co_await series.survey()).readable;
+  co_return newest ? decode<Roster>(newest->content) : Roster{};
+}
+
 Task<std::optional<Label>> read_label(const Bucket& bucket, uint32_t era) {
   const std::string key = label_key(era);
   const auto stored = co_await bucket.store.get(key, Urgency::kMetadata);

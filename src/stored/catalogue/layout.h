@@ -13,6 +13,9 @@ struct Label {
 struct Roster {
   uint64_t sequence = 0;
   std::vector<std::string> names;  // Sorted. None is ever taken out.
+  // Sorted. Those that had a whole catalogue in the bucket when they were entered. Up to release 0.2.0 a name
+  // was entered before that, so it is not known of the others.
+  std::vector<std::string> begun;
 };
 
 constexpr std::string_view kCataloguesFolder = "catalogues/";
@@ -20,6 +23,8 @@ constexpr std::string_view kCataloguesFolder = "catalogues/";
 // The folder's name does not give away the group's.
 Series catalogue_series(const Bucket& bucket, std::string_view group);
 Series roster_series(const Bucket& bucket);
+// The newest that can be read, or an empty one.
+Task<Roster> read_roster(const Bucket& bucket);
 
 std::string label_key(uint32_t era);
 
