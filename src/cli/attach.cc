@@ -25,9 +25,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (geteuid() != 0) throw Error(ErrorCode::kDenied, "making a device needs root");
   device::declare_needed_for_writeback();
 
-  auto found = device::KernelDevice::find(name);
-  const device::KernelDevice disk =
-      found ? *found : device::KernelDevice::create(name, device::ExportSocket(socket_path, name));
+  const device::KernelDevice disk = co_await device::find_or_create(socket_path, name);
   invocation.print({{"volume", name}, {"device", disk.path()}}, disk.path().string());
   co_await race(invocation.wait_for_stop(), device::keep_connected(disk, socket_path, name));
   disk.release();
@@ -41,7 +39,9 @@ Task<> run(Invocation& invocation, const Options& options) {
 const Registration kAttach([](CLI::App& varve) {
   auto [command, options] =
       add_command(varve, "attach", "Make a volume a block device of this host, and keep it connected", run);
-  command.add_option("GROUP/VOLUME", options.volume, "An export of this host's splitter")->required();
+  command
+      .add_option("GROUP/VOLUME", options.volume, "An export of this host's splitter, or of `varve serve`")
+      ->required();
   command.add_option("--connect", options.server, "Where the splitter listens")
       ->type_name("unix:PATH")
       ->capture_default_str();

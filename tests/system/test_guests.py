@@ -202,6 +202,33 @@ def test_a_copy_of_a_disk_with_large_sectors_keeps_its_partitions(lab, folder):
         ]
 
 
+def test_a_past_moment_never_passes_for_the_live_disk(lab, folder):
+    lab.create_group("orders")
+    disks = [make_file_system(path, 16 * MiB) for path in (lab.primary("orders/data"), folder / "state")]
+    varve = f"varve --config {lab.admin_config}"
+    with boot_host(lab, "host", disks) as guest:
+
+        def start(unit, command):
+            guest.run(f"systemd-run --unit={unit} --service-type=notify {command}; udevadm settle")
+
+        guest.run("echo past > /srv/orders/word; sync")
+        lab.wait("orders", "protected")
+        lab.bookmark("orders", "past")
+        guest.run("echo live > /srv/orders/word; sync")
+        start("past", f"{varve} serve orders@past --writable --listen unix:/run/past.sock")
+        start("past-device", "varve attach orders/data --connect unix:/run/past.sock")
+        guest.run("modprobe fuse; modprobe loop")
+        start("past-files", f"{varve} mount orders@past /mnt/files")
+        guest.run("systemctl restart varve-protect; echo 3 > /proc/sys/vm/drop_caches")
+        guest.run("mkdir /mnt/past; mount /dev/varve-past/orders/data@* /mnt/past")
+        words = guest.run("cat /srv/orders/word /mnt/past/word /mnt/files/data/word")
+        assert words.split() == ["live", "past", "past"]
+        copies = guest.run("findmnt -no SOURCE /mnt/past; findmnt -no SOURCE /mnt/files/data").split()
+        for device in copies:
+            assert "ID_FS_" not in guest.run(f"udevadm info {device}")
+        assert "by-uuid" in guest.run("udevadm info /dev/varve/orders/data")
+
+
 HOOKS = """
 [hooks.orders]
 freeze = "fsfreeze --freeze /srv/orders"

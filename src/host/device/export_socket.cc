@@ -2,9 +2,11 @@
 
 #include <libnbd.h>
 #include <linux/nbd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 
 #include "base/util/error.h"
 #include "host/device/large_sectors.h"
@@ -14,6 +16,9 @@ namespace {
 
 constexpr int kStepPatienceMs = 5000;
 constexpr int64_t kSector = 512;
+
+std::string live_label(const std::string& name) { return "varve/" + name; }
+std::string past_prefix(const std::string& name) { return "varve-past/" + name + "@"; }
 
 }  // namespace
 
@@ -28,6 +33,7 @@ ExportSocket::ExportSocket(const std::string& socket_path, const std::string& na
   };
   check(nbd == nullptr ? -1 : 0);
   check(nbd_set_request_structured_replies(nbd, false));  // The kernel reads only simple ones.
+  check(nbd_set_full_info(nbd, true));
   check(nbd_set_export_name(nbd, name.c_str()));
   check(nbd_aio_connect_unix(nbd, socket_path.c_str()));
   while (nbd_aio_is_connecting(nbd) == 1) {
@@ -37,6 +43,14 @@ ExportSocket::ExportSocket(const std::string& socket_path, const std::string& na
   }
   if (nbd_aio_is_ready(nbd) != 1)
     throw Error(ErrorCode::kUnavailable, "the server at {} hung up", socket_path);
+  const std::unique_ptr<char, decltype(&std::free)> past(nbd_get_export_description(nbd), std::free);
+  label_ = past
+               ? fmt::format("{}{:016x}", past_prefix(name), XXH3_64bits(past.get(), std::strlen(past.get())))
+               : live_label(name);
+}
+
+bool ExportSocket::is_label_of(std::string_view label, const std::string& name) {
+  return label == live_label(name) || label.starts_with(past_prefix(name));
 }
 
 int ExportSocket::descriptor() const { return nbd_aio_get_fd(handle_.get()); }

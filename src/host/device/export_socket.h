@@ -15,6 +15,11 @@ class ExportSocket {
   // refuses the export.
   ExportSocket(const std::string& socket_path, const std::string& name);
 
+  // What the export is. A live volume is "varve/GROUP/VOLUME". A served moment is "varve-past/GROUP/VOLUME@"
+  // and a hash of its description. udev's rules make it the device's name under /dev.
+  const std::string& label() const { return label_; }
+  static bool is_label_of(std::string_view label, const std::string& name);
+
   int descriptor() const;
   uint64_t size() const;
 
@@ -29,6 +34,7 @@ class ExportSocket {
 
  private:
   std::shared_ptr<nbd_handle> handle_;
+  std::string label_;
 };
 
 }  // namespace varve::device

@@ -31,6 +31,21 @@ void refresh(const KernelDevice& device, const ExportSocket& socket) {
 
 bool declare_needed_for_writeback() { return ::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0; }
 
+Task<KernelDevice> find_or_create(std::string socket_path, std::string name) {
+  for (bool has_warned = false;; co_await sleep_for(kBetweenRetries)) {
+    std::optional<ExportSocket> socket;
+    try {
+      socket.emplace(socket_path, name);
+    } catch (const Error& error) {
+      if (!KernelDevice::is_any_of(name)) throw;
+      if (!std::exchange(has_warned, true)) spdlog::warn("I/O on {} may be waiting: {}", name, error.what());
+      continue;
+    }
+    const std::optional<KernelDevice> found = KernelDevice::find(*socket);
+    co_return found ? *found : KernelDevice::create(*socket);
+  }
+}
+
 Task<> keep_connected(KernelDevice device, std::string socket_path, std::string name) {
   for (std::string trouble; device.exists();) {
     try {

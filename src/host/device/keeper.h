@@ -15,6 +15,10 @@ namespace varve::device {
 // wait for it. Returns false without CAP_SYS_RESOURCE.
 bool declare_needed_for_writeback();
 
+// Only the server can say which device is its export's. So if it does not answer, this waits while the volume
+// has a device that may be, and otherwise throws.
+Task<KernelDevice> find_or_create(std::string socket_path, std::string name);
+
 // Ends only by throwing, when somebody else has disconnected the device.
 Task<> keep_connected(KernelDevice device, std::string socket_path, std::string name);
 

@@ -28,9 +28,6 @@ constexpr uint64_t kDeadSocketSeconds = 10ULL * 365 * 24 * 3600;
 // layer's timer still runs, and is when a request that went out on a dead socket is sent again.
 constexpr std::string_view kResendAfterMs = "3000";
 
-// udev's rule makes this the device's name under /dev.
-std::string label_of(const std::string& name) { return "varve/" + name; }
-
 std::string read_word(const fs::path& file) {
   std::string word;
   std::ifstream(file) >> word;
@@ -90,17 +87,26 @@ class Request {
 
 }  // namespace
 
-std::optional<KernelDevice> KernelDevice::find(const std::string& name) {
+std::optional<KernelDevice> KernelDevice::search(const std::function<bool(std::string_view)>& is_wanted) {
   for (const auto& entry : fs::directory_iterator(kBlockDevices)) {
     const std::string device = entry.path().filename();
-    if (device.starts_with("nbd") && read_word(entry.path() / "backend") == label_of(name))
-      return KernelDevice(std::stoul(device.substr(3)), label_of(name));
+    if (!device.starts_with("nbd")) continue;
+    if (const std::string label = read_word(entry.path() / "backend"); is_wanted(label))
+      return KernelDevice(std::stoul(device.substr(3)), label);
   }
   return std::nullopt;
 }
 
-KernelDevice KernelDevice::create(const std::string& name, const ExportSocket& socket) {
-  const uint32_t index = Request(NBD_CMD_CONNECT, label_of(name))
+std::optional<KernelDevice> KernelDevice::find(const ExportSocket& socket) {
+  return search([&](std::string_view label) { return label == socket.label(); });
+}
+
+bool KernelDevice::is_any_of(const std::string& name) {
+  return search([&](std::string_view label) { return ExportSocket::is_label_of(label, name); }).has_value();
+}
+
+KernelDevice KernelDevice::create(const ExportSocket& socket) {
+  const uint32_t index = Request(NBD_CMD_CONNECT, socket.label())
                              .with(NBD_ATTR_SIZE_BYTES, socket.size())
                              .with(NBD_ATTR_BLOCK_SIZE_BYTES, socket.choose_sector_size())
                              .with(NBD_ATTR_SERVER_FLAGS, socket.flags())
@@ -108,7 +114,7 @@ KernelDevice KernelDevice::create(const std::string& name, const ExportSocket& s
                              .with(NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadSocketSeconds)
                              .with(socket)
                              .send();
-  KernelDevice device(index, label_of(name));
+  KernelDevice device(index, socket.label());
   write_word(device.attribute("queue/io_timeout"), kResendAfterMs);
   write_word(device.attribute("uevent"), "change");  // The kernel's own event comes before the label is set.
   return device;
@@ -125,6 +131,9 @@ uint64_t KernelDevice::size() const { return std::stoull(read_word(attribute("si
 bool KernelDevice::exists() const { return read_word(attribute("backend")) == label_; }
 
 void KernelDevice::offer(const ExportSocket& socket) const {
+  if (socket.label() != label_)
+    throw Error(ErrorCode::kFailed, "the device is {}, but that socket now serves {}", label_,
+                socket.label());
   Request(NBD_CMD_RECONFIGURE, label_).on(index_).with(NBD_ATTR_CLIENT_FLAGS, 0).with(socket).send();
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -13,10 +14,13 @@ namespace varve::device {
 class KernelDevice {
  public:
   // The device that an earlier process made for this export, if it is still there.
-  static std::optional<KernelDevice> find(const std::string& name);
+  static std::optional<KernelDevice> find(const ExportSocket& socket);
+
+  // Whether that volume has a device, live or of any moment.
+  static bool is_any_of(const std::string& name);
 
   // Takes a free device. The kernel keeps the socket, and the device outlives this process.
-  static KernelDevice create(const std::string& name, const ExportSocket& socket);
+  static KernelDevice create(const ExportSocket& socket);
 
   std::filesystem::path path() const;
   uint64_t size() const;
@@ -24,7 +28,8 @@ class KernelDevice {
   // False once anyone has disconnected it.
   bool exists() const;
 
-  // The kernel takes the socket if its own is dead, and otherwise ignores it.
+  // The kernel takes the socket if its own is dead, and otherwise ignores it. Throws if the socket leads to
+  // another disk than this device's.
   void offer(const ExportSocket& socket) const;
 
   void grow(uint64_t size) const;
@@ -36,6 +41,7 @@ class KernelDevice {
  private:
   KernelDevice(uint32_t index, std::string label) : index_(index), label_(std::move(label)) {}
 
+  static std::optional<KernelDevice> search(const std::function<bool(std::string_view label)>& is_wanted);
   std::filesystem::path attribute(std::string_view name) const;
 
   uint32_t index_;

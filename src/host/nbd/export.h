@@ -1,6 +1,7 @@
 // A block device, as the NBD server sees it.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/runtime/task.h"
@@ -54,6 +55,9 @@ class Export {
 
   // Partition tables count in these. Clients are told of an unusual size, but calls may have any alignment.
   virtual uint32_t sector_size() const { return kUsualSectorSize; }
+
+  // Empty for a live volume. Two exports of one name are the same disk only if this is the same too.
+  virtual std::string description() const { return ""; }
 
   // If not, the server refuses changes itself.
   virtual bool writable() const = 0;

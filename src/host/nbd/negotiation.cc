@@ -117,9 +117,8 @@ class Negotiation {
 
   void describe(FieldReader body) {
     const std::string asked = body.take_text();
-    bool wants_name = false;
-    for (auto count = body.take<uint16_t>(); count > 0; --count)
-      wants_name = body.take<uint16_t>() == kInfoName || wants_name;
+    std::set<uint16_t> wanted;
+    for (auto count = body.take<uint16_t>(); count > 0; --count) wanted.insert(body.take<uint16_t>());
     body.expect_end();
     const auto& [name, found] = find(asked);
     if (option_ == Option::kGo) choose(name, *found);
@@ -127,7 +126,9 @@ class Negotiation {
     const uint32_t least = found->sector_size() == kUsualSectorSize ? 1 : found->sector_size();
     reply(OptionReply::kInfo,
           pack_fields(kInfoBlockSize, least, std::max(least, kPreferredBlockSize), kMaxPayload));
-    if (wants_name) reply(OptionReply::kInfo, pack_fields(kInfoName) + name);
+    if (wanted.contains(kInfoName)) reply(OptionReply::kInfo, pack_fields(kInfoName) + name);
+    if (const std::string text = found->description(); wanted.contains(kInfoDescription) && !text.empty())
+      reply(OptionReply::kInfo, pack_fields(kInfoDescription) + text.substr(0, kMaxTextSize));
   }
 
   void offer_contexts(FieldReader body) {

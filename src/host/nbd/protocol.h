@@ -51,6 +51,7 @@ enum class OptionReply : uint32_t {
 
 constexpr uint16_t kInfoExport = 0;
 constexpr uint16_t kInfoName = 1;
+constexpr uint16_t kInfoDescription = 2;
 constexpr uint16_t kInfoBlockSize = 3;
 
 // What an export can do.

@@ -1,5 +1,7 @@
 #include "host/nbd/served.h"
 
+#include "base/util/units.h"
+
 namespace varve::nbd {
 
 class Served::Volume : public Export {
@@ -9,6 +11,14 @@ class Served::Volume : public Export {
 
   uint64_t size() const override { return size_; }
   bool writable() const override { return overlay_ != nullptr; }
+
+  // A scratch layer's path is new each time, and a fill's is the same when it goes on.
+  std::string description() const override {
+    const std::string moment = "as of " + format_time(served_.reader_.moment().mark().time);
+    return overlay_ ? fmt::format("{}, with its changes in {:?}", moment,
+                                  absolute(overlay_->path()).lexically_normal().string())
+                    : moment;
+  }
 
   Task<Bytes> read(uint64_t offset, size_t length) override {
     const auto changed = overlay_ ? overlay_->held(offset, length) : std::vector<Range>();
