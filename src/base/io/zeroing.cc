@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
+#include "base/io/aligned.h"
 #include "base/util/error.h"
 
 namespace varve {
@@ -24,15 +26,26 @@ void write_zeros(const Descriptor& file, Range range) {
     file.write(at, {kZeros.slice(0, std::min(kStride, range.end() - at))});
 }
 
-void clear_what_is_there(const Descriptor& file, Range range) {
-  Buffer room(std::min(range.length, kStride));
+// Nothing if it cannot be read.
+std::optional<Bytes> try_to_read(const Descriptor& file, Range range, bool is_direct) {
+  try {
+    return is_direct ? read_aligned(file, range.offset, range.length) : file.read(range.offset, range.length);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// `direct` is the same file, opened to be read around the cache.
+void clear_what_is_there(const Descriptor& file, Range range, const Descriptor* direct = nullptr) {
   for (uint64_t at = range.offset; at < range.end(); at += kStride) {
-    const auto content = room.span().first(std::min(kStride, range.end() - at));
-    const size_t count = file.read_into(content, at);
+    const Range stride = Range{at, kStride}.within(range);
+    const std::optional<Bytes> content =
+        try_to_read(direct != nullptr ? *direct : file, stride, direct != nullptr);
+    const size_t count = content ? content->size() : stride.length;
     size_t clean_until = 0;
-    for (size_t page = 0, step = 0; page < count; page += step) {
+    for (size_t page = 0, step = 0; content && page < count; page += step) {
       step = std::min(kPage - ((at + page) % kPage), count - page);
-      if (!is_all_zero(content.subspan(page, step))) continue;
+      if (!is_all_zero(content->view().subspan(page, step))) continue;
       write_zeros(file, Range::between(at + clean_until, at + page));
       clean_until = page + step;
     }
@@ -61,31 +74,47 @@ bool is_thin_volume(dev_t device) {
   return is_known && table.head.target_count == 1 && std::string_view(table.target.target_type) == "thin";
 }
 
+uint64_t zeroing_unit(const Descriptor& device) {
+  int sector = 0;
+  if (::ioctl(device.number(), BLKSSZGET, &sector) != 0)
+    throw_errno("cannot find the sector size of " + device.path().string());
+  return std::max<uint64_t>(kPage, sector);
+}
+
 }  // namespace
 
-// Devices zero whole sectors only, and some file systems and devices not at all.
+// Devices zero whole sectors only, and some file systems and devices not at all. A call that fails may have
+// zeroed the cache first, which then hides what the disk still holds.
 void zero_range(const Descriptor& file, Range range, bool keep_allocated) {
   struct stat facts{};
   if (fstat(file.number(), &facts) != 0) throw_errno("cannot inspect " + file.path().string());
-  const uint64_t unit = S_ISBLK(facts.st_mode) ? kPage : 1;
+  const bool is_device = S_ISBLK(facts.st_mode);
+  const uint64_t unit = is_device ? zeroing_unit(file) : 1;
   const Range whole = Range::between((range.offset + unit - 1) / unit * unit, range.end() / unit * unit);
-  const auto by_hand = keep_allocated ? write_zeros : clear_what_is_there;
+  const auto by_hand = [&](Range part) {
+    keep_allocated ? write_zeros(file, part) : clear_what_is_there(file, part);
+  };
   if (whole.empty()) {
-    by_hand(file, range);
+    by_hand(range);
     return;
   }
+  by_hand(Range::between(range.offset, whole.offset));
+  by_hand(Range::between(whole.end(), range.end()));
   const int mode = FALLOC_FL_KEEP_SIZE | (keep_allocated ? FALLOC_FL_ZERO_RANGE : FALLOC_FL_PUNCH_HOLE);
-  if (fallocate(file.number(), mode, static_cast<off_t>(whole.offset), static_cast<off_t>(whole.length)) ==
-      0) {
-    by_hand(file, Range::between(range.offset, whole.offset));
-    by_hand(file, Range::between(whole.end(), range.end()));
+  if (fallocate(file.number(), mode, static_cast<off_t>(whole.offset), static_cast<off_t>(whole.length)) == 0)
     return;
+  if (is_device && !keep_allocated) {
+    if (is_thin_volume(facts.st_rdev)) {
+      const std::array<uint64_t, 2> span{whole.offset, whole.length};
+      ::ioctl(file.number(), BLKDISCARD, span.data());  // What it leaves is cleared next.
+    }
+    const Descriptor direct(fmt::format("/proc/self/fd/{}", file.number()), O_RDONLY | O_DIRECT);
+    clear_what_is_there(file, whole, &direct);
+  } else if (errno == EOPNOTSUPP) {  // A file system says that before it touches anything.
+    by_hand(whole);
+  } else {
+    write_zeros(file, whole);
   }
-  if (!keep_allocated && S_ISBLK(facts.st_mode) && is_thin_volume(facts.st_rdev)) {
-    const std::array<uint64_t, 2> span{whole.offset, whole.length};
-    ::ioctl(file.number(), BLKDISCARD, span.data());  // What it leaves is cleared next.
-  }
-  by_hand(file, range);
 }
 
 }  // namespace varve
