@@ -63,9 +63,11 @@ void Auditor::check_meddling_is_shown() const {
   for (const Application* volume : volumes_) {
     if (!volume->meddling || volume->meddling->is_forgotten) continue;
     const Timestamp after = volume->meddling->at + 1us;
-    require(!volume->meddling->is_evident || is_refused(after),
-            "{}/{} was changed at {} after a clean stop, and no gap covers that", group_.name,
-            volume->plan.name, clock_text(after));
+    require(!volume->meddling->is_evident || is_refused(after) ||
+                (find_outage(final_.suspect, after) != nullptr && !final_.gaps.empty() &&
+                 final_.gaps.back().from > after),
+            "{}/{} was changed at {} after a clean stop, and that is neither a gap nor suspect until one",
+            group_.name, volume->plan.name, clock_text(after));
     if (has_other_copies || !volume->truth.has_foreign_bytes()) continue;
     for (const Restored& restored : restored_) {
       const auto image = restored.images.find(volume->plan.name);

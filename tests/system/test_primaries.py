@@ -75,7 +75,7 @@ def test_a_write_beside_a_busy_splitter_opens_a_gap(shared_lab, protected):
     assert_gap_at(shared_lab, after, primary)
 
 
-def test_a_write_while_the_splitter_is_stopped_is_a_gap_from_the_stop(shared_lab, protected):
+def test_a_write_while_the_splitter_is_stopped_is_a_gap_from_that_write(shared_lab, protected):
     group, host, primary = protected
     save(host, b"saved", 0)
     before = shared_lab.bookmark(group, "before")
@@ -93,11 +93,14 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     good = shared_lab.bookmark(group, "good")
     save(host, b"evil", UNSAMPLED)
     host.kill()
+    down = shared_lab.bookmark(group, "down", "--pin")
+    time.sleep(4)  # Until then, the file's time could be the splitter's own work.
     shared_lab.varve("restore", good, "--onto", f"v={primary}", "--yes")
     meanwhile = shared_lab.bookmark(group, "meanwhile")
     host.start()
     assert host.client(f"{group}/v").pread(4, UNSAMPLED) == b"good"
     assert_gap_at(shared_lab, meanwhile, primary)
+    assert (shared_lab.restore(down) / "v.img").read_bytes().strip(b"\0") == b"evil"
 
 
 def test_a_file_that_is_replaced_while_it_is_served_takes_effect_at_the_next_start(shared_lab, folder):
@@ -112,8 +115,10 @@ def test_a_file_that_is_replaced_while_it_is_served_takes_effect_at_the_next_sta
     host.stop()
     meanwhile = lab.bookmark("swap", "meanwhile")
     host.start()
-    assert_gap_at(lab, meanwhile, primary)
-    assert (lab.restore(served) / "v.img").read_bytes().rstrip(b"\0") == b"still mine"
+    lab.wait("swap", "protected")
+    assert (lab.restore("swap@latest") / "v.img").read_bytes() == primary.read_bytes()
+    for point in (served, meanwhile):
+        assert (lab.restore(point) / "v.img").read_bytes().rstrip(b"\0") == b"still mine"
 
 
 @needs_root

@@ -6,6 +6,9 @@ namespace {
 // How long after its last look a splitter that was killed may still be heard in the log.
 constexpr Duration kLastWords = 3s;
 
+// Up to this, the host's clock has only drifted from the log's.
+constexpr Duration kDrift = 2s;
+
 // Another's writes cannot be told from saved ones that the log has lost.
 constexpr Objection kChanged{"its primary was changed while no splitter ran", true, true};
 
@@ -114,20 +117,40 @@ Change Proof::judge_traces(const VolumeView& view) const {
 // jumped.
 bool Proof::is_modified_late(const VolumeView& view) const {
   const Timestamp time = runtime().wall_time();
-  const Duration jump = (time - clean_.on_host) - (view.time - clean_.in_log);
-  if (!traces_.modified || (clean_.in_log != Timestamp{} && std::chrono::abs(jump) > kNoteLasts))
-    return false;
+  if (!traces_.modified || clock_jump(view) > kNoteLasts) return false;
   return *traces_.modified > std::max(note_.saved_at, clean_.on_host) + 2 * kNoteLasts &&
          *traces_.modified < time + kNoteLasts;
 }
 
-// A crash came less than one look after the last, and the file's time may tell how much. A new file cannot
-// have taken the old one's place before it was made.
-OutsideChange Proof::change_while_away(bool is_note_outdated) const {
-  Timestamp after =
-      clean_.log_time_of(traces_.changed, note_.stopped || is_note_outdated ? 0s : kBetweenLooks);
-  if (!is_same_primary_) after = std::max(after, clean_.log_time_of(traces_.born, Duration::max()));
-  return {after, true};
+// Of the host's clock against the log's, since the last look.
+Duration Proof::clock_jump(const VolumeView& view) const {
+  if (clean_.in_log == Timestamp{}) return {};
+  return std::chrono::abs((runtime().wall_time() - clean_.on_host) - (view.time - clean_.in_log));
+}
+
+// The file's change time on the log's clock, unless that may be a splitter's work or has gone back.
+std::optional<Timestamp> Proof::changed_at(bool is_note_outdated, const VolumeView* view) const {
+  if (!is_same_primary_ || !traces_.changed || clean_.in_log == Timestamp{}) return std::nullopt;
+  if (view != nullptr && clock_jump(*view) > kDrift) return std::nullopt;
+  const Timestamp time = clean_.log_time_of(traces_.changed, Duration::max());
+  if (view != nullptr && time > view->state.clean_at + kLastWords) return time;
+  const Sighting& seen = flush_ ? flush_->sighting : checkpoint_.sighting;
+  const bool is_later = traces_.changed > seen.traces.value_or(Traces{}).changed &&
+                        traces_.changed >= clean_.on_host - kBetweenLooks;
+  const bool was_idle = note_.stopped || (view != nullptr && judge_traces(*view) == Change::kWritten);
+  return is_later && was_idle && !is_note_outdated ? std::optional(time) : std::nullopt;
+}
+
+// While no splitter runs, history has every saved write. So moments are taken back only from when the primary
+// is known to have differed, and earlier ones are suspect. But the later sessions of an outdated note may
+// have written alone.
+OutsideChange Proof::change_while_away(bool is_note_outdated, const VolumeView* view) const {
+  if (is_note_outdated && (view == nullptr || view->group.policy.on_overload == OverloadPolicy::kGap ||
+                           view->state.may_start_alone || view->state.vouched_until)) {
+    return {clean_.in_log, true};
+  }
+  return {changed_at(is_note_outdated, view).value_or(Timestamp::max()), true,
+          std::max(clean_.in_log, view != nullptr ? view->state.clean_at : Timestamp{})};
 }
 
 // This process has the lock on that splitter's primary. A clone of a host's memory would seem to have it too,

@@ -36,8 +36,9 @@ class Proof {
   // `view` is of a log whose last records for the volume are this primary's. It is read only after `start`.
   Task<Verdict> judge(const VolumeView& view, Position start, Explainer is_explained) const;
 
-  // Where a gap must begin if the primary turns out to have been changed.
-  OutsideChange change_while_away(bool is_note_outdated = false) const;
+  // Where a gap must begin if the primary turns out to have been changed. `view` is null until the log has
+  // been heard.
+  OutsideChange change_while_away(bool is_note_outdated, const VolumeView* view) const;
 
   // When the known pages were last read. Looks do not read them, so they may have changed at any time since.
   Timestamp pages_read_at() const { return note_.clean.in_log; }
@@ -58,6 +59,8 @@ class Proof {
   Task<Exhibit> examine(Primary& primary, Sighting sighting, const DirtyMap& dirty);
   Change judge_traces(const VolumeView& view) const;
   bool is_modified_late(const VolumeView& view) const;
+  Duration clock_jump(const VolumeView& view) const;
+  std::optional<Timestamp> changed_at(bool is_note_outdated, const VolumeView* view) const;
 
   Note note_;  // As it was loaded.
   CleanCheck clean_;

@@ -85,13 +85,22 @@ void Replica::distrust(Objection why) {
   ledger.note().flushed = {};
   ledger.note().recheck.reset();
   if (why.shows_outside_change) {
-    if (!ledger.note().outside_change)
-      ledger.note().outside_change = proof_.change_while_away(why.outdates_note);
+    is_note_outdated_ = is_note_outdated_ || why.outdates_note;
+    if (!ledger.note().outside_change || why.outdates_note) {
+      ledger.note().outside_change = proof_.change_while_away(is_note_outdated_, nullptr);
+      is_change_undated_ = true;
+    }
     ledger.note().forget_rollback();
     sentry.pages().forget();
   }
   flushed_.reset();
   reconciled_ = true;
+}
+
+void Replica::date_outside_change(const VolumeView& view) {
+  std::optional<OutsideChange>& change = ledger.note().outside_change;
+  if (std::exchange(is_change_undated_, false) && change)
+    change = proof_.change_while_away(is_note_outdated_, &view);
 }
 
 void Replica::give_up_history() {
@@ -115,6 +124,7 @@ Task<> Replica::salvage(const VolumeView& view, Duration patience) {
 }
 
 Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
+  date_outside_change(view);
   if (reconciled_) co_return;
   const Note& note = ledger.note();
   uint64_t changed = 0;
@@ -137,8 +147,10 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     };
     const Verdict verdict = co_await proof_.judge(view, tail ? tail->since() : request.since, explainer);
     carry_out(verdict);
-    if (auto& change = ledger.note().outside_change; verdict.objection && change && !change->unseen_since)
-      change->unseen_since = proof_.pages_read_at();
+    date_outside_change(view);
+    if (auto& change = ledger.note().outside_change; verdict.objection && change)
+      change->unseen_since =
+          std::min(change->unseen_since.value_or(Timestamp::max()), proof_.pages_read_at());
     if (verdict.lacks_changes && !co_await has_all_flushed(view, request, patience))
       co_return distrust({"the cluster has lost writes that were flushed", true});
     const auto apply = [&](const VolumeRuns& reply) {
@@ -315,7 +327,7 @@ void Replica::admit_outside_write(Timestamp after) {
   if (!note.outside_change) {
     spdlog::error("{}: another program has written its primary. Only the export may be written", name.text());
     const bool is_timed = reconciled_ && after != Timestamp{};
-    note.outside_change = is_timed ? OutsideChange{after} : proof_.change_while_away();
+    note.outside_change = is_timed ? OutsideChange{after} : proof_.change_while_away(false, nullptr);
   }
   ++outside_writes_;
   sentry.pages().forget();

@@ -85,6 +85,7 @@ class Replica {
   };
 
   void carry_out(const Verdict& verdict);
+  void date_outside_change(const VolumeView& view);
   Task<Traces> check_traces();
   void admit_outside_write(Timestamp after);
   CleanCheck clean_now() const;
@@ -97,6 +98,8 @@ class Replica {
   Task<> roll_forward(const VolumeRuns& changes);
 
   bool reconciled_ = false;
+  bool is_note_outdated_ = false;
+  bool is_change_undated_ = false;  // This start has found one, and has not heard the log since.
   int thinned_ = 0;
   bool prefers_history_ = false;
   Proof proof_;

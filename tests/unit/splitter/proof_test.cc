@@ -14,7 +14,7 @@ constexpr uint64_t kHot = 512 * kKiB;
 constexpr uint64_t kElsewhere = 768 * kKiB;
 
 struct Story {
-  Story(Estate& in, Kind kind) : estate(in), host(in) {
+  Story(Estate& in, Kind of) : estate(in), kind(of), host(in) {
     host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, kind);
   }
 
@@ -31,14 +31,21 @@ struct Story {
     point = co_await Estate::moment();
   }
 
-  // The primary has just been changed, and no splitter runs.
-  Task<> expect_start_inside_a_gap() {
+  // The primary has just been changed, and no splitter runs. `is_dated` if a file's time tells when.
+  Task<> expect_start_inside_a_gap(bool is_dated = false) {
     const Bytes changed = host.primary->content();
     const Timestamp meanwhile = co_await Estate::moment();
+    const Bytes history = co_await estate.restore(meanwhile);
     co_await sleep_for(5s);
     co_await host.start();
     EXPECT_TRUE(host.primary->content() == changed) << "the primary was overwritten";
-    co_await expect_gap_at(meanwhile);
+    if (is_dated && kind == Kind::kFile) co_return co_await expect_gap_at(meanwhile);
+    co_await host.expect_mirrored();
+    const GroupState state = co_await estate.state();
+    EXPECT_TRUE(!state.gaps.empty() && state.gaps.back().from > meanwhile + 5s);
+    EXPECT_NE(find_outage(state.suspect, meanwhile), nullptr);
+    EXPECT_TRUE(co_await estate.restore(meanwhile) == history);
+    EXPECT_TRUE(co_await estate.restore(point) == content);
   }
 
   Task<> expect_gap_at(Timestamp time) {
@@ -55,6 +62,7 @@ struct Story {
   }
 
   Estate& estate;
+  Kind kind;
   TestHost host;
   Timestamp point;
   Bytes content;
@@ -106,7 +114,7 @@ TEST(Proof, APrimaryThatLacksTheLastFlushIsNotRolledForward) {
 }
 
 // The snapshot is taken at each step of a start, and then while it serves.
-TEST(Proof, AHostThatWentBackStaysBackAndItsGapBeginsWhereItLastRan) {
+TEST(Proof, AHostThatWentBackStaysBack) {
   for (const Duration delay : {0ms, 2ms, 4ms, 6ms, 9ms, 15ms, 11'000ms}) {
     tell(
         [&](Story& story) -> Task<> {
@@ -138,7 +146,7 @@ TEST(Proof, AHostThatWentBackStaysBackAndItsGapBeginsWhereItLastRan) {
   }
 }
 
-TEST(Proof, AHostThatWentBackToJustBeforeItsStopHasAGapFromTheStop) {
+TEST(Proof, AHostThatWentBackToJustBeforeItsStopIsSuspectFromTheStop) {
   const auto body = [](Story& story) -> Task<> {
     TestHost& host = story.host;
     co_await story.remember();
@@ -153,8 +161,8 @@ TEST(Proof, AHostThatWentBackToJustBeforeItsStopHasAGapFromTheStop) {
     const Timestamp changed = co_await Estate::moment();
     co_await sleep_for(1s);
     host.primary->change_metadata();
-    co_await host.start();
-    co_await story.expect_gap_at(changed);
+    co_await story.expect_start_inside_a_gap();
+    EXPECT_NE(find_outage((co_await story.estate.state()).suspect, changed), nullptr);
   };
   tell(body, {Kind::kFile});
 }
@@ -207,7 +215,7 @@ TEST(Proof, ALaterOutsideWriteDoesNotHideWhatAHostWroteAlone) {
   }
 }
 
-TEST(Proof, AWriteWhileNoSplitterRunsIsAGapFromTheStopOrTheCrash) {
+TEST(Proof, AWriteWhileNoSplitterRunsIsAGapFromTheFilesTimeOrTheStart) {
   for (const bool crashes : {false, true}) {
     tell([&](Story& story) -> Task<> {
       co_await sleep_for(story.estate.world.chance(0.5) ? 1s : 1min);
@@ -216,7 +224,34 @@ TEST(Proof, AWriteWhileNoSplitterRunsIsAGapFromTheStopOrTheCrash) {
       if (crashes) story.host.kill();
       if (!crashes) co_await story.host.stop();
       story.tamper(Trace::kQuiet);
-      co_await story.expect_start_inside_a_gap();
+      co_await story.expect_start_inside_a_gap(true);
+    });
+  }
+}
+
+TEST(Proof, MomentsBeforeAStoppedHostIsRestoredStayPoints) {
+  enum class Mend : uint8_t { kWritten, kReplaced, kReverted, kStateReverted };
+  for (const Mend mend : {Mend::kWritten, Mend::kReplaced, Mend::kReverted, Mend::kStateReverted}) {
+    tell([&](Story& story) -> Task<> {
+      TestHost& host = story.host;
+      const auto state = host.state.take_copy();
+      const auto snapshot = host.primary->take_copy();
+      co_await story.write(kHot);
+      co_await sleep_for(2s);
+      if (story.estate.world.chance(0.5)) co_await host.stop();
+      host.kill();
+      co_await sleep_for(1min);
+      co_await story.remember();
+      co_await sleep_for(1min);
+      if (mend == Mend::kWritten) story.tamper(Trace::kQuiet);
+      if (mend == Mend::kReplaced) {
+        host.primary = std::make_unique<sim::SimPrimary>(story.estate.world, kSize, story.kind);
+        host.primary->tamper(make_write(0, story.content));
+      }
+      if (mend == Mend::kReverted) host.primary->put_back(snapshot);
+      if (mend == Mend::kStateReverted) host.state.put_back(state);
+      co_await story.expect_start_inside_a_gap(mend == Mend::kWritten);
+      EXPECT_NE(find_outage((co_await story.estate.state()).suspect, story.point), nullptr);
     });
   }
 }
@@ -227,7 +262,7 @@ TEST(Proof, APointJustBeforeACrashOutlastsAWriteToTheFileAfterIt) {
     co_await story.remember();
     story.host.kill();
     story.tamper(Trace::kQuiet);
-    co_await story.expect_start_inside_a_gap();
+    co_await story.expect_start_inside_a_gap(true);
   };
   tell(body, {Kind::kFile});
 }
@@ -337,7 +372,9 @@ TEST(Proof, AWriteJustBeforeACleanStopIsSeen) {
     co_await sleep_for(300ms);
     story.tamper(Trace::kAlarm);
     co_await story.host.stop();
-    co_await story.expect_start_inside_a_gap();
+    const Timestamp stopped = co_await Estate::moment();
+    co_await story.host.start();
+    co_await story.expect_gap_at(stopped);
   });
 }
 
