@@ -87,12 +87,35 @@ def test_what_is_in_use_under_any_name_is_refused(shared_lab, folder, cleanup):
     assert image.stat().st_size == SIZE
 
 
-def test_a_device_that_cannot_zero_is_written_only_where_it_holds_data(shared_lab, folder, cleanup):
-    lab = shared_lab
+@pytest.fixture
+def ram(folder, cleanup):
+    """A folder whose files have no fallocate for a loop device to use."""
     (folder / "ram").mkdir()
-    run("mount", "-t", "ramfs", "none", folder / "ram")  # It has no fallocate for a loop device to use.
+    run("mount", "-t", "ramfs", "none", folder / "ram")
     cleanup.callback(run, "umount", "--lazy", folder / "ram")
-    device, target = (loop_over(cleanup, blank(folder / "ram" / name)) for name in ("primary", "target"))
+    return folder / "ram"
+
+
+def test_a_zeroed_range_reaches_a_device_that_cannot_zero(shared_lab, ram, cleanup):
+    expected, hole = bytearray(b"OLD!" * (SIZE // 4)), MiB // 16
+    (ram / "disk").write_bytes(expected)
+    host = protect_on(shared_lab, cleanup, "zeroed", loop_over(cleanup, ram / "disk"))
+    host.stop()  # The last close empties the cache, so that large writes get large folios.
+    host.start()
+    client = host.client("zeroed/v")
+    for at, clear, skew in ((3 * MiB, client.zero, 0), (5 * MiB, client.trim, 0), (7 * MiB, client.zero, 9)):
+        expected[at : at + MiB] = b"NEW!" * (MiB // 4)
+        client.pwrite(expected[at : at + MiB], at)
+        expected[at + hole + skew : at + 2 * hole + skew] = bytes(hole)
+        clear(hole, at + hole + skew)
+        client.flush()
+    is_on_the_disk = (ram / "disk").read_bytes() == expected
+    assert is_on_the_disk
+
+
+def test_a_device_that_cannot_zero_is_written_only_where_it_holds_data(shared_lab, folder, ram, cleanup):
+    lab = shared_lab
+    device, target = (loop_over(cleanup, blank(ram / name)) for name in ("primary", "target"))
 
     def written(loop):
         return int(Path(f"/sys/block/{loop.name}/stat").read_text().split()[6]) * 512
@@ -138,3 +161,22 @@ def test_a_replacement_keeps_the_size_of_a_device_that_has_grown(shared_lab, fol
     shared_lab.varve("volume", "resize", "grown/v", 2 * SIZE)
     assert host.client("grown/v").get_size() == 2 * SIZE
     assert shared_lab.group("grown")["gaps"] == []
+
+
+@pytest.mark.parametrize("kind", ["file", "device"])
+def test_a_resize_keeps_and_protects_what_the_added_room_holds(shared_lab, folder, cleanup, kind):
+    lab, group, image = shared_lab, f"room-{kind}", blank(folder / "image")
+    primary = loop_over(cleanup, image) if kind == "device" else image
+    host = protect_on(lab, cleanup, group, primary)
+    expected = bytes(SIZE + MiB) + os.urandom(MiB)
+    with image.open("r+b") as file:
+        os.pwrite(file.fileno(), expected[-MiB:], SIZE + MiB)
+    if kind == "device":
+        run("losetup", "--set-capacity", primary)
+    refusal = lab.varve("volume", "resize", f"{group}/v", SIZE + MiB, expect=2).stderr
+    assert str(len(expected)) in refusal
+    lab.varve("volume", "resize", f"{group}/v", len(expected))
+    lab.wait(group, "protected")
+    served = host.client(f"{group}/v").pread(len(expected), 0)
+    restored = (lab.restore(f"{group}@latest") / "v.img").read_bytes()
+    assert [served == expected, restored == expected] == [True, True]

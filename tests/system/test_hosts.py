@@ -265,9 +265,12 @@ def test_a_block_device(shared_lab, folder):
         lab.varve("volume", "resize", "device/v", "5MiB", expect=2)
         run("losetup", "--set-capacity", device)
         lab.varve("volume", "resize", "device/v", "5MiB")
+        lab.wait("device", "protected")
+        gaps = lab.group("device")["gaps"]
         host.stop()
         host.start()
-        assert lab.group("device")["gaps"] == []
+        assert lab.group("device")["gaps"] == gaps and len(gaps) == 1
+        assert connect(host, "device/v").pread(8, 4 * MiB) == b"leftover"
         host.stop()
         run("mkfs.ext4", "-qF", device)
         host.start()

@@ -84,7 +84,7 @@ Task<std::vector<uint64_t>> SimPrimary::checksums(std::vector<Range> ranges) {
 
 Task<Bytes> SimPrimary::read(uint64_t offset, size_t length) {
   co_await delay();
-  if (failing_reads || offset + length > size())
+  if (failing_reads || offset + length > std::max(size(), grown_to))
     throw Error(ErrorCode::kFailed, "the primary cannot be read");
   bytes_read += length;
   const Bytes bytes = peek({offset, length});
@@ -131,7 +131,10 @@ Task<> SimPrimary::sync(bool with_times) {
   if (with_times) std::tie(durable_.modified, durable_.changed) = times;
 }
 
-Task<> SimPrimary::prepare_resize(uint64_t /*size*/) { return delay(); }
+Task<Range> SimPrimary::prepare_resize(uint64_t /*size*/) {
+  co_await delay();
+  co_return Range::between(size(), grown_to);
+}
 
 void SimPrimary::power_cut() {
   bool resizes_last = true;  // A file system keeps resizes in order.

@@ -38,7 +38,7 @@ class SimPrimary : public splitter::Primary {
   Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) override;
   Task<> apply(std::shared_ptr<splitter::EditBatch> batch) override;
   Task<> sync(bool with_times) override;
-  Task<> prepare_resize(uint64_t size) override;
+  Task<Range> prepare_resize(uint64_t size) override;
 
   // At once, behind any splitter's back.
   Bytes peek(Range range) const;
@@ -62,6 +62,9 @@ class SimPrimary : public splitter::Primary {
   bool failing_edits = false;
   bool failing_syncs = false;
   bool failing_reads = false;
+
+  // How far it has been grown beyond its size. tamper() may write there.
+  uint64_t grown_to = 0;
 
   Duration slowest = 300us;
   uint64_t bytes_read = 0;

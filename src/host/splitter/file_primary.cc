@@ -91,20 +91,21 @@ class OpenPrimary : public nbd::Source {
     if (errno != 0) fail("sync");
   }
 
-  void prepare_resize(uint64_t size) {
-    if (!is_device_) {
-      if (::lseek(file_.number(), static_cast<off_t>(size), SEEK_SET) < 0)
-        throw Error(ErrorCode::kNoSpace, "the file system of {} allows no file that large", path_);
-      return;
-    }
-    if (const uint64_t real = real_size(); real != size) {
+  Range prepare_resize(uint64_t size) const {
+    const uint64_t real = real_size();
+    if (is_device_ && real != size) {
       throw Error(ErrorCode::kUsage, "{} is a block device of {} bytes: resize it first, then give that size",
                   path_, real);
     }
-    const auto uncounted = tracer_.suspend_count();
-    const std::lock_guard lock(resizing_);
-    zero_range(file_, Range::between(size_, size), false);
-    sync(true);
+    if (real > std::max<uint64_t>(size, size_)) {
+      throw Error(ErrorCode::kUsage,
+                  "another program has grown {} to {} bytes, and no point has its end: give `varve volume "
+                  "resize` that size first",
+                  path_, real);
+    }
+    if (!is_device_ && ::lseek(file_.number(), static_cast<off_t>(size), SEEK_SET) < 0)
+      throw Error(ErrorCode::kNoSpace, "the file system of {} allows no file that large", path_);
+    return Range::between(size_, real);
   }
 
  private:
@@ -115,7 +116,6 @@ class OpenPrimary : public nbd::Source {
     } else if (record.kind == RecordKind::kZero) {
       zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
     } else {
-      const std::lock_guard lock(resizing_);
       if (!is_device_) file_.truncate(record.length);
       size_ = record.length;
     }
@@ -140,7 +140,6 @@ class OpenPrimary : public nbd::Source {
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
   uint32_t sector_size_ = nbd::kUsualSectorSize;
-  std::mutex resizing_;  // A preparation that was cancelled must not zero what has become part of the volume.
   std::atomic<uint64_t> size_ = 0;
   std::mutex syncing_;  // Guards the next.
   int sync_errno_ = 0;
@@ -191,7 +190,7 @@ class ThreadedPrimary : public FilePrimary {
     return on_worker(&OpenPrimary::sync, with_times);
   }
 
-  Task<> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
+  Task<Range> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
 
  private:
   template <class Call, class... Arguments>

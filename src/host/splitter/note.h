@@ -79,6 +79,9 @@ struct Note {
   uint64_t lineage = 0;           // See lineage.h.
   uint64_t replaced_lineage = 0;  // The log's, when that one was drawn.
 
+  // What a resize is adding, if that holds data. It counts as dirty until the dirty map reaches that far.
+  Range added_data;
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
     rolling_back_to.reset();

@@ -47,8 +47,10 @@ class Primary {
   // Covers the edits that ended before it began, and with `with_times` a file's times too.
   virtual Task<> sync(bool with_times) = 0;
 
-  // Throws unless a kResize to `size` can work, and makes sure that what it adds will read as zeros.
-  virtual Task<> prepare_resize(uint64_t size) = 0;
+  // Throws unless a kResize to `size` can work, and would cut off nothing but bytes of the volume. Returns
+  // the part of what it adds that is there already, and can be read. That keeps its bytes, and the rest is
+  // zeros.
+  virtual Task<Range> prepare_resize(uint64_t size) = 0;
 };
 
 }  // namespace varve::splitter

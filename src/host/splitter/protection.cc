@@ -44,12 +44,7 @@ constexpr Duration kLongPause = 2s;
 }  // namespace
 
 Protection::Protection(Replica& replica) : replica_(replica), note_(replica.ledger.note()), opener_(replica) {
-  // Without a log, the next attachment opens the gap.
-  replica_.on_outside_write = [this] {
-    if (!log_) return;
-    lapse();
-    history_ = History::kAwaitsCopy;
-  };
+  replica_.on_outside_write = [this] { open_gap(); };
 }
 
 Protection::~Protection() {
@@ -207,7 +202,7 @@ Task<> Protection::until_log_fails() { return log_->wait_until_saved(WriteId{UIN
 // Opens a gap if history differs from the primary or is about to, and returns whether it did.
 bool Protection::admit_differences(VolumeView& view) {
   const uint64_t size = replica_.primary.size();
-  const bool differs = replica_.ledger.dirty().any() || replica_.path.is_alone() || view.state.size != size;
+  const bool differs = has_to_copy() || replica_.path.is_alone() || view.state.size != size;
   history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
   if (differs) lapse();
   if (view.state.size != size) {
@@ -216,6 +211,13 @@ bool Protection::admit_differences(VolumeView& view) {
   }
   admitted_ = replica_.ledger.generation();
   return differs;
+}
+
+// Without a log, the next attachment opens it.
+void Protection::open_gap() {
+  if (!log_) return;
+  lapse();
+  history_ = History::kAwaitsCopy;
 }
 
 void Protection::lapse() {
@@ -275,7 +277,7 @@ Task<> Protection::keep_copying() {
   const std::string name = replica_.name.text();
   co_await repeat("copying " + name, 1s, [&]() -> Task<> {
     while (true) {
-      while (!replica_.path.logging_period() ||
+      while (!replica_.path.logging_period() || !note_.added_data.empty() ||
              (history_ == History::kWhole && admitted_ == ledger.generation()))
         co_await ledger.dirtied().wait();
       history_ = History::kAwaitsCopy;
@@ -288,12 +290,12 @@ Task<> Protection::keep_copying() {
       });
       co_await Copier(replica_.primary, ledger, replica_.path, *log_, replica_.host.throttle).run();
       co_await wait_for_calm();
-      if (ledger.dirty().any()) continue;
+      if (has_to_copy()) continue;
       note_.found_loss = note_.started_alone = false;
       note_.outside_change.reset();
       // A note that still had dirty ranges would open a needless gap after a crash.
       co_await ledger.save();
-      if (ledger.dirty().any()) continue;
+      if (has_to_copy()) continue;
       history_ = History::kWhole;
       admitted_ = ledger.generation();
       co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kSynced)));
@@ -354,12 +356,22 @@ Task<> Protection::correct(const std::vector<Range>& ranges) {
     replica_.ledger.mark_dirty(range);
     replica_.sentry.pages().forget(range);  // Or else a checkpoint would find the same change again.
   }
-  // Without a log, the next attachment opens the gap.
-  if (log_ && replica_.ledger.dirty().any()) {
-    lapse();
-    history_ = History::kAwaitsCopy;
-  }
+  if (replica_.ledger.dirty().any()) open_gap();
   co_await wait_until_mirrored();
+}
+
+// If this is cut short, the note tells the next start.
+Task<> Protection::grow_over(Range data, uint64_t size) {
+  const auto grow = [&]() -> Task<> {
+    note_.added_data = data;
+    co_await replica_.ledger.save();
+    open_gap();
+    co_await replica_.path.submit({make_resize(size)});
+  };
+  const Promise<> outcome;
+  co_await deliver(grow(), outcome);
+  replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
+  co_await outcome.get();
 }
 
 Task<> Protection::resend(std::vector<Range> ranges) {
@@ -385,6 +397,9 @@ Task<> Protection::wait_until_mirrored() {
 
 Task<> Protection::save_and_serve() {
   if (!is_serving() && replica_.is_reconciled()) note_.resizing_to.reset();
+  // A roll forward may have finished the resize.
+  if (!is_serving() && !note_.added_data.empty())
+    replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
   note_.stopped = false;
   co_await replica_.ledger.save();
   if (is_serving()) co_return;

@@ -28,13 +28,16 @@ class Protection {
   // For ranges that history has wrong: records a gap, and returns once they have been copied.
   Task<> correct(const std::vector<Range>& ranges);
 
+  // Resizes the volume inside a gap, since history has zeros where the added room holds `data`.
+  Task<> grow_over(Range data, uint64_t size);
+
   // For ranges that history has right, but stored badly: sends them again, with no gap.
   Task<> resend(std::vector<Range> ranges);
 
   Task<> wait_until_mirrored();
 
   // Whether writes are logged, and history holds all of the primary.
-  bool is_mirrored() const { return replica_.path.logging_period() && !replica_.ledger.dirty().any(); }
+  bool is_mirrored() const { return replica_.path.logging_period() && !has_to_copy(); }
 
   // And no copy is unfinished, on this host's disk either.
   bool is_protected() const { return is_mirrored() && history_ == History::kWhole; }
@@ -58,6 +61,7 @@ class Protection {
     kAwaitsCopy,  // It is in a first copy or a gap, until a kSynced.
   };
 
+  bool has_to_copy() const { return replica_.ledger.dirty().any() || !note_.added_data.empty(); }
   bool is_serving() const { return stage_ == Stage::kServingUnjoined || stage_ == Stage::kServing; }
   bool knows_last_write() const { return stage_ >= Stage::kStarting; }
 
@@ -77,6 +81,7 @@ class Protection {
   void report_check();
   Task<> save_and_serve();
   void lapse();
+  void open_gap();
   void leave();
   void fail(const Error& reason);
   void note_acknowledged();

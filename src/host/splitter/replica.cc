@@ -56,6 +56,7 @@ Replica::Replica(Host& shared, VolumeName of, Primary& on)
 Task<> Replica::open() {
   co_await ledger.load(primary.size());
   Note& note = ledger.note();
+  if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);
   LastLook look = co_await last_look_.open(host.state, fmt::format("{}@{}.look", name.group, name.volume));
   co_await path.sync();  // A device counts a write only when it leaves the cache.
   const Traces traces = (co_await sentry.read_traces()).traces;

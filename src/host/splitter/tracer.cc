@@ -73,8 +73,9 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
 
   // A partition's count also begins anew when its table is read again, which gives it another folder.
   const auto folder = inspect(AT_FDCWD, device_);
+  // The last word is part of what notes hold.
   if (folder && first_line(disk / "queue/iostats") != "0")
-    counter_ = fmt::format("{} {} {}", boot_id(), first_line(disk / "diskseq"), folder->stx_ino);
+    counter_ = fmt::format("{} {} {} 0", boot_id(), first_line(disk / "diskseq"), folder->stx_ino);
 }
 
 Traces Tracer::read() {
@@ -94,12 +95,11 @@ Traces Tracer::read() {
 void Tracer::read_device(Traces& traces) const {
   if (const auto backing = backing_file_.empty() ? std::nullopt : inspect(AT_FDCWD, backing_file_))
     traces.changed = to_time(backing->stx_ctime);
-  const uint64_t restarts = restarts_;
   std::array<uint64_t, kSectorsDiscarded + 1> columns{};
   std::ifstream counts(device_ / "stat");
   for (uint64_t& column : columns) counts >> column;
-  if (!counts || counter_.empty() || suspensions_ > 0 || restarts != restarts_) return;
-  traces.counter = fmt::format("{} {}", counter_, restarts);
+  if (!counts || counter_.empty()) return;
+  traces.counter = counter_;
   traces.sectors = columns[kSectorsWritten] + columns[kSectorsDiscarded];
 }
 

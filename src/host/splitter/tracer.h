@@ -1,11 +1,8 @@
 // Asks the kernel what an open file or block device is, and for the traces of changes to it.
 #pragma once
 
-#include <atomic>
-
 #include "base/io/descriptor.h"
 #include "base/io/write_alarm.h"
-#include "base/util/defer.h"
 #include "host/splitter/traces.h"
 
 namespace varve::splitter {
@@ -23,15 +20,6 @@ class Tracer {
   // It blocks, and may be called from any thread, one call at a time.
   Traces read();
 
-  // For writes of our own that nobody expects: a device's count begins anew once the result is gone.
-  auto suspend_count() {
-    ++suspensions_;
-    return Defer([this] {
-      ++restarts_;
-      --suspensions_;
-    });
-  }
-
  private:
   void read_device(Traces& traces) const;
   void warn_if_replaced(uint64_t inode);
@@ -42,8 +30,6 @@ class Tracer {
   std::filesystem::path backing_file_;
   std::string identity_;
   std::string counter_;
-  std::atomic<int> suspensions_ = 0;
-  std::atomic<uint64_t> restarts_ = 0;
   bool is_replaced_ = false;
 };
 

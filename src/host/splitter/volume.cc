@@ -1,5 +1,7 @@
 #include "host/splitter/volume.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/util/defer.h"
 #include "host/splitter/recheck.h"
 #include "host/splitter/verify.h"
@@ -9,6 +11,18 @@ namespace {
 
 constexpr size_t kMaxExtents = 1024;
 constexpr Duration kHistoryPatience = 2min;
+constexpr Duration kStall = 500ms;
+
+// The rest of `room` from where it first holds something other than zeros.
+Task<Range> find_data(Primary& primary, Range room) {
+  while (!room.empty()) {
+    const nbd::Extent extent = (co_await primary.extents(room, 1)).at(0);
+    const uint64_t length = extent.is_hole ? extent.length : std::min(extent.length, kMiB);
+    if (!extent.is_hole && !is_all_zero(co_await primary.read(room.offset, length))) break;
+    room = Range::between(room.offset + length, room.end());
+  }
+  co_return room;
+}
 
 }  // namespace
 
@@ -28,6 +42,11 @@ Task<> Volume::stop() {
   rechecking_.cancel();
   rollback_.stop();
   return protection_.stop();
+}
+
+bool Volume::is_stalled() const {
+  if (replica_.path.failure()) return false;
+  return !started_.settled() || now() - replica_.path.waiting_since().value_or(now()) > kStall;
 }
 
 std::optional<GroupId> Volume::served_in() const {
@@ -132,7 +151,7 @@ Task<> Volume::change_size(uint64_t size) {
   if (size == this->size()) co_return;
   if (size > kMaxVolumeSize)
     throw Error(ErrorCode::kUsage, "a volume holds at most {} bytes", kMaxVolumeSize);
-  co_await replica_.primary.prepare_resize(size);
+  const Range data = co_await find_data(replica_.primary, co_await replica_.primary.prepare_resize(size));
   Note& note = replica_.ledger.note();
   note.resizing_to = size;
   co_await replica_.ledger.save();
@@ -140,7 +159,12 @@ Task<> Volume::change_size(uint64_t size) {
     if (now() - began > kHistoryPatience)
       throw Error(ErrorCode::kUnavailable, "it cannot be resized inside a gap");
   }
-  co_await replica_.path.submit({make_resize(size)});
+  if (data.empty()) {
+    co_await replica_.path.submit({make_resize(size)});
+  } else {
+    spdlog::warn("{}: the added room holds data, which is copied inside a gap", name().text());
+    co_await protection_.grow_over(data, size);
+  }
   co_await replica_.checkpoint();
   note.resizing_to.reset();
   co_await replica_.ledger.save();

@@ -24,6 +24,9 @@ class Volume : public nbd::Export {
   bool is_protected() const { return protection_.is_protected(); }
   bool is_reshaping() const { return reshaping_.in_use() > 0; }
 
+  // Whether it is still starting, or a write has waited for the cluster for a while.
+  bool is_stalled() const;
+
   // Nothing unless clients can use it now. Zero once its protection has ended.
   std::optional<GroupId> served_in() const;
   void require_service() const;
