@@ -36,8 +36,10 @@ std::map<std::string, std::string> parse_volumes(const std::vector<std::string>&
   return paths;
 }
 
-Task<> run_in_shell(std::string command) {
+Task<> run_in_shell(std::string command, Promise<> kill) {
   Child shell({"/bin/sh", "-c", std::move(command)});
+  while (!shell.poll() && !kill.settled()) co_await sleep_for(5ms);
+  co_await shell.kill();
   if (const int code = co_await shell.wait(); code != 0)
     throw Error(ErrorCode::kFailed, "it exited with {}", code);
 }

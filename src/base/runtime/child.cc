@@ -6,7 +6,11 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
 
+#include "base/runtime/background.h"
 #include "base/runtime/sync.h"
 #include "base/util/defer.h"
 #include "base/util/error.h"
@@ -30,6 +34,22 @@ std::vector<std::string> environment_with(const std::map<std::string, std::strin
   }
   for (const auto& [name, value] : added) entries.push_back(fmt::format("{}={}", name, value));
   return entries;
+}
+
+// A signal would reach zombies too, which nobody may ever reap.
+bool is_group_alive(pid_t group) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator process("/proc", gone), end; process != end;
+       process.increment(gone)) {
+    std::string line;
+    std::getline(std::ifstream(process->path() / "stat"), line, '\0');
+    char state = 0;
+    pid_t parent = 0;
+    pid_t its_group = 0;
+    std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent >> its_group;
+    if (its_group == group && state != 'Z') return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -79,6 +99,16 @@ Task<int> Child::wait() {
     if (const auto code = poll()) co_return *code;
     co_await sleep_for(5ms);
   }
+}
+
+Task<> Child::kill() {
+  if (code_) co_return;
+  ::kill(-pid_, SIGKILL);
+  for (Duration pause = 5ms; co_await in_background([group = pid_] { return is_group_alive(group); });
+       pause = std::min<Duration>(2 * pause, 500ms)) {
+    co_await sleep_for(pause);
+  }
+  co_await wait();
 }
 
 }  // namespace varve

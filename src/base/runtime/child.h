@@ -30,6 +30,10 @@ class Child {
   std::optional<int> poll();
   Task<int> wait();
 
+  // Kills the group, and returns once all of it has ended. A process that waits inside the kernel ends only
+  // after its call has, and that call may still take effect.
+  Task<> kill();
+
  private:
   pid_t pid_ = 0;
   std::optional<int> code_;

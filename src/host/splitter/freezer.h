@@ -1,5 +1,6 @@
 // Runs a host's freeze and thaw commands for one group. Thaw follows every freeze: when it is ordered, when
-// the freeze fails, when time is up, at a stop, and at the start after a crash.
+// the freeze fails, when time is up, at a stop, and at the start after a crash. It runs only once nothing is
+// left of the freeze command, and again until it succeeds.
 #pragma once
 
 #include "base/io/disk.h"
@@ -8,36 +9,50 @@
 
 namespace varve::splitter {
 
-// Runs a shell command, and throws unless it succeeds. Cancelling it kills the command.
-using Shell = std::function<Task<>(std::string command)>;
+// Runs a shell command, and throws unless it succeeds. Setting `kill` kills it, and this then ends once all
+// of its processes have. Cancelling this kills it too.
+using Shell = std::function<Task<>(std::string command, Promise<> kill)>;
 
 class Freezer {
  public:
-  Freezer(Disk& state, std::string group, Hooks hooks, Shell shell);
+  // `is_stalled` tells whether requests to the host's volumes may be waiting.
+  Freezer(Disk& state, std::string group, Hooks hooks, Shell shell, std::function<bool()> is_stalled);
 
-  // Thaws if the host is frozen, or an earlier process may have left it so.
+  // Begins to thaw if an earlier process may have left the host frozen.
+  Task<> start();
+
+  // Thaws if the host is frozen. It waits for one try, and for no longer than the hooks' timeout.
   Task<> release();
 
   // Each of the host's volumes passes on the same order, and the commands run once for each token.
   Task<> freeze(uint64_t token);
   Task<> thaw(uint64_t token);
 
-  bool is_busy() const { return frozen_for_ || turn_.in_use() > 0; }
+  // Not between two tries at a thaw.
+  bool is_busy() const { return stage_ != Stage::kIdle; }
 
  private:
-  Task<> run(std::string_view what, const std::string& command);
-  Task<> run_thaw();
+  enum class Stage : uint8_t { kIdle, kFreezing, kFrozen, kThawing };
+
+  Task<> freeze_and_thaw();
+  Task<> keep_thawing();
+  Task<> run(const std::string& command);
+  Task<> wait_until_idle(Duration limit);
+  void enter(Stage stage);
+  void fail(std::string reason);
 
   Disk& state_;
   std::string group_;
   std::string marker_;  // The file that exists while a thaw is owed.
   Hooks hooks_;
   Shell shell_;
-  Semaphore turn_{1};
-  std::optional<uint64_t> frozen_for_;
-  std::optional<uint64_t> last_ended_;
-  std::exception_ptr last_failure_;
-  Scope timer_;
+  std::function<bool()> is_stalled_;
+  Stage stage_ = Stage::kIdle;
+  std::optional<uint64_t> token_;       // Of the last freeze,
+  std::optional<std::string> failure_;  // the first thing that went wrong with it,
+  bool is_thaw_wanted_ = false;         // and whether it is to end.
+  Signal changed_;
+  Scope work_;
 };
 
 }  // namespace varve::splitter

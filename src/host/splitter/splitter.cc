@@ -18,13 +18,15 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
       on_failure_(options.on_failure) {
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
-    if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end())
-      freezers_.try_emplace(name.group, state, name.group, hooks->second, options.shell);
+    if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {
+      freezers_.try_emplace(name.group, state, name.group, hooks->second, options.shell,
+                            [this] { return std::ranges::any_of(volumes_, &Volume::is_stalled); });
+    }
   }
 }
 
 Task<> Splitter::start() {
-  co_await thaw();
+  for (auto& [group, freezer] : freezers_) co_await freezer.start();
   starting_ = volumes_.size();
   for (Volume& volume : volumes_) running_.spawn(run(volume));
   for (const Instant deadline = now() + kWaitForAll; starting_ > 0 && now() < deadline;)

@@ -47,6 +47,32 @@ TEST(Resize, IsWholeOrUndoneAfterAPowerCutAtAnyStep) {
   });
 }
 
+TEST(Resize, NoPointLacksWhatTheAddedRoomHoldsAfterACrashAtAnyStep) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 64 * kKiB);
+    co_await host.protect();
+    for (Duration life = 0ms; life < 20ms; life += 500us) {
+      const uint64_t before = host.primary->size();
+      const Bytes data = estate.noise(100);
+      host.primary->grown_to = before + (16 * kKiB);
+      host.primary->tamper(make_write(before + (9 * kKiB), data), sim::SimPrimary::Trace::kNone);
+      OrderStatus status;
+      const Order order = resize_to(host.primary->grown_to);
+      co_await race(dynamic_cast<Volume&>(host.volume()).carry_out(order, status), sleep_for(life));
+      estate.world.chance(0.5) ? host.kill() : host.power_cut();
+      const Timestamp down = co_await Estate::moment();
+      if (co_await failure_of(estate.restore(down)) != ErrorCode::kInGap) {
+        const Bytes image = co_await estate.restore(down);
+        EXPECT_TRUE(image.size() == before || image.slice(before + (9 * kKiB), data.size()) == data);
+      }
+      co_await host.start();
+      co_await estate.order(order);
+      EXPECT_TRUE(host.primary->peek({before + (9 * kKiB), data.size()}) == data);
+      co_await host.expect_mirrored();
+    }
+  });
+}
+
 TEST(Verify, FindsOnlyRealDifferencesWhileTheHostWritesAndRepairsThem) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -124,15 +150,19 @@ class Freeze : public testing::Test {
   Task<> protect(TestHost& host) {
     ran_.clear();
     host.options.hooks["g"] = {"freeze", "thaw", 5s};
-    host.options.shell = [this](std::string command) -> Task<> {
+    host.options.shell = [this](std::string command, Promise<> kill) -> Task<> {
       ran_.push_back(command);
-      if (command == "freeze" && on_freeze_) co_await on_freeze_();
-      if (command == "thaw" && on_thaw_) co_await on_thaw_();
+      const auto& work = command == "freeze" ? on_freeze_ : on_thaw_;
+      if (work) co_await race(work(), kill.get());
+      if (!kill.settled()) co_return;
+      co_await sleep_for(time_to_die_);
+      throw Error(ErrorCode::kFailed, "it was killed");
     };
     return host.protect();
   }
 
   std::vector<std::string> ran_;
+  Duration time_to_die_{};
   std::function<Task<>()> on_freeze_;
   std::function<Task<>()> on_thaw_;
 };
@@ -219,6 +249,58 @@ TEST_F(Freeze, ThawRunsWhenTheCallerVanishesAndAfterACrash) {
     co_await estate.order({.kind = OrderKind::kFreeze, .token = 2});
     host.kill();
     co_await host.start();
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "freeze", "thaw"));
+  });
+}
+
+TEST_F(Freeze, ThawWaitsUntilAKilledFreezeHasEnded) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    on_freeze_ = [] { return sleep_for(1h); };
+    time_to_die_ = 1min;
+    co_await protect(host);
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
+              ErrorCode::kFailed);
+    EXPECT_THAT(ran_, ElementsAre("freeze"));
+    co_await sleep_for(1min);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+  });
+}
+
+TEST_F(Freeze, ThawRunsAgainUntilItWorks) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    on_thaw_ = [&]() -> Task<> {
+      if (ran_.size() == 2) throw Error(ErrorCode::kFailed, "not yet");
+      if (ran_.size() == 3) co_await sleep_for(1h);
+    };
+    co_await protect(host);
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
+              ErrorCode::kFailed);
+    co_await sleep_for(10min);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "thaw", "thaw"));
+  });
+}
+
+TEST_F(Freeze, AThawThatWritesOutlastsAStartAndAStall) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    size_t thawed = 0;
+    on_thaw_ = [&]() -> Task<> {
+      co_await host.volume().wait_until_started();
+      co_await host.scribble(1);
+      ++thawed;
+    };
+    co_await protect(host);
+    co_await estate.order({.kind = OrderKind::kFreeze, .token = 1});
+    host.kill();
+    co_await with_timeout(4s, "the start", host.start());
+    co_await estate.order({.kind = OrderKind::kFreeze, .token = 2});
+    host.cut_off();
+    co_await sleep_for(1min);
+    estate.network.heal();
+    co_await sleep_for(1min);
+    EXPECT_EQ(thawed, 2);
     EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "freeze", "thaw"));
   });
 }
