@@ -1,11 +1,12 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
+#include "cli/spoiled_points.h"
 #include "cli/steps.h"
 #include "cli/stored_groups.h"
 #include "node/admin/report_json.h"
-#include "node/collect/checker.h"
 #include "node/collect/jobs.h"
+#include "node/collect/store_check.h"
 
 namespace varve::cli {
 namespace {
@@ -16,39 +17,14 @@ struct Options {
   std::string kit;
 };
 
-// Nothing pins what it reads, so damage counts only if a collection cannot explain it.
-Task<CheckReport> check_store(Bucket bucket, const Options& options) {
+Task<CheckReport> check_kit(Bucket bucket, const Options& options) {
   const auto show = show_steps();
   std::string doing = "reading catalogues";
   Scope progress;
   progress.spawn([&]() -> Task<> {
     for (;; co_await sleep_for(1s)) show(doing);
   });
-  const auto names = options.group.empty() ? co_await find_group_names(bucket) : std::vector{options.group};
-  std::set<std::string> complaints;
-  for (int attempt = 1;; ++attempt) {
-    std::vector<Catalogue> catalogues;
-    co_await parallel_for(names.size(), 64, [&](size_t index) -> Task<> {
-      try {
-        Catalogue catalogue = co_await find_catalogue(bucket, names[index]);
-        if (catalogue.later_is_damaged)
-          throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing", names[index]);
-        catalogues.push_back(std::move(catalogue));
-      } catch (const Error& error) {
-        if (error.code() != ErrorCode::kNotFound || !options.group.empty()) throw;
-      }
-    });
-    std::ranges::sort(catalogues, {}, [](const Catalogue& catalogue) { return catalogue.group.name; });
-    Checker checker(bucket, kGiB, doing);
-    co_await checker.run(std::move(catalogues), options.read_data);
-    CheckReport report = checker.report();
-    bool seen_before = false;
-    for (const Damage& damage : report.damage) seen_before |= complaints.contains(damage.what);
-    if (report.damage.empty() || seen_before) co_return report;
-    if (attempt == 5)
-      throw Error(ErrorCode::kFailed, "a cluster keeps collecting this history: check it there");
-    for (const Damage& damage : report.damage) complaints.insert(damage.what);
-  }
+  co_return co_await check_store(bucket, options.group, options.read_data, kGiB, doing);
 }
 
 Json to_json(const Damage& damage) {
@@ -68,9 +44,7 @@ std::string describe(const Damage& damage) {
   std::string text = fmt::format("Damaged: {}\n", damage.what);
   if (!damage.cure.empty()) text += fmt::format("  {}\n", damage.cure);
   for (const SpoiledPoints& spoiled : damage.spoils) {
-    text += fmt::format("  It may spoil points of {}{}{}{}{}.\n", spoiled.group,
-                        spoiled.from == Timestamp{} ? "" : " from " + format_time(spoiled.from),
-                        spoiled.until ? " to " + format_time(*spoiled.until) : "",
+    text += fmt::format("  It may spoil {}{}{}.\n", describe_points(spoiled),
                         spoiled.healing.empty() ? "" : "; ", spoiled.healing);
   }
   return text;
@@ -83,7 +57,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     const CheckRequest request{.group = options.group, .read_data = options.read_data};
     report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
   } else {
-    report = co_await check_store(invocation.open_kit(options.kit), options);
+    report = co_await check_kit(invocation.open_kit(options.kit), options);
   }
   Json damage = Json::array();
   std::string text;
