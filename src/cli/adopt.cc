@@ -1,3 +1,4 @@
+#include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/steps.h"
@@ -15,6 +16,7 @@ constexpr const char* kLaterIsHidden =
 
 struct Options {
   bool yes = false;
+  std::vector<std::string> accepted_losses;
 };
 
 std::string describe(const AdoptReport& report) {
@@ -25,7 +27,10 @@ std::string describe(const AdoptReport& report) {
       volumes += fmt::format("{}{} ({})", volumes.empty() ? "" : ", ", volume, host);
     table.push_back({group.name, group.newest_point ? format_time(*group.newest_point) : "none", volumes});
   }
-  return format_table(table);
+  std::string text = format_table(table);
+  for (const auto& [group, loss] : report.losses)
+    text += fmt::format("\nGiven up for good, of {}: {}.", group, loss);
+  return text;
 }
 
 std::string question_for(const AdoptReport& report) {
@@ -66,14 +71,17 @@ std::string outcome_of(const AdoptReport& report) {
 
 Task<> run(Invocation& invocation, const Options& options) {
   const std::optional<Timestamp> as_of = invocation.options().as_of;
+  for (const std::string& group : options.accepted_losses) check_name("group", group);
+  AdoptRequest request{.dry_run = true,
+                       .as_of = as_of,
+                       .accepted_losses = {options.accepted_losses.begin(), options.accepted_losses.end()}};
   AdoptReport report;
   if (!options.yes) {
-    report = co_await await_job(invocation.cluster(), AdoptRequest{.dry_run = true, .as_of = as_of},
-                                kPatience, show_steps());
+    report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
     if (!report.was_ours) confirm(question_for(report) + (as_of ? kLaterIsHidden : ""), false);
   }
-  if (!report.was_ours)
-    report = co_await await_job(invocation.cluster(), AdoptRequest{.as_of = as_of}, kPatience, show_steps());
+  request.dry_run = false;
+  if (!report.was_ours) report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
   if (report.was_ours) {
     invocation.print({{"adopted", false}, {"groups", Json::array()}},
                      "The bucket is this cluster's already.");
@@ -84,7 +92,10 @@ Task<> run(Invocation& invocation, const Options& options) {
     groups.push_back(
         {{"name", group.name}, {"newest_point", time_or_null(group.newest_point)}, {"hosts", group.hosts}});
   }
-  invocation.print({{"adopted", true}, {"started_over", report.found == Found::kEmpty}, {"groups", groups}},
+  invocation.print({{"adopted", true},
+                    {"started_over", report.found == Found::kEmpty},
+                    {"groups", groups},
+                    {"losses", report.losses}},
                    (options.yes ? describe(report) + "\n" : "") + outcome_of(report));
 }
 
@@ -92,6 +103,10 @@ const Registration kAdopt([](CLI::App& varve) {
   auto [command, options] = add_command(
       varve, "adopt", "Take over a lost cluster's bucket and history, or start over on an emptied one", run);
   command.add_flag("-y,--yes", options.yes, "Do not ask");
+  command
+      .add_option("--accept-loss", options.accepted_losses,
+                  "Give up what the bucket lacks of this group's history; may be repeated")
+      ->type_name("GROUP");
   add_as_of(command, "First put a bucket that keeps versions back as it was then");
   add_examples(command, {"varve cluster create ... --kit recovery-kit.toml", "varve adopt",
                          "varve adopt --as-of 2027-03-01T02:00:00Z"});

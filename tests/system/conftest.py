@@ -130,6 +130,13 @@ def minio(folder, **bucket_options):
 
 
 @pytest.fixture
+def plain_minio(folder):
+    """The options that put a lab on MinIO, in a bucket that keeps no versions."""
+    with minio(folder) as options:
+        yield options
+
+
+@pytest.fixture
 def locking_minio(folder):
     """The options that put a lab on MinIO, in a bucket that has Object Lock and no default retention."""
     with minio(folder, ObjectLockEnabledForBucket=True) as options:

@@ -50,6 +50,7 @@ class S3Store : public ObjectStore, public VersionedStore {
 
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;
   Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) override;
+  Task<bool> keeps_versions() override;
   Task<> hide(std::vector<std::string> keys) override;
   Task<> repeat_version(VersionName version) override;
   Task<std::vector<VersionName>> erase(std::vector<VersionName> versions) override;

@@ -44,6 +44,21 @@ Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories
       [&] { return take(std::exchange(whole, {})); });
 }
 
+// GetBucketVersioning would take one more right. Without versioning, or while it is suspended, a new object
+// has no id, or "null".
+Task<bool> S3Store::keeps_versions() {
+  const std::string key = fmt::format("doctor/{:016x}", runtime().random());
+  std::string id;
+  co_await session_->call({.method = "PUT",
+                           .key = session_->prefix() + key,
+                           .is_new_version = true,
+                           .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+                             id = response.header("x-amz-version-id");
+                           }});
+  co_await remove(std::vector(1, key));
+  co_return !id.empty() && id != "null";
+}
+
 Task<> S3Store::hide(std::vector<std::string> keys) {
   std::vector<VersionName> objects;
   for (std::string& key : keys) objects.push_back({std::move(key)});

@@ -60,7 +60,9 @@ class VersionedStore {
 
   virtual Task<std::optional<Bytes>> read(VersionName version, ObjectPart part, Urgency urgency) = 0;
 
-  // Puts a marker on each key.
+  // Whether a key's version stays when the key is hidden or written again. It may write a small object.
+  virtual Task<bool> keeps_versions() = 0;
+  // Puts a marker on each key. Unless the bucket keeps versions, that deletes it for good.
   virtual Task<> hide(std::vector<std::string> keys) = 0;
 
   // Copies it to a new version of its key, inside the store.

@@ -5,9 +5,11 @@
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
+#include "node/collect/inheritance.h"
 #include "node/collect/mark.h"
 #include "node/collect/roots.h"
 #include "node/collect/start_over.h"
+#include "node/collect/versions.h"
 #include "node/lock/put_back.h"
 
 namespace varve {
@@ -52,24 +54,6 @@ Task<> require_no_groups(Kv& kv) {
   }
 }
 
-Task<std::vector<Catalogue>> read_catalogues(Bucket bucket, const std::vector<std::string>& names) {
-  std::vector<Catalogue> catalogues(names.size());
-  co_await parallel_for(names.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    const Series series = catalogue_series(bucket, names[index]);
-    const auto newest = co_await series.newest();
-    if (newest && newest->later == Series::Later::kDamaged) {
-      throw Error(ErrorCode::kDamaged,
-                  "the newest catalogue of {}, in {}, is damaged or missing: put it back, or delete it and "
-                  "wait a minute to give up the "
-                  "points that only it names",
-                  names[index], series.folder());
-    }
-    if (newest) catalogues[index] = decode<Catalogue>(newest->content);
-  });
-  std::erase_if(catalogues, [](const Catalogue& catalogue) { return catalogue.sequence == 0; });
-  co_return catalogues;
-}
-
 // Its log goes on from the last shipped record, with a gap that lasts until its volumes are copied again.
 Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue catalogue) {
   const std::string key = catalogue_key(catalogue.group.name);
@@ -110,8 +94,8 @@ Task<ObjectSet> find_lasting_packs(const Collector::Parts& parts, const std::vec
   co_return lasting;
 }
 
-AdoptReport describe(const std::vector<Catalogue>& catalogues) {
-  AdoptReport report;
+AdoptReport describe(const std::vector<Catalogue>& catalogues, std::map<std::string, std::string> losses) {
+  AdoptReport report{.losses = std::move(losses)};
   for (const Catalogue& catalogue : catalogues) {
     if (catalogue.deleted) continue;
     AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
@@ -126,10 +110,18 @@ std::optional<Timestamp> time_to_adopt(const Collector::Parts& parts, const Adop
   if (!request.as_of) return owner.adopting ? owner.as_of : std::nullopt;
   if (owner.adopting && owner.as_of != request.as_of)
     throw Error(ErrorCode::kUsage, "an adoption of another time has begun: finish it, without --as-of");
-  if (parts.options.versions == nullptr) throw Error(ErrorCode::kUsage, "this store keeps no versions");
-  if (*request.as_of > parts.options.versions->time())
+  if (parts.options.versions != nullptr && *request.as_of > parts.options.versions->time())
     throw Error(ErrorCode::kUsage, "--as-of {} is in the future", format_time(*request.as_of));
   return request.as_of;
+}
+
+// Elsewhere, to hide what is later would be to delete it.
+Task<> require_versions(VersionedStore* store) {
+  if (store != nullptr && co_await store->keeps_versions()) co_return;
+  throw Error(
+      ErrorCode::kUsage,
+      "--as-of needs a bucket that keeps versions, and this one does not, so it stays as it is: adopt it "
+      "without --as-of, and restore the moment that you want");
 }
 
 [[noreturn]] void throw_overtaken() {
@@ -140,6 +132,19 @@ Task<> save_owner(Kv& kv, Versioned<Owner>& owner) {
   const auto saved = co_await replace(kv, std::string(kOwnerKey), owner.revision, owner.value);
   if (!saved) throw_overtaken();
   owner.revision = *saved;
+}
+
+// This attempt may pause at any step, while another ends and the cluster begins to ship. So it changes only
+// keys that it listed while it was still the latest, and no hollowing will use a key that it may yet hide.
+Task<> put_bucket_back(const Collector::Parts& parts, const Versioned<Owner>& owner) {
+  const auto before_changing = [&](std::vector<OwnKey> hidden) -> Task<> {
+    if ((co_await load_owner(parts.kv)).revision != owner.revision) throw_overtaken();
+    std::erase_if(hidden, [](const OwnKey& own) { return own.version == 0; });
+    co_await parallel_for(hidden.size(), kGroupsAtOnce,
+                          [&](size_t i) { return skip_version(parts.kv, hidden[i].id, hidden[i].version); });
+  };
+  co_await put_back(*parts.options.versions, parts.bucket.key, owner.value.as_of.value(),
+                    label_key(owner.value.era), before_changing);
 }
 
 }  // namespace
@@ -153,6 +158,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   if (!as_of) {
     if (auto report = co_await start_over(parts, request.dry_run, doing)) co_return *std::move(report);
   }
+  if (as_of) co_await require_versions(parts.options.versions);
   std::optional<PastStore> past;
   const Bucket source{as_of ? past.emplace(*parts.options.versions, *as_of) : bucket.store, bucket.key};
   const LastOwner last = co_await find_last_owner(source);
@@ -166,28 +172,34 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   }
   if (!is_ours) co_await require_no_groups(kv);
   // Damage is refused before the old cluster is fenced.
-  const AdoptReport preview = describe(co_await read_catalogues(source, co_await find_group_names(source)));
-  if (request.dry_run) co_return preview;
+  Inheritance preview = co_await find_inheritance(parts, source);
+  if (as_of && !is_ours) co_await add_lost_objects(preview, source, parts.options.read_memory, doing);
+  preview.require_only_losses_of(request.accepted_losses);
+  if (request.dry_run) co_return describe(preview.catalogues, preview.losses);
 
   if (!is_ours) {
     doing = "fencing the old cluster";
     owner.value = {.cluster = owner.value.cluster, .era = last.era + 1, .adopting = true, .as_of = as_of};
-    co_await save_owner(kv, owner);
   }
+  if (!is_ours || as_of)
+    co_await save_owner(kv, owner);  // It stops an earlier attempt that puts objects back.
   const uint32_t era = owner.value.era;
   co_await write_label(bucket, era, {owner.value.cluster});
-  if (as_of) {
+  // Once there is a roster that has been done, and what is later is this cluster's own.
+  if (as_of && (co_await load<Roster>(kv, std::string(kRosterKey))).value.sequence < era * kEraLength) {
     doing = "putting the bucket's objects back";
-    co_await put_back(*parts.options.versions, bucket.key, *as_of, label_key(era));
+    co_await put_bucket_back(parts, owner);
   }
 
   doing = "taking over the groups";
-  const std::vector<std::string> names = co_await find_group_names(source);
-  const std::vector<Catalogue> found = co_await read_catalogues(source, names);
-  co_await replace(kv, std::string(kRosterKey), {}, Roster{era * kEraLength, names});
-  co_await parallel_for(found.size(), kGroupsAtOnce,
-                        [&](size_t i) { return take_over_group(parts, era, found[i]); });
-
+  Inheritance found = co_await find_inheritance(parts, source);
+  found.require_only_losses_of(request.accepted_losses);
+  found.losses.merge(preview.losses);
+  std::vector<std::string> names;
+  for (const Catalogue& catalogue : found.catalogues) names.push_back(catalogue.group.name);
+  co_await replace(kv, std::string(kRosterKey), {}, Roster{era * kEraLength, names, names});
+  co_await parallel_for(found.catalogues.size(), kGroupsAtOnce,
+                        [&](size_t i) { return take_over_group(parts, era, found.catalogues[i]); });
   // An earlier attempt may have taken over older catalogues than those just found.
   const std::vector<Catalogue> adopted = (co_await load_roots(kv)).catalogues;
   doing = "finding what the history needs";
@@ -199,7 +211,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
                         [&](size_t i) -> Task<> { co_await publish(bucket, adopted[i]); });
   owner.value.adopting = false;
   co_await save_owner(kv, owner);
-  co_return describe(adopted);
+  co_return describe(adopted, std::move(found.losses));
 }
 
 }  // namespace varve

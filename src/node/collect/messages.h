@@ -23,6 +23,7 @@ struct CollectReport {
   std::vector<std::string> deleted_groups;
   std::vector<std::string> problems;       // What was left as it is, and why.
   std::map<std::string, uint64_t> shares;  // Of `stored_bytes`, by group.
+  ObjectSet::Encoded lost;                 // Needed, and missing or damaged.
 };
 
 struct SpoiledPoints {
@@ -64,6 +65,7 @@ struct CollectRequest {
   using Reply = JobState<CollectReport>;
   uint64_t token = 0;
   bool dry_run = false;
+  ObjectSet::Encoded accepted_losses;  // What these lost objects may refer to is no longer kept for them.
 };
 
 struct CheckRequest {
@@ -89,6 +91,7 @@ struct AdoptReport {
   bool was_ours = false;  // So nothing was done.
   std::vector<AdoptedGroup> groups;
   Found found = Found::kHistory;
+  std::map<std::string, std::string> losses;  // By group: what the bucket lacks, which was accepted.
 };
 
 struct AdoptRequest {
@@ -96,7 +99,8 @@ struct AdoptRequest {
   using Reply = JobState<AdoptReport>;
   uint64_t token = 0;
   bool dry_run = false;
-  std::optional<Timestamp> as_of;  // The bucket is first put back as it was then.
+  std::optional<Timestamp> as_of;         // The bucket is first put back as it was then.
+  std::set<std::string> accepted_losses;  // Groups that are taken as they are found, damaged or not at all.
 };
 
 // Of a bucket with Object Lock. Times are the store's.

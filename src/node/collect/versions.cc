@@ -38,6 +38,14 @@ Task<bool> allot_first_version(Kv& kv, PackId pack) {
   co_return (co_await replace(kv, key_of(pack), {}, Allotted(pack, 1))).has_value();
 }
 
+Task<> skip_version(Kv& kv, PackId pack, uint32_t version) {
+  while (true) {
+    const auto [allotted, revision] = co_await load<Allotted>(kv, key_of(pack));
+    if (allotted.second >= version || co_await replace(kv, key_of(pack), revision, Allotted(pack, version)))
+      co_return;
+  }
+}
+
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed) {
   std::vector<std::string> keys;
   for (const auto& [pack, version] : co_await load_all<Allotted>(kv, std::string(kAllottedPrefix))) {

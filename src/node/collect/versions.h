@@ -26,6 +26,8 @@ Task<> release_version(Kv& kv, Allotment allotment, bool is_stored);
 // Takes version 1 of a pack that was never hollowed, unless it has been taken.
 Task<bool> allot_first_version(Kv& kv, PackId pack);
 
+// Keeps that version, and the lower ones, from being allotted.
+Task<> skip_version(Kv& kv, PackId pack, uint32_t version);
 // Drops the allotments of packs that are deleted for good.
 Task<> drop_allotments(Kv& kv, const ObjectSet& doomed);
 

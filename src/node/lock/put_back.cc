@@ -8,7 +8,8 @@ namespace {
 constexpr size_t kCopiesAtOnce = 32;
 
 Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timestamp time,
-                     const std::string& spared) {
+                     const std::string& spared, const BeforeChanging& before_changing) {
+  std::vector<OwnKey> hidden;
   std::vector<std::string> later;
   std::vector<VersionName> markers;
   std::vector<VersionName> overwritten;
@@ -17,7 +18,9 @@ Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timest
     const ObjectVersion* wanted = history.at(time);
     if (wanted == nullptr) {
       // A pack that was hollowed later may lack what was needed then.
-      if (!history.is_hidden()) later.push_back(history.key);
+      if (history.is_hidden()) continue;
+      later.push_back(history.key);
+      hidden.push_back(own);
     } else if (const std::span above(history.versions.data(), wanted);
                std::ranges::all_of(above, &ObjectVersion::is_marker)) {
       for (const ObjectVersion& marker : above) markers.push_back({history.key, marker.id});
@@ -25,6 +28,7 @@ Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timest
       overwritten.push_back({history.key, wanted->id});
     }
   }
+  if (before_changing) co_await before_changing(std::move(hidden));
   co_await store.hide(std::move(later));
   if (const auto kept = co_await store.erase(std::move(markers)); !kept.empty()) {
     throw Error(ErrorCode::kDenied,
@@ -37,9 +41,10 @@ Task<> put_back_page(VersionedStore& store, std::vector<OwnHistory> page, Timest
 
 }  // namespace
 
-Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared) {
+Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared,
+                BeforeChanging before_changing) {
   co_await list_own_versions(store, key, [&](std::vector<OwnHistory> page) {
-    return put_back_page(store, std::move(page), time, spared);
+    return put_back_page(store, std::move(page), time, spared, before_changing);
   });
 }
 

@@ -5,7 +5,12 @@
 
 namespace varve {
 
+// Hears which keys are about to be hidden, and may throw to stop that. It is called for each page of keys,
+// after that was listed and before any of it is changed.
+using BeforeChanging = std::function<Task<>(std::vector<OwnKey> hidden)>;
+
 // The key `spared` stays as it is. Safe to repeat.
-Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared);
+Task<> put_back(VersionedStore& store, Key key, Timestamp time, std::string spared,
+                BeforeChanging before_changing = {});
 
 }  // namespace varve

@@ -247,8 +247,8 @@ TEST(Adoption, OutlivesALostRosterAndRefusesADamagedCatalogueBeforeItFencesAnyon
       const Series series = of_roster ? roster_series(bucket) : catalogue_series(bucket, "last");
       const auto newest = co_await series.newest();
       const std::string key = series.key_of(newest.value().sequence);
-      const Bytes sound = store.objects().at(key);
-      store.damage(key, sound.size() - 1);
+      const auto sound = store.objects();
+      store.damage(key, sound.at(key).size() - 1);
       store.objects().erase(series.copy_key_of(newest->sequence));
       const auto before = store.objects();
 
@@ -256,13 +256,65 @@ TEST(Adoption, OutlivesALostRosterAndRefusesADamagedCatalogueBeforeItFencesAnyon
       if (!of_roster) {
         EXPECT_EQ(co_await failure_of(adopt(site)), ErrorCode::kDamaged);
         EXPECT_TRUE(store.objects() == before);
-        store.objects()[key] = sound;
+        store.objects() = sound;
       }
       EXPECT_EQ((co_await adopt(site)).groups.size(), 2U);
       co_await site.collect();
       co_await site.expect_exact(point);
     });
   }
+}
+
+TEST(Adoption, LeavesOutNoHistoryThatIsAwayUnlessThatIsAccepted) {
+  for (const bool all_are_away : {true, false}) {
+    for (const bool come_back : {true, false}) {
+      simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+        co_await old.create("sound");
+        const KnownPoint sound = co_await old.fill("sound", 1);
+        co_await old.create("g");
+        const KnownPoint earlier = co_await old.fill("g", 2);
+        const KnownPoint last = co_await old.fill("g", 3);
+        co_await sleep_for(10s);
+        power_off(old);
+        co_await sleep_for(1s);
+        const auto direct = store.attach();
+        const Series series = catalogue_series({*direct, old.key}, "g");
+        const std::string away =
+            all_are_away ? series.folder() : series.key_of((co_await series.survey()).highest);
+        const auto whole = store.objects();
+        std::erase_if(store.objects(), [&](const auto& object) { return object.first.starts_with(away); });
+        const auto before = store.objects();
+        Site site(world, store);
+        const AdoptRequest for_another{.accepted_losses = {"sound"}};
+        EXPECT_EQ(co_await failure_of(await_job(site.admin, for_another, kPatience)), ErrorCode::kDamaged);
+        EXPECT_TRUE(store.objects() == before);
+        AdoptRequest request;
+        if (come_back) store.objects() = whole;
+        if (!come_back) request.accepted_losses = {"g"};
+        EXPECT_EQ((co_await await_job(site.admin, request, kPatience)).losses.contains("g"), !come_back);
+        co_await site.collect();
+        co_await site.expect_exact(sound);
+        if (come_back) co_await site.expect_exact(last);
+        if (!all_are_away) co_await site.expect_exact(earlier);
+        Site third(world, store);
+        EXPECT_EQ((co_await adopt(third)).groups.size(), all_are_away && !come_back ? 1U : 2U);
+      });
+    }
+  }
+}
+
+TEST(Adoption, DoesNotWaitForAGroupThatNeverHadACatalogue) {
+  simulate([](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    old.hook = [](Request request) -> Task<> {
+      if (request.what == "commit catalogues/unborn") co_await sleep_for(1h);
+    };
+    co_await old.create("unborn");
+    co_await old.create("g");
+    co_await old.fill("g", 1);
+    power_off(old);
+    Site site(world, store);
+    EXPECT_EQ((co_await adopt(site)).groups.size(), 1U);
+  });
 }
 
 TEST(Adoption, IsFinishedAfterACrashAtAnyStep) {

@@ -39,6 +39,8 @@ class LockedBucket : public VersionedStore {
     co_return find(name)->content;
   }
 
+  Task<bool> keeps_versions() override { co_return true; }
+
   Task<> hide(std::vector<std::string> names) override {
     for (const std::string& key : names) add(key, {}, true);
     co_return;
