@@ -1,5 +1,6 @@
 """History on MinIO with Object Lock, against someone who has the nodes' own keys."""
 
+import os
 import time
 from contextlib import suppress
 from datetime import datetime, timedelta, timezone
@@ -128,3 +129,39 @@ def test_a_store_that_ignores_locks_is_not_taken_for_a_locked_one(make_lab):
 
     wait_until(lambda: "locks-not-renewed" in causes(), "the alarm", timeout=120, pause=1)
     assert lab.json("status")["object_lock"]["renewed_at"] is None
+
+
+def test_a_hidden_base_keeps_its_lock_though_the_ledger_is_hidden_too(locking_minio, make_lab, bucket_of):
+    period = timedelta(seconds=24)
+    lab = make_lab(store=locking_minio["store"], env=locking_minio["env"] | {"VARVE_STORE_LOCK": "24s"})
+    bucket = bucket_of(lab)
+    lab.create_group("g", keep="none")
+    disk = lab.protect("g/v", size=4 * MiB).client("g/v")
+    pages = bytearray(os.urandom(MiB))
+    for _ in range(2):  # The second time the pages change a little, and the rest wholly.
+        disk.pwrite(bytes(pages) + os.urandom(MiB), 0)
+        disk.flush()
+        lab.wait("g", "shipped")
+        pages[::1024] = os.urandom(1024)
+    lab.bookmark("g", "kept", "--pin")
+    lab.varve("group", "set", "g", "--keep-all", "5s", "--yes")
+
+    def hollowed():
+        lab.varve("gc")
+        return [each.key for each in bucket.objects.filter(Prefix="packs/") if "." in each.key]
+
+    (base,) = wait_until(hollowed, "the first pack to be only a base", pause=1)
+    lab.kill(*lab.names("node"))  # So that no node can store it again.
+    ((_, version),) = versions(bucket, base)
+    bucket.Object(base).delete()
+    bucket.objects.filter(Prefix="ledger/").delete()
+    for name in lab.names("node"):
+        lab.start(name)
+    wanted = datetime.now(timezone.utc) + period * 1.4
+
+    def locked_until():
+        retention = bucket.meta.client.get_object_retention(Bucket=bucket.name, Key=base, VersionId=version)
+        return retention["Retention"]["RetainUntilDate"]
+
+    wait_until(lambda: locked_until() > wanted, "its lock to be renewed", timeout=120, pause=1)
+    wait_until(lambda: lab.json("status")["attention"], "the damage to need attention", timeout=120, pause=1)

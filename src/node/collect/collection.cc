@@ -7,6 +7,7 @@
 #include "node/collect/hold.h"
 #include "node/collect/hollow.h"
 #include "node/collect/versions.h"
+#include "stored/catalogue/writer_id.h"
 
 namespace varve {
 namespace {
@@ -231,7 +232,11 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
   } else {
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
   }
-  for (const PackId pack : dispatcher_.damaged()) {
+  std::set<PackId> suspects = dispatcher_.damaged();
+  for (const uint64_t writer : needs_.unrecorded().writers()) {
+    for (const PackId pack : needs_.unrecorded().of_writer(writer)) suspects.insert(pack);
+  }
+  for (const PackId pack : suspects) {
     if (needed.contains(pack) && status.suspects.size() < CollectorStatus::kMostSuspects)
       status.suspects.insert(pack);
   }
@@ -267,13 +272,24 @@ Task<ObjectSet> Collection::hold() {
   drawn += needs_.objects();
   drawn += needs_.candidates();
   for (const OpenObjects& node : open_) drawn.add_before(node.first);
-  Held held = co_await renew_hold(parts_.kv, needs_.lost(), std::move(drawn), settings_.kind == kDryRun);
-  if (held.left > 0s) {
-    report_.problems.push_back(fmt::format(
-        "all that is older than {} is kept until that is put back or no point needs it, for {} at most",
-        format_count(needs_.lost().size(), "lost object"), format_rough_duration(held.left)));
+  // A listing may not show what a process stored last, before it ended.
+  const CondemnedObjects& condemned = condemned_.objects();
+  for (const uint64_t writer : condemned.enrolled) {
+    if (std::ranges::count(open_, writer, [](const OpenObjects& node) { return node.first.writer; }) == 0)
+      drawn.add({writer, kObjectsOfWriter});
   }
-  co_return std::move(held.objects);
+  HoldRequest request{needs_.lost(), drawn, {}, settings_.accepted_losses, settings_.kind == kDryRun};
+  for (const uint64_t writer : drawn.writers()) {
+    if (!condemned.enrolled.contains(writer)) request.always.add_before({writer, kObjectsOfWriter + 1});
+  }
+  report_.lost = needs_.lost().encode();
+  ObjectSet held = co_await renew_hold(parts_.kv, std::move(request));
+  if (held.size() == 0) co_return held;
+  report_.problems.push_back(fmt::format(
+      "all that is older than {} is kept until that is put back, no point needs it, or it is given up with "
+      "`varve gc --accept-loss`",
+      format_count(needs_.lost().size(), "lost object")));
+  co_return held;
 }
 
 Task<> Collection::ask_open_objects() {

@@ -23,6 +23,7 @@ class Collection {
     Kind kind = Kind::kRoutine;
     bool looks_inside_packs = true;  // Fetches frames to find half-dead packs, and has those hollowed.
     double scrub_share = 0;          // Of all that is stored.
+    ObjectSet accepted_losses;       // As CollectRequest's.
   };
 
   // `doing` is kept up to date.

@@ -63,8 +63,8 @@ class NodeCollector : public Collector {
         pack_queue_(routine_, condemned_) {
     RpcServer& server = parts_.server;
     server.handle<CollectRequest>({Role::kAdmin}, [this](const Identity&, CollectRequest request) {
-      return collections_.follow(
-          request.token, [this, request](std::string& doing) { return collect_now(request.dry_run, doing); });
+      return collections_.follow(request.token,
+                                 [this, request](std::string& doing) { return collect_now(request, doing); });
     });
     server.handle<CheckRequest>(
         {Role::kAdmin, Role::kOperator}, [this](const Identity&, const CheckRequest& request) {
@@ -134,17 +134,20 @@ class NodeCollector : public Collector {
     co_await with_turn(parts_.kv, "collection/turn", parts_.self, std::move(work));
   }
 
-  Task<CollectReport> collect_now(bool dry_run, std::string& doing) {
+  Task<CollectReport> collect_now(CollectRequest request, std::string& doing) {
     CollectReport report;
     CollectorStatus status = (co_await load_status()).value;
-    if (dry_run) {
-      Collection collection(parts_, cluster_, condemned_, {Collection::Kind::kDryRun}, doing);
+    Collection::Settings settings{.kind = Collection::Kind::kOrdered,
+                                  .accepted_losses = ObjectSet(request.accepted_losses)};
+    if (request.dry_run) {
+      settings.kind = Collection::Kind::kDryRun;
+      Collection collection(parts_, cluster_, condemned_, settings, doing);
       co_return co_await collection.run(status);
     }
     std::optional<Error> failure;
     try {
       do {
-        CollectReport later = co_await make_room_and_collect({Collection::Kind::kOrdered}, status, doing);
+        CollectReport later = co_await make_room_and_collect(settings, status, doing);
         report += std::move(later);
       } while (status.has_more && status.last_report.deleted_bytes + status.last_report.hollowed_bytes > 0);
     } catch (const Error& error) {
@@ -242,7 +245,7 @@ class NodeCollector : public Collector {
 
   // A failure shows until a collection succeeds, so the next comes soon, and then ever more slowly.
   Duration pause_after(const CollectorStatus& last) {
-    const Duration usual = last.has_more ? kLeastPause : pause_after(last.took);
+    const Duration usual = last.has_more || !last.suspects.empty() ? kLeastPause : pause_after(last.took);
     if (!last.failing_since) return usual;
     return std::clamp<Duration>((runtime().wall_time() - *last.failing_since) / 4, kLeastPause, usual);
   }

@@ -1,4 +1,4 @@
-// Keeps what a lost object may refer to, for long enough to put that object back.
+// Keeps what a lost object may refer to, in case that object comes back.
 //
 // What a lost pack copies from, or a lost timeline object names, is not known, but it is older than the loss.
 // So all that is stored when a loss is first seen is held, and what is stored afterwards is collected as
@@ -13,15 +13,19 @@ namespace varve {
 
 constexpr std::string_view kHoldKey = "collection/hold";
 
-constexpr Duration kHoldLasts = 7 * 24h;
-
-struct Held {
-  ObjectSet objects;
-  Duration left{};
+struct HoldRequest {
+  ObjectSet lost;             // What retained points need, and cannot have.
+  ObjectSet drawn;            // For each writer, an id that is no earlier than any that it has used.
+  ObjectSet always;           // Older than any loss, though it may have been away when that was seen.
+  ObjectSet accepted_losses;  // An operator gives these up.
+  bool dry_run = false;
 };
 
-// `lost` is what retained points need and cannot have, and `drawn` is every id that is known. The hold ends
-// when nothing is lost, or kHoldLasts after the last new loss.
-Task<Held> renew_hold(Kv& kv, ObjectSet lost, ObjectSet drawn, bool dry_run);
+// Returns what is held. The hold ends when nothing is lost but what was given up. No clock ends it.
+Task<ObjectSet> renew_hold(Kv& kv, HoldRequest request);
+
+// What the last collection kept for the sake of `unread`. Nothing if it did not know that all of those are
+// lost.
+Task<std::optional<ObjectSet>> load_hold(Kv& kv, ObjectSet unread);
 
 }  // namespace varve

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "node/collect/hold.h"
 #include "node/collect/needs.h"
 #include "node/collect/turn.h"
 #include "node/lock/lock_schedule.h"
@@ -128,9 +129,11 @@ Task<> Locker::find_garbage(LockPass& pass) {
     Helpers helpers;
     Needs needs(parts_, ledger, condemned, helpers, {.upkeep = Upkeep::kNone, .records_damage = false});
     co_await needs.mark(roots);
-    if (needs.lost().size() > 0) throw Error(ErrorCode::kDamaged, "a needed object is lost");
+    const std::optional<ObjectSet> held = co_await load_hold(parts_.kv, needs.unread());
+    if (!held) throw Error(ErrorCode::kDamaged, "an object that may be needed cannot be read");
     co_await secure_roots(parts_.kv, parts_.bucket, roots, helpers);
     ObjectSet needed = needs.objects();
+    needed += *held;
     const auto garbage =
         std::make_shared<Garbage>(parts_.bucket, roots, std::move(needed), std::move(ledger.table));
     pass.is_garbage = std::bind_front(&Garbage::contains, garbage);

@@ -23,7 +23,7 @@ Task<> Needs::mark(const Roots& roots) {
 }
 
 Task<> Needs::mark_again(const Roots& roots) {
-  unsheeted_ = unsheeted_.fresh();
+  first_unsheeted_ = std::exchange(unsheeted_, unsheeted_.fresh());
   co_await for_each_history(roots, false);
   co_await enter_packs();
   Marks named = unsheeted_.fresh();
@@ -37,6 +37,12 @@ ObjectSet Needs::objects() const {
   needed += traced_.packs();
   needed += named_packs_;
   return needed += timeline_objects_;
+}
+
+ObjectSet Needs::unread() const {
+  ObjectSet unread = lost_;
+  for (const auto& [pack, why] : undescribed_) unread.add(pack);
+  return unread;
 }
 
 std::map<GroupId, Needs::History> Needs::unmarked_histories(const Roots& roots) {
@@ -202,11 +208,14 @@ std::map<std::string, uint64_t> Needs::shares_of(uint64_t bytes) const {
   return shares;
 }
 
-// The bases of each new pack are entered too, and theirs, unless an earlier collection has deleted them.
+// The bases of each new pack are entered too, and theirs. One that is absent may have been swept, or may come
+// back. It gets an entry like any other, and loses that only once it is proved not to be needed.
 Task<> Needs::enter_packs() {
   PackTable& table = ledger_.table;
-  co_await condemned_.refresh();
   ObjectSet wanted = named_packs_;
+  for (const auto& [object, damage] : known_damage_) {
+    if (damage.key == pack_key(object)) wanted.add(object);
+  }
   wanted -= table.packs();
   wanted.remove(kLostPack);
   co_await offload(Pool::kCompute, [&] {
@@ -219,15 +228,10 @@ Task<> Needs::enter_packs() {
   while (wanted.size() > 0) {
     asked += wanted;
     const Described described = co_await describe(std::move(wanted));
-    ObjectSet unreadable;
-    for (const auto& [pack, why] : described.unreadable) unreadable.add(pack);
-    co_await for_each_object(unreadable, 64, [&](PackId pack) -> Task<> {
-      const bool may_be_swept = condemned_.objects().contains(pack) && !named_packs_.contains(pack) &&
-                                !known_damage_.contains(pack) && !table.packs().contains(pack);
-      if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) co_return;
-      undescribed_.emplace(pack, described.unreadable.at(pack));
+    for (const auto& [pack, why] : described.unreadable) {
+      undescribed_.emplace(pack, why);
       if (table.find(pack) == nullptr) table.enter(pack, {{.is_unreadable = true}});
-    });
+    }
     wanted = ObjectSet(described.bases);
     wanted -= table.packs();
     wanted -= asked;

@@ -8,6 +8,7 @@
 #include "node/collect/collector.h"
 #include "node/collect/ledger.h"
 #include "node/collect/roots.h"
+#include "node/collect/trace.h"
 
 namespace varve {
 
@@ -41,6 +42,10 @@ class Needs {
 
   // Needed, and so is what they refer to, which is not known.
   const ObjectSet& lost() const { return lost_; }
+  // Those of them that only a check may put on record.
+  const ObjectSet& unrecorded() const { return unrecorded_; }
+  // After mark(): those that may be needed and cannot be read, so that objects() may lack what they refer to.
+  ObjectSet unread() const;
   uint64_t downloaded_bytes() const { return downloaded_bytes_; }
 
   // Splits `bytes` among the groups, by what the data that each names takes in its packs. An estimate.
@@ -64,9 +69,11 @@ class Needs {
   void charge(const std::string& group, PackId pack, uint32_t cells);
   Task<> enter_packs();
   Task<Described> describe(ObjectSet packs);
-  Task<Marks> read_cells();
+  Task<Marks> read_cells(const ObjectSet& packs);
+  Task<Trace> follow(Marks named, TraceOptions options);
   Task<> trace(Marks named);
   Task<> find_lost_packs(const std::map<PackId, std::string>& unreadable);
+  Task<> judge_absent_bases(ObjectSet absent);
   Task<> accept_losses();
 
   const Collector::Parts& parts_;
@@ -80,6 +87,7 @@ class Needs {
   std::map<GroupId, std::pair<Position, Position>> marked_until_;  // As in SheetsRequest.
   std::map<GroupId, std::vector<SheetRef>> sheets_;
   Marks unsheeted_{parts_.options.mark_memory, seed_};
+  Marks first_unsheeted_ = unsheeted_.fresh();  // Those of mark(), once mark_again() has begun.
   ObjectSet timeline_objects_;
   ObjectSet named_packs_;
   std::map<std::string, Counts> counts_of_new_;  // By group: packs that the table does not have yet.
@@ -97,6 +105,8 @@ class Needs {
   std::map<PackId, std::string> undescribed_;
   std::map<PackId, Damage> losses_;  // Until accept_losses().
   ObjectSet lost_;
+  ObjectSet unrecorded_;
+  ObjectSet swept_;  // Absent, and proved not to be needed.
 };
 
 }  // namespace varve

@@ -18,15 +18,17 @@ constexpr size_t kPiecesAtOnce = 32 * kMiB;  // Each takes up to four bytes of a
 
 Task<> Needs::examine(ObjectSet candidates) {
   candidates_ = std::move(candidates);
-  Marks named = co_await read_cells();
+  Marks named = co_await read_cells(candidates_);
   co_await trace(std::move(named));
 }
 
-Task<Marks> Needs::read_cells() {
+Task<Marks> Needs::read_cells(const ObjectSet& packs) {
   Marks named = unsheeted_.fresh();
-  co_await offload(Pool::kCompute, [&] { named.add_some(unsheeted_, candidates_); });
+  co_await offload(Pool::kCompute, [&] {
+    for (const Marks* marks : {&first_unsheeted_, &unsheeted_}) named.add_some(*marks, packs);
+  });
   // The summaries have shown that no sheet names the others.
-  ObjectSet wanted = candidates_;
+  ObjectSet wanted = packs;
   wanted &= named_packs_;
   std::vector<std::pair<GroupId, const SheetRef*>> sheets;
   for (const auto& [group, all] : sheets_) {
@@ -53,6 +55,19 @@ Task<Marks> Needs::read_cells() {
   co_return named;
 }
 
+Task<Trace> Needs::follow(Marks named, TraceOptions options) {
+  options.ask = [&](TraceRequest request, size_t helper) {
+    return helpers_.ask(helper, std::move(request),
+                        std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
+  };
+  options.helpers = helpers_.size();
+  options.packs_in_share = parts_.options.packs_in_share;
+  FrameSource frames(parts_.bucket, parts_.options.read_memory, Urgency::kData);
+  Trace trace = co_await trace_bases(parts_.bucket, frames, std::move(named), std::move(options));
+  downloaded_bytes_ += trace.opened_bytes;
+  co_return trace;
+}
+
 // Every other pack that may copy from a candidate counts as wholly needed.
 Task<> Needs::trace(Marks named) {
   ObjectSet sources = co_await offload(Pool::kCompute, [&] { return ledger_.table.leaning_on(candidates_); });
@@ -62,41 +77,35 @@ Task<> Needs::trace(Marks named) {
   traced_whole_ += others;
   named.add_whole(others);
 
-  const auto ask = [&](TraceRequest request, size_t helper) {
-    return helpers_.ask(helper, std::move(request),
-                        std::bind_front(answer_trace, parts_.bucket, parts_.options.read_memory));
-  };
-  TraceOptions options{TraceScope{candidates_, std::move(sources)},
-                       std::exchange(followed_, {}),
-                       settings_.looks_inside_packs ? kMaxOpenedBytes : 0,
-                       ask,
-                       helpers_.size(),
-                       parts_.options.packs_in_share};
-  FrameSource frames(parts_.bucket, parts_.options.read_memory, Urgency::kData);
-  Trace trace = co_await trace_bases(parts_.bucket, frames, std::move(named), std::move(options));
+  TraceOptions options{TraceScope{candidates_, std::move(sources)}, std::exchange(followed_, {}),
+                       settings_.looks_inside_packs ? kMaxOpenedBytes : 0};
+  Trace trace = co_await follow(std::move(named), std::move(options));
   followed_ = std::move(trace.followed);
-  downloaded_bytes_ += trace.opened_bytes;
   co_await offload(Pool::kCompute, [&] { traced_.add(trace.needed); });
-
   for (const auto& [pack, why] : undescribed_) {
-    if (named_packs_.contains(pack) || traced_.contains(pack)) trace.unreadable.emplace(pack, why);
+    const bool is_unexamined = !candidates_.contains(pack) && !swept_.contains(pack);
+    if (named_packs_.contains(pack) || traced_.contains(pack) || is_unexamined)
+      trace.unreadable.emplace(pack, why);
   }
   co_await find_lost_packs(trace.unreadable);
   co_await accept_losses();
 }
 
-// The bases of a pack whose directory cannot be read are unknown. That is fine for one that an earlier
-// collection deleted.
+// The bases of a pack whose directory cannot be read are unknown.
 Task<> Needs::find_lost_packs(const std::map<PackId, std::string>& unreadable) {
   ObjectSet packs;
   for (const auto& [pack, why] : unreadable) packs.add(pack);
   packs -= lost_;
   if (packs.size() == 0) co_return;
   co_await condemned_.refresh();
+  ObjectSet absent_bases;
   co_await for_each_object(packs, 64, [&](PackId pack) -> Task<> {
     const bool may_be_swept =
         condemned_.objects().contains(pack) && !named_packs_.contains(pack) && !known_damage_.contains(pack);
-    if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) co_return;
+    if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) {
+      absent_bases.add(pack);
+      co_return;
+    }
     try {
       co_await fetch_tail(parts_.bucket, pack, Urgency::kBackground);
     } catch (const PackError& error) {
@@ -107,6 +116,37 @@ Task<> Needs::find_lost_packs(const std::map<PackId, std::string>& unreadable) {
     throw Error(ErrorCode::kUnavailable, "nothing was collected, as {} came and went: try again",
                 pack_key(pack));
   });
+  if (absent_bases.size() > 0) co_await judge_absent_bases(std::move(absent_bases));
+}
+
+// Directories rightly name bases that were swept, and the trace so far may have counted dead bytes as needed.
+// So it follows every copy that can lead to these, byte by byte, from the retained points. What that does not
+// reach was swept, or may be. The rest is lost.
+Task<> Needs::judge_absent_bases(ObjectSet absent) {
+  TraceScope scope{.bases = absent};
+  co_await offload(Pool::kCompute, [&] {
+    for (int depth = 0; depth < kMaxDepth; ++depth) {
+      scope.sources = ledger_.table.leaning_on(scope.bases);
+      scope.bases += scope.sources;
+    }
+  });
+  Marks named = co_await read_cells(scope.bases);
+  TraceOptions options{.scope = std::move(scope), .max_opened_bytes = UINT64_MAX};
+  const Trace exact = co_await follow(std::move(named), std::move(options));
+  ObjectSet lost = exact.needed.packs();
+  lost &= absent;
+  for (const auto& [pack, why] : exact.unreadable) lost.add(pack);
+  for (const ObjectSet* packs : {&absent, &lost}) {
+    for (const uint64_t writer : packs->writers()) {
+      for (const PackId pack : packs->of_writer(writer)) ledger_.table.find(pack)->is_unreadable = true;
+    }
+  }
+  lost_ += lost;
+  unrecorded_ += lost;
+  traced_.add_whole(lost);
+  absent -= lost;
+  swept_ += absent;
+  traced_.take(absent, 0);
 }
 
 // A new loss may be a passing fault, so it is recorded and ends this collection. One that was known calls for

@@ -2,33 +2,12 @@
 #include "node/collect/hold.h"
 #include "node/collect/versions.h"
 #include "stored/catalogue/layout.h"
-#include "unit/ship/rig.h"
+#include "unit/collect/packs.h"
 
 namespace varve::rig {
 namespace {
 
-const GroupPolicy kShort{.keep_all = 2s, .keep = {}};
-
-// Runs `work`, and returns the objects that it added under `prefix`.
-Task<std::map<std::string, Bytes>> added_by(Task<KnownPoint> work, sim::SimStore& store, std::string prefix) {
-  const auto before = store.objects();
-  co_await work;
-  auto added = store.objects();
-  std::erase_if(added, [&](const auto& object) {
-    return !object.first.starts_with(prefix) || before.contains(object.first);
-  });
-  co_return added;
-}
-
-// Its pack holds little but copies from the pack before.
-Task<KnownPoint> write_delta(Site& site) {
-  std::string image = (co_await site.point("g")).image;
-  for (size_t at = 0; at < image.size(); at += 512) image[at] ^= 1;
-  co_await site.write("g", 0, image);
-  co_return co_await site.ship("g");
-}
-
-TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrAWeekHasPassed) {
+TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrGivenUp) {
   for (const std::string_view ending : {"put back", "overwritten", "given up"}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
       SCOPED_TRACE(ending);
@@ -53,11 +32,15 @@ TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrAWeekHasPassed) {
         co_return;
       }
       if (ending == "overwritten") co_await site.fill("g", 5);
-      for (Duration age{}; ending == "given up" && age < kHoldLasts; age += 2h) {
+      if (ending == "given up") {
+        for (int step = 0; step < 100; ++step) {
+          for (auto& [name, machine] : site.machines)
+            machine.process.shift_wall_clock(step == 0 ? 400 * 24h : 2h);
+          co_await site.collect();
+        }
         EXPECT_TRUE(store.objects().contains(base));
-        for (auto& [name, machine] : site.machines)
-          machine.process.shift_wall_clock(age < 2h ? 400 * 24h : 2h);
-        co_await site.collect();
+        const CollectRequest request{.accepted_losses = (co_await site.collect()).lost};
+        co_await await_job(site.admin, request, kPatience);
       }
       co_await sleep_for(3s);
       EXPECT_TRUE((co_await site.collect()).problems.empty());
