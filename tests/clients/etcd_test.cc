@@ -6,6 +6,8 @@
 
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "clients/etcd/table.h"
+#include "clients/firewall.h"
 #include "clients/net/http.h"
 #include "clients/servers.h"
 #include "config/pki.h"
@@ -32,13 +34,13 @@ class EtcdTest : public testing::Test {
     const std::string client = "https://" + clients_[member].address();
     const std::string peer = "http://" + peers_[member].address();
     members_[member].emplace(
-        std::vector<std::string>{"etcd", "--name=" + name, "--data-dir=" + folder_ / name,
-                                 "--initial-cluster=" + cluster, "--listen-client-urls=" + client,
-                                 "--advertise-client-urls=" + client, "--listen-peer-urls=" + peer,
-                                 "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
-                                 "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_,
-                                 "--key-file=" + key_file_, "--heartbeat-interval=50",
-                                 "--election-timeout=500", fmt::format("--quota-backend-bytes={}", quota_)},
+        std::vector<std::string>{
+            "etcd", "--name=" + name, "--data-dir=" + folder_ / name, "--initial-cluster=" + cluster,
+            "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
+            "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
+            "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_, "--key-file=" + key_file_,
+            "--heartbeat-interval=50", "--election-timeout=500", Etcd::watch_progress_flag(),
+            fmt::format("--quota-backend-bytes={}", quota_)},
         folder_ / (name + ".log"));
   }
 
@@ -256,6 +258,32 @@ TEST_F(EtcdTest, AWatchBreaksWhenItsMemberIsPausedOrAlone) {
       EXPECT_EQ(co_await failure_of(first.get("k")), ErrorCode::kUnavailable);
       for (const size_t member : paused) members_[member]->signal(SIGCONT);
     }
+  });
+}
+
+TEST_F(EtcdTest, AnIdleWatchLastsAndOneOnAForgottenConnectionBreaks) {
+  start(1);
+  Firewall firewall(clients_[0].number());
+  loop_.run([&]() -> Task<> {
+    EtcdOptions behind = options();
+    behind.endpoints = {firewall.address()};
+    Etcd client(behind);
+    const auto watch = client.watch("k", (co_await client.list("k")).revision);
+    const Duration idle = 10 * Etcd::kWatchProgressEvery;
+    EXPECT_THAT((co_await error_of(with_timeout(idle, "quiet", watch->next())))->what(),
+                testing::HasSubstr("quiet"));
+    co_await put("k", "seen");
+    EXPECT_EQ((co_await watch->next()).size(), 1);
+
+    Mirror<int> mirror(client, "m/");
+    co_await mirror.wait_until_loaded();
+    const auto set = [&](int value) -> Task<> {
+      co_await etcd_->commit({.changes = {{"m/a", encode(value)}}});
+      while (mirror.find("a") == nullptr || *mirror.find("a") != value) co_await mirror.changed().wait();
+    };
+    co_await set(1);
+    firewall.forget_connections();
+    co_await with_timeout(1min, "following a change", set(2));
   });
 }
 

@@ -22,7 +22,10 @@ constexpr size_t kMostPageKeys = 500;
 constexpr size_t kPageGrowth = 4;
 constexpr size_t kPageBytes = 512 * kKiB;
 
-constexpr Duration kLongestSilence = 500ms;  // Of a watch, before its member is checked.
+// A watch's member is checked after each silence. etcd leaves out the notice of progress that follows a
+// change, so a sound watch is silent for two or three of them.
+constexpr Duration kSilence = Etcd::kWatchProgressEvery;
+constexpr int kSilencesOfADeadWatch = 6;
 
 // The gateway writes 64-bit numbers as text, and leaves out every field that is zero or empty.
 template <class T>
@@ -85,16 +88,21 @@ class Etcd::Watch : public KvWatch {
                              {{"create_request",
                                {{"key", to_base64(from)},
                                 {"range_end", to_base64(end_of(from))},
+                                {"progress_notify", true},
                                 {"start_revision", std::max<uint64_t>(after.value, 1)}}}})) {}
 
   Task<std::vector<KvChange>> next() override {
     std::vector<KvChange> changes;
-    while (changes.empty()) {
-      if (const auto line = co_await stream_->read_line(kLongestSilence)) {
+    for (int silences = 0; changes.empty();) {
+      if (const auto line = co_await stream_->read_line(kSilence)) {
         changes = changes_in(*line);
-      } else {
-        co_await gateway_.check_watched_member(member_);
+        silences = 0;
+        continue;
       }
+      // That its member answers on other connections says nothing of this one.
+      if (++silences > kSilencesOfADeadWatch)
+        throw Error(ErrorCode::kUnavailable, "a watch has gone silent, though its member of etcd answers");
+      co_await gateway_.check_watched_member(member_);
     }
     co_return changes;
   }
@@ -131,6 +139,10 @@ class Etcd::Watch : public KvWatch {
 Etcd::Etcd(EtcdOptions options)
     : gateway_(std::make_unique<Gateway>(options)), prefix_(std::move(options.prefix)) {}
 Etcd::~Etcd() = default;
+
+std::string Etcd::watch_progress_flag() {
+  return fmt::format("--experimental-watch-progress-notify-interval={}ms", kWatchProgressEvery.count());
+}
 
 Task<std::optional<KvEntry>> Etcd::get(std::string key) {
   const Json reply = co_await gateway_->read("kv/range", {{"key", to_base64(prefix_ + key)}});

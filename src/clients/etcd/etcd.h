@@ -29,6 +29,10 @@ struct EtcdMember {
 
 class Etcd : public Kv {
  public:
+  // Members must tell idle watches of their progress this often: a watch that hears nothing counts as broken.
+  static constexpr std::chrono::milliseconds kWatchProgressEvery{500};
+  static std::string watch_progress_flag();
+
   // Sends nothing yet.
   explicit Etcd(EtcdOptions options);
   ~Etcd() override;
