@@ -121,7 +121,7 @@ class RunningLogService : public LogService {
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
-    serve_as_leader<DescribeVolumeRequest>(server, kEveryone);
+    server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));
     serve_as_leader<AttachRequest>(server, {Role::kHost});
     serve_as_leader<ReassignVolumeRequest>(server, {Role::kAdmin, Role::kNode});
     serve_as_leader<ReadChangesRequest>(server, {Role::kHost});
@@ -189,6 +189,13 @@ class RunningLogService : public LogService {
         supervisor_.take_over_unasked(id);
     }
     co_return location;
+  }
+
+  // A splitter asks this before it attaches, and again to see whether the last one still writes.
+  Task<VolumeView> describe(Identity caller, DescribeVolumeRequest request) {
+    const Supervisor::Led led = supervisor_.find(request.group);
+    if (caller.role == Role::kHost) led.admission->drop_waiting(caller.name, request.volume);
+    co_return co_await led.roster->handle(std::move(caller), std::move(request));
   }
 
   Task<bool> was_deleted(Identity caller, WasGroupDeletedRequest request) {

@@ -86,6 +86,12 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
   if (!next_look_) admit_waiting();
 }
 
+void WriteAdmission::drop_waiting(const std::string& host, const std::string& volume) {
+  const auto found = feeds_.find(leader_->head().find_volume(volume).value_or(VolumeId{}));
+  if (found != feeds_.end() && found->second.host == host && found->second.has_work())
+    refuse(found->second, Error(ErrorCode::kUnavailable, "a splitter is about to attach the volume"));
+}
+
 void WriteAdmission::admit_waiting() {
   for (size_t passed = 0; passed < waiting_.size();) {
     Feed& feed = *waiting_.take_front();

@@ -17,6 +17,10 @@ class WriteAdmission {
   // Takes the records of a WritesFrame.
   void receive(WireLink& link, const WireFrame& frame, std::span<Record> records);
 
+  // Drops what that host's volume has waiting for its turn. A live splitter sends it again at once, so
+  // whatever the log takes from then on shows that one lives.
+  void drop_waiting(const std::string& host, const std::string& volume);
+
  private:
   struct Answer;
 

@@ -110,5 +110,47 @@ TEST(Overload, AFullJournalStopsHostsAndStillFailsOver) {
       1);
 }
 
+// The last write that a starting splitter is told of, at once and after a while.
+Task<std::pair<WriteId, WriteId>> look_twice(LogCluster& cluster) {
+  TestHost successor(cluster);
+  const auto look = [&]() -> Task<WriteId> {
+    const DescribeVolumeRequest request{.volume = "v"};
+    co_return (co_await successor.client.call_leader("g", request, 10s)).state.last_write;
+  };
+  const WriteId first = co_await look();
+  co_await sleep_for(2s);
+  co_return std::pair(first, co_await look());
+}
+
+TEST(Overload, OnlyALiveSplitterSeemsToWriteOnWhileItsGroupIsSlowed) {
+  for (const std::string_view fate : {"lives", "dies", "loses power"}) {
+    SCOPED_TRACE(fate);
+    simulate(
+        [&](LogCluster& cluster) -> Task<> {
+          co_await cluster.begin(2);
+          auto host = std::make_unique<TestHost>(cluster);
+          co_await host->attach();
+          while ((co_await cluster.status()).write_limit.value_or(kNoGroupLimit) > 1.5e6) {
+            for (int i = 0; i < 8; ++i) co_await host->write(kBlock);
+            co_await sleep_for(20ms);
+          }
+          for (int i = 0; i < 60; ++i) host->send(kBlock);
+          co_await sleep_for(100ms);
+          if (fate == "loses power") {
+            for (const char* node : {"n1", "n2"}) cluster.network.cut("host", node);
+            host->attachment.reset();  // Its links stay open.
+            cluster.heal();
+          }
+          if (fate == "dies") host.reset();
+          const auto [first, second] = co_await look_twice(cluster);
+          EXPECT_EQ(second > first, fate == "lives");
+          if (fate != "lives") co_return;
+          co_await cluster.drain();
+          co_await host->write();
+        },
+        2);
+  }
+}
+
 }  // namespace
 }  // namespace varve
