@@ -27,6 +27,7 @@ struct NodeHealth {
   double led_rate = 0;  // The part of write_rate that it leads, and so has to ship.
   double group_limit = kNoGroupLimit;
   bool loses_packets = false;
+  double journal_laps = 0;  // How many times its size the journal has taken in this life.
 
   bool is_fit() const { return !disk_failed && !disk_slow && !loses_packets; }
 

@@ -116,6 +116,7 @@ class DiskJournal : public Journal {
   uint64_t identity(StreamId stream) const override { return pool_.identity(stream); }
   uint64_t capacity() const override { return pool_.capacity(); }
   uint64_t used() const override { return pool_.sealed_bytes() + head_end_ + queue_.bytes(); }
+  uint64_t taken() const override { return taken_before_head_ + head_end_; }
 
  private:
   struct Batch {
@@ -214,6 +215,7 @@ class DiskJournal : public Journal {
   }
 
   void seal_head() {
+    taken_before_head_ += head_->file().size();
     pool_.seal(*head_, std::exchange(head_end_, 0));
     head_.reset();
   }
@@ -297,6 +299,7 @@ class DiskJournal : public Journal {
   std::vector<std::weak_ptr<Segment>> used_;  // Since the start, oldest first.
   Pin head_;
   uint64_t head_end_ = 0;
+  uint64_t taken_before_head_ = 0;
   SyncMark synced_;
 
   EntryQueue queue_;

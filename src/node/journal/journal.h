@@ -86,6 +86,9 @@ class Journal {
 
   // What new records cannot use, queued ones included.
   virtual uint64_t used() const = 0;
+
+  // All the room that records have taken since it was opened, freed or not.
+  virtual uint64_t taken() const = 0;
 };
 
 }  // namespace varve

@@ -42,6 +42,12 @@ struct LogContext {
 
   Pressure pressure(const NodeName& node) { return node == self ? copies.pressure() : peers.pressure(node); }
 
+  double journal_laps(const NodeName& node) const {
+    if (node == self) return copies.laps();
+    const NodeHealth* health = peers.health(node);
+    return health == nullptr ? 0 : health->journal_laps;
+  }
+
   bool is_draining(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);
     return info == nullptr || info->draining;

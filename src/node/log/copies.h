@@ -43,6 +43,9 @@ class Copies {
   double fullness() const {
     return static_cast<double>(journal_.used()) / static_cast<double>(journal_.capacity());
   }
+  double laps() const {
+    return static_cast<double>(journal_.taken()) / static_cast<double>(journal_.capacity());
+  }
   Pressure pressure() { return intake_.pressure(journal_.used(), journal_.capacity()); }
   double write_rate() const;
   bool disk_slow() const;

@@ -40,6 +40,10 @@ class GroupLog {
   // The shipper has what it needs up to `through`, so reading that again may be slower.
   virtual void note_taken(Position through) = 0;
 
+  // Whether a journal that is filling has taken much since this log's last release. One record holds a whole
+  // segment, however small it is, so it is then time to ship even a log that has no writes.
+  virtual bool holds_old_segments() const = 0;
+
   // Commits a tick, and returns its time: after every write acknowledged before the call.
   virtual Task<Timestamp> tick() = 0;
 

@@ -23,6 +23,13 @@ constexpr uint64_t kSnapshotEveryBytes = 256 * kMiB;
 
 constexpr Duration kTickPatience = 10s;
 
+// Shares of a journal: from this fullness, a log should hold no segment that is further back than that.
+constexpr double kFilling = 0.25;
+constexpr double kOldSegment = 0.125;
+
+// Nothing is known of the journals that hold only earlier epochs, so those count as old after this long.
+constexpr Duration kOldEpoch = 10s;
+
 // A snapshot that changes the state, and follows it in the log.
 Record make_news(GroupState state) {
   state.last_news = state.position + 1;
@@ -42,6 +49,7 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
+  laps_at_release_.clear();
   reader_.forget_read_ahead();
   since_snapshot_ = 0;
   epoch_began_ = now();
@@ -283,6 +291,21 @@ Task<> Leader::release(GroupState shipped) {
   context_.recent.trim(group_.id, released_.position);
   if (deposed_) co_return;
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
+  for (const NodeName& node : placement_.open.nodes()) laps_at_release_[node] = context_.journal_laps(node);
+}
+
+bool Leader::has_unreleased_spans() const {
+  return !placement_.closed.empty() && placement_.closed.back().last > released_.position;
+}
+
+bool Leader::holds_old_segments() const {
+  if (has_unreleased_spans() && epoch_age() > kOldEpoch) return true;
+  return std::ranges::any_of(placement_.open.holders, [&](const Holder& holder) {
+    const auto before = laps_at_release_.find(holder.node);
+    return context_.pressure(holder.node).fullness >= kFilling &&
+           (before == laps_at_release_.end() ||
+            context_.journal_laps(holder.node) - before->second >= kOldSegment);
+  });
 }
 
 Task<> Leader::note_served(Timestamp time) {
@@ -312,9 +335,7 @@ Pressure Leader::pressure() const {
 
 LogStatus Leader::status() const {
   const auto current = trouble();
-  const auto is_unreleased = [&](const LogSpan& span) { return span.last > released_.position; };
-  const bool may_lack_copies =
-      whole_in_ != placement_.open.epoch && std::ranges::any_of(placement_.closed, is_unreleased);
+  const bool may_lack_copies = whole_in_ != placement_.open.epoch && has_unreleased_spans();
   return {.group = group_,
           .leader = context_.self,
           .copies = placement_.open.nodes(),

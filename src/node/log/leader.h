@@ -30,6 +30,7 @@ class Leader : public GroupLog {
   Task<std::vector<Record>> read_even_released(Position from, size_t max_bytes);
 
   void note_taken(Position through) override { context_.recent.trim(group_.id, through); }
+  bool holds_old_segments() const override;
   Task<Timestamp> tick() override;
   Task<> amend(std::function<bool(GroupState&)> edit) override;
   Task<> release(GroupState shipped) override;
@@ -79,6 +80,7 @@ class Leader : public GroupLog {
   Task<> confirm_unreleased(Position position);
   std::vector<LogSpan> committed_spans() const;
   Task<> note_loss(Position first);
+  bool has_unreleased_spans() const;
   Task<> send_trim(NodeName node);
 
   LogContext& context_;
@@ -89,6 +91,7 @@ class Leader : public GroupLog {
   GroupState committed_;
   GroupState released_;
   ExpandingReader reader_{context_, group_.id};
+  std::map<NodeName, double> laps_at_release_;  // Of the open epoch's journals.
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;

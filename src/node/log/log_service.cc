@@ -157,7 +157,8 @@ class RunningLogService : public LogService {
                       .life = context_.copies.life(),
                       .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
                       .group_limit = context_.copies.pressure().group_limit,
-                      .loses_packets = context_.peers.self_loses_packets()};
+                      .loses_packets = context_.peers.self_loses_packets(),
+                      .journal_laps = context_.copies.laps()};
     for (const auto& leader : leaders) health.led_rate += leader->write_rate();
     return health;
   }

@@ -13,6 +13,7 @@ constexpr Duration kRetryPause = 500ms;
 constexpr uint64_t kMaxQueueMemory = 64 * kMiB;
 constexpr uint64_t kWindowWithoutWrites = 16 * kMiB;
 constexpr Duration kNewsWithoutWritesWaits = 2s;
+constexpr Duration kPressedIdlePeriod = 1s;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ void GroupShipper::hurry(Duration delay) {
 }
 
 Duration GroupShipper::idle_period() const {
+  if (log_->holds_old_segments()) return kPressedIdlePeriod;
   const size_t round =
       shared_.directory.groups().all().size() * (catalogue_.published_size() + kRequestOverhead);
   return std::max({kLeastIdlePeriod,
@@ -182,7 +184,7 @@ bool GroupShipper::is_commit_due() const {
   const Timestamp time = shared_.catalogue.logs.cluster_time();
   const bool is_late = time - queue_.oldest_change().value_or(time) >= kLateCommit;
   return now() >= last_commit_ + shared_.commit_period / (is_late ? kLateSpeedUp : 1) ||
-         queue_.memory() >= kMaxQueueMemory / 2 ||
+         queue_.memory() >= kMaxQueueMemory / 2 || log_->holds_old_segments() ||
          catalogue_.published().value().state.position < hurry_until_;
 }
 
