@@ -19,6 +19,7 @@ struct Options {
   PolicyChange change;
   std::vector<NodeName> nodes;
   std::string kit;
+  uint64_t record = 0;
   bool yes = false;
 };
 
@@ -154,6 +155,20 @@ Task<> move(Invocation& invocation, const Options& options) {
                    fmt::format("{} is now on {}.", options.group, fmt::join(options.nodes, ", ")));
 }
 
+Task<> accept_loss(Invocation& invocation, const Options& options) {
+  check_name("group", options.group);
+  ClusterClient& cluster = invocation.cluster();
+  const GroupId id = (co_await cluster.call_any(LocateRequest{options.group}, kPatience)).group.id;
+  confirm(
+      fmt::format("This gives up the saved writes of {} from record {} on, for good. Those moments become "
+                  "a gap, and each volume is copied again. If a disk can be mended instead, nothing is lost.",
+                  options.group, options.record),
+      options.yes);
+  co_await cluster.call_any(AcceptLossRequest{id, Position{options.record}}, kPatience);
+  invocation.print({{"name", options.group}, {"record", options.record}},
+                   fmt::format("{} no longer waits for record {}.", options.group, options.record));
+}
+
 const Registration kGroup([](CLI::App& varve) {
   CLI::App& family = add_family(varve, "group", "Create, inspect, change and delete consistency groups");
   const auto add = [&](const char* name, const char* summary, Task<> (*run)(Invocation&, const Options&)) {
@@ -192,6 +207,13 @@ const Registration kGroup([](CLI::App& varve) {
   {
     auto [command, options] = add("move", "Move a group's log to other nodes, while hosts write", move);
     command.add_option("NODE", options.nodes, "One for each copy. The first leads")->required();
+  }
+  {
+    auto [command, options] =
+        add("accept-loss", "Give up unshipped writes that no disk can read, and accept a gap", accept_loss);
+    command.add_option("RECORD", options.record, "The number that `varve status` or a node's log gives")
+        ->required();
+    command.add_flag("-y,--yes", options.yes, "Do not ask");
   }
   {
     auto [command, options] = add("delete", "Delete a group and all of its history", remove);

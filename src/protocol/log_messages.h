@@ -178,6 +178,14 @@ struct DismissAlertRequest {
   Timestamp raised;
 };
 
+// Gives up a record that no disk can read, with the group's later ones: a gap opens. Any node answers.
+struct AcceptLossRequest {
+  static constexpr std::string_view kMethod = "log.accept_loss";
+  using Reply = Done;
+  GroupId group;
+  Position record;
+};
+
 // Moves the log to these nodes while hosts write. The first becomes the leader.
 struct MoveLogRequest {
   static constexpr std::string_view kMethod = "log.move";

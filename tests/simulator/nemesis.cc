@@ -18,7 +18,7 @@ Task<> Nemesis::run() {
         &Nemesis::reset_connections, &Nemesis::slow_disk, &Nemesis::fill_disk, &Nemesis::upset_etcd,
         &Nemesis::upset_store, &Nemesis::crash_host, &Nemesis::restart_host, &Nemesis::drain_node,
         &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index, &Nemesis::lose_packets,
-        &Nemesis::change_metadata}) {
+        &Nemesis::change_metadata, &Nemesis::fail_reads}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
@@ -196,6 +196,19 @@ Task<> Nemesis::fill_disk() {
   co_await linger();
   spdlog::info("FAULT ENDS: the disk of {} has room", node.name());
   node.disk.set_space(UINT64_MAX);
+}
+
+// As when storage that several nodes share goes away. It harms nothing, so it excuses no gap.
+Task<> Nemesis::fail_reads() {
+  std::vector<Machine*> nodes;
+  for (Machine& node : estate_.nodes) {
+    if (world_.chance(0.3)) continue;
+    spdlog::info("FAULT: reads fail on {}", node.name());
+    nodes.emplace_back(&node)->disk.fail_reads(true);
+  }
+  co_await linger();
+  spdlog::info("FAULT ENDS: reads work");
+  for (Machine* node : nodes) node->disk.fail_reads(false);
 }
 
 Task<> Nemesis::upset_etcd() {

@@ -25,6 +25,7 @@ class Nemesis {
   Task<> lose_packets();
   Task<> slow_disk();
   Task<> fill_disk();
+  Task<> fail_reads();
   Task<> upset_etcd();
   Task<> upset_store();
   Task<> jump_clock();

@@ -50,9 +50,7 @@ Task<> Nemesis::break_disk() {
   spdlog::info("FAULT: syncs {}fail on {}", reads_too ? "and reads " : "", node.name());
   node.disk.fail_syncs(true);
   node.disk.fail_reads(reads_too);
-  if (reads_too) note_harm(node);
   co_await linger();
-  if (reads_too) note_harm(node);
   node.disk.fail_syncs(false);
   node.disk.fail_reads(false);
   while (node.claimed) co_await sleep_for(100ms);

@@ -61,6 +61,9 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
   record<MoveLogRequest>(server, audit, [=](auto& request, auto&) {
     return Deed{"move-group", fmt::format("{} to {}", group(request), fmt::join(request.copies, ", "))};
   });
+  record<AcceptLossRequest>(server, audit, [=](auto& request, auto&) {
+    return Deed{"accept-loss", fmt::format("{} from record {}", group(request), request.record)};
+  });
   record<ReassignVolumeRequest>(server, audit, [=](auto& request, auto&) {
     const std::string volume = group(request) + "/" + request.volume;
     return request.host ? Deed{"move-volume", volume + " to " + *request.host}

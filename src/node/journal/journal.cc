@@ -75,7 +75,14 @@ class DiskJournal : public Journal {
                     "record {} of group {:x}, epoch {}, is {} this journal", next, stream.group, stream.epoch,
                     run ? "damaged in" : "not in");
       }
-      for (Record& record : co_await read_run(stream, next, *run, max_bytes - bytes)) {
+      std::vector<Record> more;
+      try {
+        more = co_await read_run(stream, next, *run, max_bytes - bytes);
+      } catch (const Error&) {
+        if (records.empty()) throw;
+        break;
+      }
+      for (Record& record : more) {
         bytes += record.footprint();
         records.push_back(std::move(record));
       }
@@ -148,14 +155,20 @@ class DiskJournal : public Journal {
     work_.notify();
   }
 
-  // If it returns nothing, the map has changed.
+  // If it returns nothing, the map has changed. Throws kFailed if the disk does not give the first record.
   Task<std::vector<Record>> read_run(StreamId stream, Position first, StreamMap::Run run, size_t max_bytes) {
     std::vector<Record> records;
     try {
       records = co_await run.segment->read(stream, first, run.last, max_bytes, read_pace_);
     } catch (const Error& error) {
-      spdlog::error("{}", error.what());
+      if (run.last == first) {
+        if (!run.is_unreadable)
+          spdlog::error("record {} of group {:x}: {}", first, stream.group, error.what());
+        map_.set_unreadable(stream, first, run.segment, true);
+        throw Error(ErrorCode::kFailed, "{}", error.what());
+      }
     }
+    if (run.is_unreadable) map_.set_unreadable(stream, first, run.segment, false);
     if (!records.empty()) co_return records;
     // An unreadable sector must not condemn the records before it.
     if (run.last > first) co_return co_await read_run(stream, first, {first, run.segment}, max_bytes);

@@ -59,7 +59,8 @@ class Journal {
   virtual Task<> fill_in(StreamId stream, std::vector<Record> records, Room room) = 0;
 
   // Synced and verified records from exactly `from`, in order: at least one, and then up to about
-  // `max_bytes`, the end or a hole. Throws kNotFound, or kDamaged, if it cannot give the first.
+  // `max_bytes`, the end or a hole. If it cannot give the first it throws kNotFound, kDamaged, or kFailed
+  // for an error of the disk. That one proves nothing, and the next read tries again.
   virtual Task<std::vector<Record>> read(StreamId stream, Position from, size_t max_bytes) = 0;
 
   // For healing: the group's first records at or after `from`, of any epoch, that a segment in use still has,
@@ -69,7 +70,7 @@ class Journal {
   // Only what is synced.
   virtual const std::map<StreamId, StreamExtent>& streams() const = 0;
 
-  // Whether it has every record from `first` to `last`, none of them known to be damaged.
+  // Whether it has every record from `first` to `last`, none of them damaged or unreadable when last read.
   virtual bool holds(StreamId stream, Position first, Position last) const = 0;
 
   // The records up to `through` are no longer needed. They may come back after a restart.

@@ -119,9 +119,9 @@ Task<std::vector<FoundBatch>> Segment::scan() const {
 }
 
 Task<> Segment::rebuild_table() {
-  spdlog::warn("the table of journal segment {} is damaged: rebuilding it", info_.file);
   const auto batches = co_await scan();
   if (!places_.empty()) co_return;  // Another reader has done it.
+  spdlog::warn("the table of journal segment {} is damaged: rebuilding it", info_.file);
   stretches_.clear();
   for (const FoundBatch& batch : batches) {
     for (const auto& [label, place] : batch.intact) add(label, place);
@@ -141,8 +141,12 @@ Task<std::vector<Place>> Segment::locate(StreamId stream, Position first, Positi
     std::copy_n(places_[stretches_.rend() - found - 1].data() + skipped, places.size(), places.data());
     co_return places;
   }
-  const auto stored = co_await read_wrapped(*files_.table, places_begin_ + stretch.places_at,
-                                            checksum(encode(stretch), info_.salt));
+  std::optional<Bytes> stored;
+  try {
+    stored = co_await read_wrapped(*files_.table, places_begin_ + stretch.places_at,
+                                   checksum(encode(stretch), info_.salt));
+  } catch (const Error&) {  // It is only a hint, and the batches may be readable.
+  }
   if (!stored) {
     co_await rebuild_table();
     co_return co_await locate(stream, first, last);

@@ -16,7 +16,8 @@ void StreamMap::erase(Runs& runs, Position first, Position last) {
 void StreamMap::add(const Stretch& stretch, Pin segment) {
   Runs& runs = runs_[stretch.stream];
   Run* tail = runs.empty() ? nullptr : &runs.rbegin()->second;
-  if (tail != nullptr && tail->segment == segment && tail->last + 1 == stretch.first) {
+  if (tail != nullptr && tail->segment == segment && !tail->is_unreadable &&
+      tail->last + 1 == stretch.first) {
     tail->last = stretch.last;
   } else {
     erase(runs, stretch.first, stretch.last);
@@ -25,6 +26,13 @@ void StreamMap::add(const Stretch& stretch, Pin segment) {
   StreamExtent& extent = extents_[stretch.stream];
   extent = {runs.begin()->first, runs.rbegin()->second.last,
             std::max(extent.last_snapshot, stretch.last_snapshot)};
+}
+
+void StreamMap::set_unreadable(StreamId stream, Position position, const Pin& segment, bool is_unreadable) {
+  if (const auto run = find(stream, position); !run || run->segment != segment) return;
+  Runs& runs = runs_.at(stream);
+  erase(runs, position, position);
+  runs.emplace(position, Run{position, segment, is_unreadable});
 }
 
 void StreamMap::trim(StreamId stream, Position through) {
@@ -52,7 +60,7 @@ std::optional<StreamMap::Run> StreamMap::find(StreamId stream, Position position
 bool StreamMap::holds(StreamId stream, Position first, Position last) const {
   while (first <= last) {
     const auto run = find(stream, first);
-    if (!run || !run->segment) return false;
+    if (!run || !run->segment || run->is_unreadable) return false;
     first = run->last + 1;
   }
   return true;

@@ -9,12 +9,16 @@ class StreamMap {
  public:
   struct Run {
     Position last;
-    Pin segment;  // None where the records are known to be damaged.
+    Pin segment;                 // None where the records are known to be damaged.
+    bool is_unreadable = false;  // The last read of its one record failed. The next may not.
   };
 
   // Replaces whatever was at those positions.
   void add(const Stretch& stretch, Pin segment);
   void trim(StreamId stream, Position through);
+
+  // Does nothing unless `segment` still has the record.
+  void set_unreadable(StreamId stream, Position position, const Pin& segment, bool is_unreadable);
 
   std::optional<Run> find(StreamId stream, Position position) const;
   bool holds(StreamId stream, Position first, Position last) const;

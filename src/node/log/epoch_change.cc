@@ -179,6 +179,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   for (int tries = 1;; ++tries) {
     next.placement = old.value;
     next.placement.open = open;
+    next.placement.abandoned.clear();
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, wanted_after(released.value), change.loss);
     next.released = released.value;

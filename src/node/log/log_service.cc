@@ -6,6 +6,7 @@
 #include "node/log/balancer.h"
 #include "node/log/choose_nodes.h"
 #include "node/log/frame_server.h"
+#include "node/log/read_span.h"
 #include "node/log/witness.h"
 
 namespace varve {
@@ -135,6 +136,11 @@ class RunningLogService : public LogService {
     serve_as_leader<DescribeRollbackRequest, &Supervisor::Led::reports>(server, {Role::kHost});
     serve_as_leader<RolledBackRequest, &Supervisor::Led::reports>(server, {Role::kHost});
     serve_as_leader<ReportComparedRequest, &Supervisor::Led::reports>(server, {Role::kHost});
+    server.handle<AcceptLossRequest>({Role::kAdmin},
+                                     [this](Identity, AcceptLossRequest request) -> Task<Done> {
+                                       co_await abandon_unreadable(context_, request.group, request.record);
+                                       co_return Done{};
+                                     });
     server.handle<MoveLogRequest>({Role::kAdmin}, [this](Identity, MoveLogRequest request) -> Task<Done> {
       co_await supervisor_.move(supervisor_.find(request.group).leader, std::move(request.copies));
       co_return Done{};

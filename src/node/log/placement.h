@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "clients/etcd/table.h"
 #include "stored/format/group_state.h"
@@ -38,6 +39,7 @@ struct Placement {
   bool deleted = false;         // The key stays, so that a node drops records only on a positive word.
   std::map<VolumeId, Attach> announced;           // Those attachments, until they are released.
   std::map<std::string, std::string> last_hosts;  // Of a deleted group, by volume, as far as they were known.
+  std::set<Position> abandoned;  // Unreadable records that an operator has given up, until the next epoch.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };

@@ -16,17 +16,19 @@ Task<> mend(LogContext& context, NodeName node, StreamId stream, std::vector<Rec
   }
 }
 
-}  // namespace
+struct Fetched {
+  std::vector<Record> records;
+  std::vector<NodeName> unreadable;  // If there are none: the holders whose disks gave an error.
+};
 
-Task<std::vector<Record>> read_span(LogContext& context, GroupId group, LogSpan span, Position from,
-                                    size_t max_bytes) {
+// Throws kUnavailable if there are none and a holder is silent.
+Task<Fetched> fetch(LogContext& context, GroupId group, LogSpan span, Position from, size_t max_bytes) {
   const StreamId stream{group, span.epoch};
   std::vector<NodeName> nodes = span.nodes();
   std::ranges::stable_sort(nodes, {}, [&](const NodeName& node) {
     return std::pair(node != context.self, context.peers.is_down(node));
   });
-  std::vector<NodeName> damaged;
-  std::vector<NodeName> silent;
+  std::map<NodeName, ErrorCode> failures;
   for (const NodeName& node : nodes) {
     std::vector<Record> records;
     try {
@@ -35,24 +37,61 @@ Task<std::vector<Record>> read_span(LogContext& context, GroupId group, LogSpan 
         throw Error(ErrorCode::kUnavailable, "records arrived damaged");
       }
     } catch (const Error& error) {
-      if (error.code() == ErrorCode::kDamaged) damaged.push_back(node);
-      if (error.code() != ErrorCode::kDamaged && error.code() != ErrorCode::kNotFound) silent.push_back(node);
+      failures[node] = error.code();
       continue;
     }
     std::erase_if(records, [&](const Record& record) { return record.position > span.last; });
-    for (const NodeName& victim : damaged) co_await mend(context, victim, stream, records);
-    co_return records;
+    for (const auto& [victim, failure] : failures) {
+      if (failure == ErrorCode::kDamaged || failure == ErrorCode::kFailed)
+        co_await mend(context, victim, stream, records);
+    }
+    co_return Fetched{std::move(records)};
   }
-  for (const NodeName& node : silent) {
-    if (!co_await context.was_removed(node)) {
+  Fetched none;
+  for (const auto& [node, failure] : failures) {
+    if (failure == ErrorCode::kDamaged || failure == ErrorCode::kNotFound) continue;
+    if (co_await context.was_removed(node)) continue;
+    if (failure != ErrorCode::kFailed) {
       throw Error(
           ErrorCode::kUnavailable,
           "some unshipped writes are only on {}, which does not answer: bring it back, or remove it and "
           "accept a gap",
           node);
     }
+    none.unreadable.push_back(node);
   }
-  co_return std::vector<Record>{};
+  co_return none;
+}
+
+}  // namespace
+
+Task<std::vector<Record>> read_span(LogContext& context, GroupId group, LogSpan span, Position from,
+                                    size_t max_bytes) {
+  Fetched fetched = co_await fetch(context, group, std::move(span), from, max_bytes);
+  if (fetched.unreadable.empty()) co_return std::move(fetched.records);
+  const Placement placement = (co_await load<Placement>(context.kv, placement_key(group))).value;
+  if (placement.abandoned.contains(from)) co_return std::vector<Record>{};
+  throw Error(ErrorCode::kUnavailable,
+              "some unshipped writes cannot be read from the disk of {}: mend it, or accept a gap with "
+              "`varve group accept-loss {} {}`",
+              fmt::join(fetched.unreadable, " or "), placement.group, from);
+}
+
+Task<> abandon_unreadable(LogContext& context, GroupId group, Position record) {
+  auto [placement, revision] = co_await load<Placement>(context.kv, placement_key(group));
+  const Position released = (co_await load<GroupState>(context.kv, released_key(group))).value.position;
+  std::vector<LogSpan> spans = placement.closed;
+  spans.push_back(placement.open);
+  spans.back().last = std::max(record, placement.open.first);
+  const LogSpan* span = span_reaching(spans, record);
+  if (record <= released || record < span->first ||
+      (co_await fetch(context, group, *span, record, 1)).unreadable.empty()) {
+    throw Error(ErrorCode::kFailed, "{} does not wait for an unreadable record {}, so nothing was given up",
+                placement.group, record);
+  }
+  placement.abandoned.insert(record);
+  if (!co_await replace(context.kv, placement_key(group), revision, placement))
+    throw Error(ErrorCode::kUnavailable, "the placement of {} changed meanwhile", placement.group);
 }
 
 const LogSpan* span_reaching(const std::vector<LogSpan>& spans, Position position) {

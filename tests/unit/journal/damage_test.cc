@@ -223,5 +223,20 @@ TEST_F(JournalDamage, ALaterFormatIsRefusedAndLeftAlone) {
   });
 }
 
+TEST_F(JournalDamage, AReadErrorIsNotHeldAndIsTriedAgain) {
+  world.run([&]() -> Task<> {
+    co_await write_ten_blocks();
+    disk.fail_reads(true);
+    EXPECT_EQ(co_await failure_of(journal->read(kFirstStream, {10}, kMiB)), ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(journal->read(kFirstStream, {3}, kMiB)), ErrorCode::kFailed);
+    EXPECT_FALSE(journal->holds(kFirstStream, {3}, {3}));
+    co_await append(kFirstStream, 11, 11, 3000);
+    EXPECT_TRUE(journal->holds(kFirstStream, {11}, {11}));
+    disk.fail_reads(false);
+    EXPECT_EQ((co_await journal->read(kFirstStream, {1}, kMiB)).size(), 11U);
+    co_await expect_records(kFirstStream, 1, 11);
+  });
+}
+
 }  // namespace
 }  // namespace varve
