@@ -15,7 +15,7 @@ struct NodeInfo {
   bool draining = false;  // It takes no new copies, and hands over those that it has.
 };
 
-inline std::string node_key(std::string_view name) { return fmt::format("nodes/{}", name); }
+inline std::string node_key(std::string_view name) { return fmt::format("members/{}", name); }
 inline std::string group_key(std::string_view name) { return fmt::format("groups/{}", name); }
 
 // One for each node. Lookups are from memory, so they work while etcd is down.

@@ -1,4 +1,4 @@
-"""The changelog's steps from 0.1.0, with that release's real programs. scripts/upgrade builds them."""
+"""The changelog's steps from each earlier release, with its real programs. scripts/upgrade builds them."""
 
 import os
 import shutil
@@ -11,16 +11,22 @@ import pytest
 from lab.harness.load import AWKWARD
 from lab.harness.programs import VARVE, Background, run, wait_until
 
-RELEASED = Path(os.environ.get("VARVE_RELEASED_BIN", ""))
-pytestmark = pytest.mark.skipif(not RELEASED.name, reason="scripts/upgrade runs it")
+RELEASES = [Path(each) for each in os.environ.get("VARVE_RELEASED_BIN", "").split(":") if each]
+pytestmark = pytest.mark.skipif(not RELEASES, reason="scripts/upgrade runs it")
+
+
+@pytest.fixture(params=RELEASES, ids=str)
+def released(request):
+    """The folder of an earlier release's programs."""
+    return request.param
 
 
 @pytest.fixture
-def install(folder, monkeypatch):
+def install(released, folder, monkeypatch):
     """Chooses the `varve` that the lab starts from now on, as a package would. At first it is the old one."""
     programs = folder / "bin"
     programs.mkdir()
-    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", shutil.copy(RELEASED / "varve-lab", programs))
+    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", shutil.copy(released / "varve-lab", programs))
     for module in ("estate", "cluster"):
         monkeypatch.setattr(f"lab.harness.{module}.VARVE", programs / "varve")
 
@@ -28,7 +34,7 @@ def install(folder, monkeypatch):
         (programs / "varve").unlink(missing_ok=True)
         (programs / "varve").symlink_to(program)
 
-    switch_to(RELEASED / "varve")
+    switch_to(released / "varve")
     return switch_to
 
 
@@ -60,7 +66,7 @@ def assert_refused(lab, program):
         wait_until(lambda: "of the protocol" in splitter.log.read_text(), "the splitter to say why")
 
 
-def test_one_planned_stop_opens_no_gap_and_copies_nothing(install, make_lab):
+def test_one_planned_stop_opens_no_gap_and_copies_nothing(released, install, make_lab):
     lab = make_lab()
     lab.create_group("g")
     host = lab.protect("g/data", "g/log")
@@ -80,7 +86,7 @@ def test_one_planned_stop_opens_no_gap_and_copies_nothing(install, make_lab):
         lab.start(name)
     for name in lab.names("node"):
         lab.start(name)
-    assert_refused(lab, RELEASED / "varve")
+    assert_refused(lab, released / "varve")
     host.start()
     host.client("g/data").pwrite(host.client("g/data").pread(512, 0), 0)
 
@@ -95,3 +101,54 @@ def test_one_planned_stop_opens_no_gap_and_copies_nothing(install, make_lab):
         lab.assert_exact(point)
         lab.assert_exact(point, from_store=True)
     lab.varve("check", "--read-data")
+
+
+def test_a_node_that_is_left_on_the_old_release_ends_and_counts_as_down(released, install, make_lab):
+    lab = make_lab()
+    lab.create_group("g")
+    host = lab.protect("g/data")
+    points = [write_for_a_while(lab, host, "old")]
+    for number in range(40):  # 0.1.0 cannot read so long a list as later releases store it.
+        lab.varve("bookmark", "create", "g", f"b{number}")
+    forgotten = lab.group("g")["leader"]
+    others = [name for name in lab.names("node") if name != forgotten]
+    assert host.stop() == 0
+    lab.kill(*others, how=signal.SIGTERM)
+
+    install(VARVE)
+    lab.stopped.add(forgotten)
+    for name in others:
+        lab.start(name)
+    wait_until(lambda: not next(p["pid"] for p in lab.processes() if p["name"] == forgotten), "it to end")
+    install(released / "varve")
+    assert "was removed" in lab.lab("start", forgotten, expect=1).stderr
+    install(VARVE)
+    host.start()
+    lab.wait("g", "protected")
+    points.append(write_for_a_while(lab, host, "new"))
+    lab.wait("g", "shipped")
+    assert {node["name"]: node["state"] for node in lab.json("status")["nodes"]}[forgotten] == "down"
+    assert len(lab.json("bookmark", "list", "g", "--from-store", lab.kit)) == 42
+
+    lab.start(forgotten)
+    lab.varve("group", "move", "g", forgotten, others[0])
+    points.append(write_for_a_while(lab, host, "all"))
+    lab.wait("g", "shipped")
+    assert lab.group("g")["gaps"] == []
+    for point in points:
+        lab.assert_exact(point, from_store=True)
+
+
+def test_one_node_that_is_upgraded_early_waits_and_leaves_the_cluster_alone(released, install, make_lab):
+    lab = make_lab()
+    lab.create_group("g")
+    host = lab.protect("g/data")
+    early = next(name for name in lab.names("node") if name not in lab.group("g")["journal_nodes"])
+    lab.kill(early, how=signal.SIGTERM)
+    config = lab.root / "config" / f"{early}.toml"
+    with Background(VARVE, "node", log=lab.dir / "early.log", env=lab.env_with(config)) as node:
+        wait_until(lambda: "run an older release" in node.log.read_text(), "the node to say why it waits")
+        point = write_for_a_while(lab, host, "still")
+        lab.wait("g", "shipped")
+    lab.start(early)
+    lab.assert_exact(point, from_store=True)

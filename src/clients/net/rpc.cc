@@ -11,7 +11,7 @@ namespace {
 
 // Appending a field or a method needs no new version. A server refuses one that it does not speak, and every
 // reply names its own, so that a later caller can step down to it.
-constexpr uint8_t kProtocolVersion = 2;
+constexpr uint8_t kProtocolVersion = 3;
 
 // As a connection's first call, it makes a link of the connection.
 constexpr std::string_view kLinkMethod = "link.open";
@@ -62,8 +62,9 @@ std::pair<Header, Bytes> unframe(const Bytes& message) {
   return {decode<Header>(message.slice(1, header_size)), message.slice(1 + header_size)};
 }
 
+// Such a node counts as down: it says nothing about the others.
 Error other_version(std::string_view peer, int version) {
-  return {ErrorCode::kFailed,
+  return {ErrorCode::kUnavailable,
           "{} speaks version {} of the protocol, and this program {}: upgrade the older one, as the "
           "changelog says",
           peer, version, kProtocolVersion};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/util/names.h"
+#include "node/admin/older_releases.h"
 
 namespace varve {
 namespace {
@@ -14,16 +15,18 @@ constexpr size_t kFewestNodes = 2;
 std::string removed_key(std::string_view node) { return fmt::format("removed-nodes/{}", node); }
 
 Task<bool> try_to_register(Kv& kv, NodeInfo self) {
-  if (co_await is_removed(kv, self.name)) {
+  const auto removal = co_await kv.get(removed_key(self.name));
+  if (removal && !removal->value.empty()) {
     throw Error(ErrorCode::kDenied, "{0} was removed from the cluster; `varve node add {0}` lets it back in",
                 self.name);
   }
   const auto listed = co_await load<NodeInfo>(kv, node_key(self.name));
   self.draining = listed.value.draining;
   if (encode(self) == encode(listed.value)) co_return true;
-  const auto committed =
-      co_await kv.commit({.expect = {{node_key(self.name), listed.revision}, {removed_key(self.name), {}}},
-                          .changes = {{node_key(self.name), encode(self)}}});
+  const Revision admitted = removal ? removal->revision : Revision{};
+  const auto committed = co_await kv.commit(
+      {.expect = {{node_key(self.name), listed.revision}, {removed_key(self.name), admitted}},
+       .changes = {{node_key(self.name), encode(self)}, admission_of(self.name)}});
   co_return committed.has_value();
 }
 
@@ -58,29 +61,41 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
   } else {
     listed.value.draining = change == NodeChange::kDrain;
     if (listed.exists()) transaction.changes.push_back({node_key(node), encode(listed.value)});
-    transaction.changes.push_back({removed_key(node), std::nullopt});
+    transaction.changes.push_back(admission_of(node));
   }
   co_return (co_await kv.commit(transaction)).has_value();
 }
 
 }  // namespace
 
-Task<> register_node(Kv& kv, NodeInfo self) {
+KvChange admission_of(std::string_view node) { return {removed_key(node), Bytes()}; }
+
+Task<> register_node(Kv& kv, Network& network, NodeInfo self) {
   for (Instant complain_at = now();;) {
+    const auto complain = [&](std::string_view about) {
+      if (now() < complain_at) return;
+      spdlog::info("waiting for {}", about);
+      complain_at = now() + 10s;
+    };
     try {
-      if (co_await try_to_register(kv, self)) co_return;
+      if (!co_await try_to_shut_out_older_releases(kv, network, self.name)) {
+        complain("the other nodes, most of which run an older release: upgrade them, as the changelog says");
+        co_await sleep_for(1s);
+      } else if (co_await try_to_register(kv, self)) {
+        co_return;
+      }
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
-      if (now() >= complain_at) {
-        spdlog::info("waiting for etcd: {}", error.what());
-        complain_at = now() + 10s;
-      }
+      complain(fmt::format("etcd: {}", error.what()));
     }
     co_await sleep_for(100ms);
   }
 }
 
-Task<bool> is_removed(Kv& kv, NodeName node) { co_return (co_await kv.get(removed_key(node))).has_value(); }
+Task<bool> is_removed(Kv& kv, NodeName node) {
+  const auto removal = co_await kv.get(removed_key(node));
+  co_return removal && !removal->value.empty();
+}
 
 Task<> change_node(Kv& kv, NodeName node, NodeChange change) {
   check_name("node", node);

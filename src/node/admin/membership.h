@@ -5,8 +5,12 @@
 
 namespace varve {
 
-// Waits for etcd. Throws kDenied if the node was removed and has not been admitted again.
-Task<> register_node(Kv& kv, NodeInfo self);
+// Waits for etcd, and until most nodes have stopped running an older release. Throws kDenied if the node was
+// removed and has not been admitted again.
+Task<> register_node(Kv& kv, Network& network, NodeInfo self);
+
+// Lets the node register, unless it runs an older release.
+KvChange admission_of(std::string_view node);
 
 Task<bool> is_removed(Kv& kv, NodeName node);
 

@@ -35,7 +35,7 @@ std::optional<BucketTrouble> trouble_of(const Owner& owner);
 // Throws kFailed if the cluster is fenced or outrun: what it knows of history is then not all there is.
 void require_not_superseded(const Owner& owner);
 
-constexpr std::string_view kOwnerKey = "bucket/owner";
+constexpr std::string_view kOwnerKey = "bucket/tenant";
 constexpr std::string_view kRosterKey = "bucket/roster";
 
 // Draws the cluster's number, the first time.

@@ -116,7 +116,7 @@ class WiredNode : public Node {
 Task<std::unique_ptr<Node>> Node::start(Parts parts) {
   auto journal = co_await Journal::open(parts.journal_disk, parts.journal_size);
   parts.ship.journal_size = parts.journal_size;
-  co_await register_node(parts.kv, parts.self);
+  co_await register_node(parts.kv, parts.network, parts.self);
   auto directory = std::make_unique<Directory>(parts.kv);
   co_await directory->wait_until_loaded();
   auto node = std::make_unique<WiredNode>(parts, std::move(directory), std::move(journal));
