@@ -67,9 +67,9 @@ class NodeCollector : public Collector {
                                  [this, request](std::string& doing) { return collect_now(request, doing); });
     });
     server.handle<CheckRequest>(
-        {Role::kAdmin, Role::kOperator}, [this](const Identity&, const CheckRequest& request) {
+        {Role::kAdmin, Role::kOperator, Role::kNode}, [this](const Identity&, const CheckRequest& request) {
           return checks_.follow(request.token, [this, request](std::string& doing) {
-            return check_and_heal(parts_, cluster_, request.group, request.read_data, {}, doing);
+            return check_and_heal(parts_, cluster_, request.group, request.read_data, request.suspects, doing);
           });
         });
     server.handle<AdoptRequest>({Role::kAdmin}, [this](const Identity&, AdoptRequest request) {

@@ -74,6 +74,7 @@ struct CheckRequest {
   uint64_t token = 0;
   std::string group;  // All, if empty.
   bool read_data = false;
+  std::set<PackId> suspects;  // These are read in any case.
 };
 
 struct AdoptedGroup {
