@@ -6,6 +6,7 @@
 #include "base/util/defer.h"
 #include "base/util/error.h"
 #include "base/util/token_bucket.h"
+#include "clients/net/address_book.h"
 #include "clients/net/http_transfer.h"
 
 namespace varve {
@@ -153,6 +154,7 @@ HttpClient::HttpClient(HttpOptions options) : worker_(std::make_unique<HttpWorke
 HttpClient::~HttpClient() = default;
 
 Task<HttpResponse> HttpClient::send(HttpRequest request) {
+  co_await look_up(peer_of(request, worker_->link().options).host);
   const auto transfer = worker_->submit(std::move(request), false);
   std::optional<HttpResponse> response;
   const Defer cancel([&] {

@@ -1,10 +1,13 @@
 #include "clients/net/http_transfer.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <cstring>
 
 #include "base/util/error.h"
+#include "clients/net/address_book.h"
 
 namespace varve {
 namespace {
@@ -28,6 +31,19 @@ HttpOutcome outcome_of(CURLcode code, bool sent) {
 }
 
 }  // namespace
+
+HttpPeer peer_of(const HttpRequest& request, const HttpOptions& options) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
+  curl_url_set(url.get(), CURLUPART_URL, (options.proxy.empty() ? request.url : options.proxy).c_str(),
+               CURLU_GUESS_SCHEME | CURLU_NON_SUPPORT_SCHEME);
+  const auto part = [&](CURLUPart which) {
+    char* text = nullptr;
+    curl_url_get(url.get(), which, &text, CURLU_DEFAULT_PORT);
+    const std::unique_ptr<char, decltype(&curl_free)> owned(text, curl_free);
+    return std::string(owned ? text : "");
+  };
+  return {boost::trim_copy_if(part(CURLUPART_HOST), boost::is_any_of("[]")), part(CURLUPART_PORT)};
+}
 
 HttpTransfer::HttpTransfer(HttpLink& link, HttpRequest request, bool streaming)
     : link_(link), request_(std::move(request)), streaming_(streaming), unsent_(size_of(request_.body)) {}
@@ -61,9 +77,24 @@ CURL* HttpTransfer::start() {
     headers_.reset(curl_slist_append(headers_.release(), fmt::format("{}: {}", name, value).c_str()));
   }
   set(CURLOPT_HTTPHEADER, headers_.get());
+  configure_addresses();
   configure_tls();
   configure_callbacks();
   return handle_.get();
+}
+
+// libcurl forgets a look-up of its own whose transfer is given up, and waits for it then, on this thread.
+void HttpTransfer::configure_addresses() {
+  const auto [host, port] = peer_of(request_, link_.options);
+  std::vector<std::string> numbers;
+  for (const auto& number : known_addresses(host)) {
+    if (number.to_string() == host) return;
+    numbers.push_back(number.is_v6() ? "[" + number.to_string() + "]" : number.to_string());
+  }
+  if (numbers.empty() || port.empty() || host.find(':') != std::string::npos) return;
+  addresses_.reset(
+      curl_slist_append(nullptr, fmt::format("{}:{}:{}", host, port, fmt::join(numbers, ",")).c_str()));
+  set(CURLOPT_RESOLVE, addresses_.get());
 }
 
 void HttpTransfer::configure_tls() {

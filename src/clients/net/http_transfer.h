@@ -18,6 +18,13 @@ struct HttpLink {
   std::atomic<uint64_t> downloaded_bytes{0};
 };
 
+// Where a request's connection goes: to its proxy if it has one. Empty if the URL is malformed.
+struct HttpPeer {
+  std::string host;
+  std::string port;
+};
+HttpPeer peer_of(const HttpRequest& request, const HttpOptions& options);
+
 class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
  public:
   HttpTransfer(HttpLink& link, HttpRequest request, bool streaming);
@@ -39,6 +46,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   uint64_t grant(uint64_t offered, uint64_t most);
 
  private:
+  void configure_addresses();
   void configure_tls();
   void configure_callbacks();
   size_t fill(std::span<char> buffer);
@@ -59,6 +67,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   std::atomic<bool> cancelled_{false};
 
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> problem_{};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{nullptr, curl_easy_cleanup};
   int sendings_ = 0;

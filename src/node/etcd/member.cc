@@ -7,6 +7,7 @@
 
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
+#include "clients/net/address_book.h"
 #include "clients/net/rpc.h"
 #include "config/text.h"
 #include "node/etcd/start_rule.h"
@@ -29,14 +30,13 @@ std::string url_of(const Address& address) { return "https://" + address; }
 
 Task<bool> accepts_connections(Address address) {
   using boost::asio::ip::tcp;
+  const IpAddresses numbers = co_await look_up(host_of(address));
+  if (numbers.empty()) co_return false;
   const Promise<bool> connected;
   const auto timer = runtime().at(now() + 1s, [connected] { connected.set(false); });
   tcp::socket socket(EventLoop::current().context());
-  boost::system::error_code unknown;
-  const auto endpoints =
-      tcp::resolver(socket.get_executor()).resolve(host_of(address), port_of(address), unknown);
-  if (unknown) co_return false;
-  socket.async_connect(*endpoints.begin(), [connected](auto error) { connected.set(!error); });
+  socket.async_connect({numbers.front(), static_cast<uint16_t>(std::stoi(port_of(address)))},
+                       [connected](auto error) { connected.set(!error); });
   co_return co_await connected.get();
 }
 
