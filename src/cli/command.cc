@@ -1,12 +1,13 @@
 #include "cli/command.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <iostream>
 
+#include "base/util/defer.h"
 #include "base/util/units.h"
 #include "cli/help.h"
+#include "cli/log_sink.h"
 #include "cli/verbatim.h"
 #include "config/settings.h"
 #include "config/suggestion.h"
@@ -116,6 +117,7 @@ void run_command(const CLI::App& command, Invocation& invocation) {
 }
 
 int report(std::string_view why, int exit_code, bool as_json) {
+  finish_logging();
   std::cerr << "varve: " << why << '\n';
   if (as_json) {
     std::cout << Json{{"error", why}, {"exit_code", exit_code}}.dump(2, ' ', false,
@@ -176,8 +178,8 @@ void add_examples(CLI::App& command, const std::vector<std::string>& examples) {
 }
 
 int run_program(int argc, char** argv) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("varve"));
-  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  start_logging();
+  const Defer finish(finish_logging);
   GlobalOptions& options = program().options;
   CLI::App varve("Continuous data protection: restore any group of volumes to any moment.", "varve");
   std::optional<EventLoop> loop;

@@ -1,5 +1,6 @@
 """A client or a primary that has stopped holds up nobody else."""
 
+import fcntl
 import os
 import random
 import time
@@ -11,7 +12,7 @@ import pytest
 
 from bench.common import peak_memory
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import VARVE, KiB, MiB, run
+from lab.harness.programs import VARVE, Background, KiB, MiB, run, wait_until
 
 
 def assert_serves(host, volume):
@@ -96,3 +97,68 @@ def test_more_stalled_primaries_than_there_are_threads(shared_lab, folder):
         for client, cookie in zip(clients, cookies):
             finish(client, [cookie])
             assert client.pread(4096, 0) == b"x" * 4096
+
+
+@pytest.mark.parametrize("length", [MiB, 32 * MiB])
+def test_a_stalled_group_leaves_memory_for_a_gap_group(lab, length):
+    lab.create_group("slow")
+    lab.create_group("gap", on_overload="gap", max_stall="1s")
+    stalled = [f"slow/v{index}" for index in range(16 if length == MiB else 3)]
+    host = lab.protect(*stalled, "gap/v", size=32 * MiB)
+    clients, data = [host.client(volume) for volume in stalled], random.randbytes(length)
+    lab.kill(*lab.names("node"))
+    for client in clients:
+        for _ in range(8 if length == MiB else 1):
+            client.aio_pwrite(data, 0)
+        while client.poll(100):
+            pass
+    assert_serves(host, "gap/v")
+
+
+def test_a_stalled_reader_of_the_log_stops_no_write(lab):
+    lab.create_group("g", on_overload="gap", max_stall="1s")
+    host = lab.protect("g/v", size=32 * MiB)
+    host.stop()
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    host.options["stderr"] = writer
+    host.start()
+    lab.wait("g", "protected")
+    lab.pause(*lab.names("node"))
+    assert_serves(host, "g/v")
+    lab.resume(*lab.names("node"))
+    os.close(writer)
+    with open(reader, "rb") as lines:
+        assert any(b"serving g/v" in line for line in lines), "what it logged meanwhile is not lost"
+        assert host.stop() == 0
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
+def test_a_small_read_of_a_disk_whose_queue_is_full(shared_lab, folder):
+    lab, image, ready = shared_lab, folder / "fuse/disk", folder / "ready"
+    lab.create_group("full")
+    image.parent.mkdir()
+    with ExitStack() as stack:
+        command = ("nbdfuse", "-P", ready, image, "--command", "nbdkit", "-s", "memory", "64M")
+        disk = stack.enter_context(Background(*command, log=folder / "fuse.log"))
+        wait_until(ready.exists, "the disk")
+        stack.callback(run, "umount", "--lazy", image.parent)
+        device = run("losetup", "--find", "--show", image).stdout.strip()
+        stack.callback(run, "losetup", "--detach", device)
+        lab.primary("full/v").symlink_to(device)
+        host = stack.enter_context(lab.protect("full/v", "full/other", size=32 * MiB))
+        writer, reader, *scanners = (host.client("full/v") for _ in range(5))
+        run("blockdev", "--flushbufs", device)
+        for index in range(1000):
+            writer.pwrite(b"x" * 4096, index * 16 * KiB)
+        disk.pause()
+        stack.callback(disk.resume)
+        writer.aio_flush()
+        time.sleep(0.5)
+        for index in range(48):
+            scanners[index % 3].aio_pread(nbd.Buffer(64 * KiB), 20 * MiB + index * MiB // 2)
+        time.sleep(0.5)
+        cookie = reader.aio_pread(nbd.Buffer(4 * KiB), 50 * MiB)
+        assert_serves(host, "full/other")
+        disk.resume()
+        finish(reader, [cookie])

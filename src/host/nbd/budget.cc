@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "base/runtime/sync.h"
@@ -30,6 +31,9 @@ constexpr uint64_t kMostKept = 16 * kMiB;
 
 // A larger write is not copied on its way out.
 constexpr size_t kLargestCopied = 4200 * kKiB;
+
+// An export gets one request of up to this however little is free, and a group one of any size.
+constexpr uint64_t kGivenToExport = 2 * uint64_t{kLargestCopied};
 
 size_t rounded(size_t size) {
   return size > kLargestKept ? size : std::bit_ceil(std::max(size, kSmallestBlock));
@@ -71,6 +75,7 @@ struct Budget::Block {
   size_t size;
   std::shared_ptr<uint8_t[]> memory;
   uint64_t charge = 0;
+  size_t* counted_in = nullptr;
   std::shared_ptr<Account> holder;
   alignas(std::max_align_t) std::array<std::byte, 64> counts{};
 };
@@ -109,10 +114,14 @@ struct Budget::Pool {
   uint64_t kept_bytes = 0;
   std::list<uint64_t> first_requests;  // That wait. Clients that hold something leave room for the oldest.
   bool is_awaited = false;
+  // By export, its requests above kAlwaysGiven and up to kGivenToExport. By group, its larger ones.
+  std::map<std::string, size_t> counts;
 };
 
 struct Budget::Account {
   std::shared_ptr<Pool> pool;
+  size_t& of_export;  // In the pool's `counts`.
+  size_t& of_group;
   uint64_t held = 0;
 };
 
@@ -121,10 +130,12 @@ void Budget::Block::give_back(std::unique_ptr<Block> block) {
   Pool& pool = *holder->pool;
   const size_t size = block->size;
   const uint64_t charge = block->charge;
+  size_t* const counted_in = block->counted_in;
   if (size > kLargestKept) block.reset();
   const std::lock_guard lock(pool.mutex);
   holder->held -= charge;
   pool.used -= charge;
+  if (counted_in != nullptr) --*counted_in;
   if (block && pool.kept_bytes + size <= kMostKept) {
     pool.kept_bytes += size;
     pool.kept_of(size).push_back(std::move(block));
@@ -134,20 +145,31 @@ void Budget::Block::give_back(std::unique_ptr<Block> block) {
 
 Budget::Budget() : pool_(std::make_shared<Pool>()) {}
 
-Budget::Share::Share(Budget& budget) : account_(std::make_shared<Account>(Account{budget.pool_})) {}
+Budget::Share::Share(Budget& budget, const std::string& export_name) {
+  const std::lock_guard lock(budget.pool_->mutex);
+  auto& counts = budget.pool_->counts;
+  account_ = std::make_shared<Account>(
+      Account{budget.pool_, counts[export_name], counts[export_name.substr(0, export_name.find('/'))]});
+}
 
 std::optional<Buffer> Budget::Share::try_take(size_t size, bool is_write) {
   const uint64_t charge = charge_for(size, is_write);
   Pool& pool = *account_->pool;
   const std::lock_guard lock(pool.mutex);
-  if (!pool.admits(account_->held, charge)) {
+  size_t* const like_it = charge <= kAlwaysGiven     ? nullptr
+                          : charge <= kGivenToExport ? &account_->of_export
+                                                     : &account_->of_group;
+  const bool is_owed = account_->held == 0 && like_it != nullptr && *like_it == 0;
+  if (!is_owed && !pool.admits(account_->held, charge)) {
     pool.is_awaited = true;
     return std::nullopt;
   }
+  if (like_it != nullptr) ++*like_it;
   pool.used += charge;
   account_->held += charge;
   Block* block = pool.take(rounded(size)).release();
   block->charge = charge;
+  block->counted_in = like_it;
   block->holder = account_;
   return Buffer({block->memory.get(), [](uint8_t*) {}, Block::Allocator<uint8_t>(block)}, size);
 }

@@ -1,10 +1,12 @@
 // The memory of requests in progress: buffers that are used again and again, and a bound on them all.
 //
 // A client that holds some gets more only up to a third of what is free. So one that has stopped reading,
-// or whose writes are held up, leaves room for the others, and so do many such.
+// or whose writes are held up, leaves room for the others, and so do many such. If they fill the pool
+// all the same, each export and each group still gets one request at a time.
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/runtime/task.h"
 #include "base/util/bytes.h"
@@ -21,7 +23,7 @@ class Budget {
   // last to do so, even after the budget has gone.
   class Share {
    public:
-    explicit Share(Budget& budget);
+    Share(Budget& budget, const std::string& export_name);  // GROUP/VOLUME
 
     // `size` is at most kMaxPayload. A write counts twice, for the encrypted copy that waits for the network.
     std::optional<Buffer> try_take(size_t size, bool is_write);

@@ -3,9 +3,6 @@
 namespace varve::nbd {
 namespace {
 
-// A read that is no larger, is cached and comes alone costs the loop less than waking a worker would.
-constexpr size_t kMaxReadOnLoop = 32 * kKiB;
-
 // This much is sent at once, while it is in the processor's cache.
 constexpr size_t kWorthSending = 128 * kKiB;
 
@@ -19,16 +16,11 @@ std::atomic<size_t> helpers = 0;
 
 }  // namespace
 
+// Not even a read of the cache is made here: the kernel may start the disk's, and wait for room in its queue.
 void ReadQueue::start(std::vector<Read>& reads) {
-  std::unique_lock lock(mutex_);
-  if (workers_ == 0 && reads.size() == 1 && reads[0].request.length <= kMaxReadOnLoop &&
-      read_cached(reads[0])) {
-    lock.unlock();
-    replies_->send_answers();
-  } else {
-    for (Read& read : reads) waiting_.push_back(std::move(read));
-    recruit();
-  }
+  const std::lock_guard lock(mutex_);
+  for (Read& read : reads) waiting_.push_back(std::move(read));
+  recruit();
   reads.clear();
 }
 

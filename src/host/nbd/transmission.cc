@@ -61,7 +61,7 @@ Transmission::Transmission(Stream& stream, Terms terms, Budget& budget, Roster& 
                            const ClientState& inherited)
     : stream_(stream),
       terms_(std::move(terms)),
-      share_(budget),
+      share_(budget, terms_.name),
       replies_(std::make_shared<Replies>(stream.wire(), terms_.name, terms_.structured_replies,
                                          inherited.is_next_begun)),
       seat_(roster, *stream.wire(), *replies_, inherited.is_doubted),
