@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import socket
 import ssl
 import stat
@@ -109,6 +110,15 @@ def test_each_refusal_has_its_error_and_keeps_the_connection(host):
             call(*arguments)
         assert error.value.errno == expected
     client.flush()
+
+
+def test_a_client_must_name_its_export_even_if_there_is_only_one(shared_lab):
+    shared_lab.create_group("lone")
+    lone = shared_lab.protect("lone/v")
+    for settings in ({}, {"set_handshake_flags": 0}):
+        with pytest.raises(nbd.Error):
+            connect(lone.uri(""), **settings)
+        assert connect(lone.uri("lone/v"), **settings).pread(3, 0) == bytes(3)
 
 
 def test_a_sector_that_holds_any_data_is_no_hole(shared_lab, folder):
@@ -221,18 +231,56 @@ def test_an_address_that_is_unsafe_or_malformed(shared_lab, host, listen):
     shared_lab.varve(*protect_at(shared_lab, "g/c", listen), config=shared_lab.host_config, expect=2)
 
 
+def issue(folder, name):
+    signing = ("-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-addext", "basicConstraints=CA:FALSE")
+    run(
+        *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
+        *("-subj", f"/CN={name}", "-keyout", f"{name}-key.pem", "-out", f"{name}-cert.pem"),
+        *(() if name == "ca" else (*signing, "-addext", "subjectAltName=IP:127.0.0.1")),
+        cwd=folder,
+    )
+
+
 def make_certificates(folder):
     """In the layout that QEMU and libnbd expect."""
     folder.mkdir()
     for name in ("ca", "server", "client"):
-        signing = ("-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-addext", "basicConstraints=CA:FALSE")
-        run(
-            *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
-            *("-subj", f"/CN={name}", "-keyout", f"{name}-key.pem", "-out", f"{name}-cert.pem"),
-            *(() if name == "ca" else (*signing, "-addext", "subjectAltName=IP:127.0.0.1")),
-            cwd=folder,
-        )
+        issue(folder, name)
     return folder
+
+
+def revoke_client(folder):
+    (folder / "index").touch()
+    (folder / "ca.cnf").write_text("[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=sha256\n")
+    authority = ("openssl", "ca", "-config", "ca.cnf", "-cert", "ca-cert.pem", "-keyfile", "ca-key.pem")
+    run(*authority, "-revoke", "client-cert.pem", cwd=folder)
+    run(*authority, "-gencrl", "-crldays", "30", "-out", "ca-crl.pem", cwd=folder)
+
+
+def test_tls_refuses_a_revoked_client_and_silent_ones_keep_nobody_out(shared_lab, folder):
+    shared_lab.create_group("crl")
+    ours, revoked = make_certificates(folder / "ours"), folder / "revoked"
+    shutil.copytree(ours, revoked)
+    revoke_client(revoked)
+    (revoked / "ca-crl.pem").rename(ours / "ca-crl.pem")
+    issue(ours, "client")
+    port = free_port()
+    command = protect_at(shared_lab, "crl/v", f"127.0.0.1:{port}", "--tls-certificates", ours)
+    env = shared_lab.env_with(shared_lab.host_config)
+
+    def over_tls(certificates):
+        return connect(f"nbds://127.0.0.1:{port}/crl/v", set_tls_certificates=str(certificates))
+
+    with NbdServer(VARVE, *command, address=port, volumes=[], log=folder / "host.log", env=env) as server:
+        with pytest.raises(nbd.Error):
+            over_tls(revoked)
+        first = over_tls(ours)
+        silent = [server.connect() for _ in range(520)]
+        assert all(connection.recv(8, socket.MSG_WAITALL) == b"NBDMAGIC" for connection in silent)
+        for client in (first, over_tls(ours)):
+            assert client.pread(3, 0) == bytes(3)
+    (ours / "ca-crl.pem").write_text("not a list")
+    assert "ca-crl.pem" in run(VARVE, *command, env=env, expect=2).stderr
 
 
 def assert_tls_is_demanded_and_closed_properly(port, certificates):

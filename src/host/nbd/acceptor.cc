@@ -140,6 +140,14 @@ std::unique_ptr<TlsContext> load_tls(const ServerOptions& options) {
     tls->use_certificate_chain_file(folder / "server-cert.pem");
     tls->use_private_key_file(folder / "server-key.pem", TlsContext::pem);
     tls->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+    if (const auto list = folder / "ca-crl.pem";
+        std::filesystem::exists(std::filesystem::symlink_status(list))) {
+      X509_STORE* trusted = SSL_CTX_get_cert_store(tls->native_handle());
+      if (X509_load_crl_file(X509_STORE_add_lookup(trusted, X509_LOOKUP_file()), list.c_str(),
+                             X509_FILETYPE_PEM) <= 0)
+        throw Error(ErrorCode::kUsage, "{} is not a revocation list in PEM", list.string());
+      X509_STORE_set_flags(trusted, X509_V_FLAG_CRL_CHECK);
+    }
     return tls;
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::kUsage, "{} must hold ca-cert.pem, server-cert.pem and server-key.pem: {}",

@@ -79,7 +79,7 @@ class Negotiation {
   }
 
   Task<> wait_for_export(const Bytes& body) const {
-    const auto found = search(FieldReader(body).take_text());
+    const auto found = exports_.find(FieldReader(body).take_text());
     if (found != exports_.end()) co_await found->second->wait_until_started();
   }
 
@@ -163,13 +163,9 @@ class Negotiation {
     terms_.block_status = block_status_for_ == name;
   }
 
-  // A lone export is the default one too.
-  Exports::const_iterator search(const std::string& name) const {
-    return name.empty() && exports_.size() == 1 ? exports_.begin() : exports_.find(name);
-  }
-
+  // There is no default export: after a restart it could be another volume, and clients reconnect unasked.
   const Exports::value_type& find(const std::string& name) const {
-    const auto found = search(name);
+    const auto found = exports_.find(name);
     if (found == exports_.end())
       throw Error(ErrorCode::kNotFound, "there is no export {:?}: names look like GROUP/VOLUME", name);
     return *found;

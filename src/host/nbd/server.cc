@@ -89,8 +89,13 @@ class Server::Impl {
   Task<> accept_clients() {
     while (true) {
       Socket socket = co_await acceptor_->accept();
-      if (clients_.size() >= std::max(kMaxClients, kMaxClientsForEachExport * house_.exports.size()))
-        throw Error(ErrorCode::kFailed, "{} clients are connected already", clients_.size());
+      if (clients_.size() >= std::max(kMaxClients, kMaxClientsForEachExport * house_.exports.size())) {
+        // Anyone who can reach the port may connect and say nothing, so the oldest of those makes room.
+        const auto oldest = std::ranges::find_if(clients_, &Client::is_shaking_hands);
+        if (oldest == clients_.end())
+          throw Error(ErrorCode::kFailed, "{} clients are connected already", clients_.size());
+        oldest->close();
+      }
       serve(std::move(socket));
     }
   }

@@ -21,7 +21,8 @@ struct ServerOptions {
   std::string listen;  // unix:PATH or HOST:PORT
 
   // Holds ca-cert.pem, server-cert.pem and server-key.pem. Clients must then use TLS, with a certificate
-  // from that authority. Without it, only Unix sockets and loopback addresses are allowed.
+  // from that authority that its ca-crl.pem, if there is one, does not revoke. Without it, only Unix sockets
+  // and loopback addresses are allowed.
   std::optional<std::string> tls_certificates;
 };
 
