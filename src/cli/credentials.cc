@@ -75,14 +75,8 @@ Task<> renew(Invocation& invocation, const Options& options) {
   // them.
   const bool is_server = !config.etcd.credentials.certificate.empty();
   if (!is_server) {
-    const std::string serial = inspect_certificate(old.credentials.certificate).serial;
-    for (const Credential& listed :
-         co_await invocation.cluster().call_any(ListCredentialsRequest{}, kPatience)) {
-      if (listed.id != serial || !listed.revoked) continue;
-      throw Error(ErrorCode::kDenied, "that certificate was revoked. To trust {} again, use `varve enrol`",
-                  listed.holder.name);
-    }
-    co_await invocation.cluster().call_any(RecordCertificateRequest{certificate}, kPatience);
+    co_await invocation.cluster().call_any(RecordCertificateRequest{certificate, old.credentials.certificate},
+                                           kPatience);
   }
   save_config(options.file, config, "Renewed by `varve credentials renew`. Keep it secret.");
   print_file(invocation, options.file, certificate,

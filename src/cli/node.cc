@@ -70,8 +70,9 @@ Task<> serve(Invocation& invocation) {
        .collect = {.uplink = config.store.uplink, .versions = &store},
        .trend_period = 10s,
        .refresh = {.every = config.node.refresh_every}});
-  network.refuse_revoked([&](const std::string& serial) { return node->credentials().is_revoked(serial); });
-  const Defer refuse_all([&] { network.refuse_revoked([](const std::string&) { return true; }); });
+  network.refuse_revoked([&](const Identity& peer) { return node->credentials().is_shut_out(peer); });
+  const Defer refuse_all([&] { network.refuse_revoked([](const Identity&) { return true; }); });
+  node->credentials().keep_in(bucket, config.credentials.authority);
 
   Site site(node->cluster(), {node->link().store(Purpose::kRestore), bucket.key});
   std::optional<HttpsServer> web;
@@ -80,13 +81,11 @@ Task<> serve(Invocation& invocation) {
       settings.certificate = {config.credentials.certificate, config.credentials.key};
     web.emplace(settings, std::bind_front(&Site::answer, &site));
   }
-  // A renewal counts only after a restart, since the etcd client keeps the certificate that it began with.
-  Scope budget;
-  budget.spawn(repeat("listing this node's certificate", 10s, [&, first = config.credentials.certificate] {
-    return node->credentials().record_certificate(first);
-  }));
   spdlog::info("{} is ready at {}", self.name, config.node.address);
-  co_await race(invocation.wait_for_stop(), node->wait_until_removed());
+  // A renewal counts only after a restart, since the etcd client keeps the certificate that it began with.
+  co_await race(
+      invocation.wait_for_stop(),
+      race(node->wait_until_removed(), node->credentials().stay_listed(config.credentials.certificate)));
 }
 
 // A node is built to be killed at any moment, so stopping needs no steps of its own.

@@ -25,7 +25,7 @@ Config create_cluster(Config layout) {
     Key& key = layout.store.encryption_key.emplace();
     invariant(RAND_priv_bytes(key.data(), sizeof key) == 1, "the system gives random bytes");
   }
-  layout.credentials = issue(layout.authorities.cluster, {Role::kAdmin, "founder"}, {}, kAuthorityLifetime);
+  layout.credentials = issue(layout.authorities.cluster, {Role::kAdmin, kFounder}, {}, kAuthorityLifetime);
   return layout;
 }
 

@@ -7,6 +7,9 @@
 
 namespace varve {
 
+// The name on the cluster file's own certificate.
+inline constexpr const char* kFounder = "founder";
+
 // Gives `layout` new authorities and, unless it has one, a new encryption key. It can also administer.
 Config create_cluster(Config layout);
 

@@ -155,13 +155,11 @@ bool is_issued_by(const KeyPair& authority, const std::string& pem) {
 
 CertificateFacts inspect_certificate(const std::string& pem) {
   const Certificate certificate = read_certificate(pem);
-  std::tm expires{};
-  require(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expires) == 1,
-          "read the certificate's dates");
   return {{subject_field(*certificate, NID_commonName),
            subject_field(*certificate, NID_organizationalUnitName), addresses_of(certificate.get())},
           serial_of(*certificate),
-          std::chrono::system_clock::from_time_t(timegm(&expires))};
+          time_of(X509_get0_notAfter(certificate.get())),
+          time_of(X509_get0_notBefore(certificate.get())) + kBackdating};
 }
 
 }  // namespace varve

@@ -28,6 +28,7 @@ struct CertificateFacts {
   Subject subject;
   std::string serial;  // In upper-case hex, as `openssl x509 -serial` prints it.
   Timestamp expires;
+  Timestamp issued;  // To the second, by the clock of the machine that had the cluster file.
 };
 
 constexpr Duration kAuthorityLifetime = std::chrono::days(30 * 365);

@@ -6,15 +6,19 @@
 
 namespace varve {
 
-enum class CredentialKind : uint8_t { kCertificate, kToken };
+// A kName says that its holder's name was revoked, last at `expires`. That shuts out every certificate of the
+// name that an administrator has not listed since.
+enum class CredentialKind : uint8_t { kCertificate, kToken, kName };
 
 // A certificate, or a token for the HTTP API. The list holds no secret.
 struct Credential {
   std::string id;  // A certificate's serial number, or a token's hash.
   CredentialKind kind = CredentialKind::kCertificate;
-  Identity holder;
+  Identity holder;  // A token's has the serial and expiry of the certificate that made it.
   Timestamp expires;
   bool revoked = false;
+  std::optional<Timestamp> self_listed;  // When it was issued, if only its own node has listed it.
+  bool operator==(const Credential&) const = default;
 };
 
 // For administrators. Listing one again changes nothing, so it cannot undo a revocation.
@@ -22,6 +26,7 @@ struct RecordCertificateRequest {
   static constexpr std::string_view kMethod = "access.record_certificate";
   using Reply = Done;
   std::string certificate;  // PEM.
+  std::string renews;       // The same, if it takes the place of one. Throws kDenied if that is revoked.
 };
 
 // Anyone but a host may make a token in their own name, with no more rights than they have.

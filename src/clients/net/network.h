@@ -7,6 +7,7 @@
 #include "base/runtime/sync.h"
 #include "base/runtime/task.h"
 #include "base/util/bytes.h"
+#include "base/util/time.h"
 #include "clients/net/address.h"
 
 namespace varve {
@@ -17,6 +18,9 @@ enum class Role : uint8_t { kNode, kAdmin, kOperator, kViewer, kHost };
 struct Identity {
   Role role = Role::kViewer;
   std::string name;
+  std::string serial;  // In upper-case hex.
+  Timestamp expires;
+  bool operator==(const Identity&) const = default;
 };
 
 constexpr size_t kMaxMessageSize = 96 * kMiB;

@@ -7,6 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "base/util/time.h"
+
 namespace varve::openssl {
 
 template <class T, auto kFree>
@@ -48,6 +50,13 @@ inline std::string subject_field(const X509& certificate, int field) {
 // In upper-case hex, as `openssl x509 -serial` prints it. Revocation goes by this text.
 inline std::string serial_of(const X509& certificate) {
   return boost::algorithm::hex(text_of(X509_get0_serialNumber(&certificate)));
+}
+
+// The epoch if it cannot be read.
+inline Timestamp time_of(const ASN1_TIME* time) {
+  std::tm fields{};
+  return ASN1_TIME_to_tm(time, &fields) == 1 ? std::chrono::system_clock::from_time_t(timegm(&fields))
+                                             : Timestamp{};
 }
 
 }  // namespace varve::openssl

@@ -65,7 +65,7 @@ class TlsConnection : public Connection {
     tasks_.spawn(send_queued());
   }
 
-  const Identity& peer() const override { return peer_.identity; }
+  const Identity& peer() const override { return peer_; }
   size_t unsent_bytes() const override { return unsent_bytes_; }
 
   Resending resending() const override { return resending_of(descriptor_); }
@@ -199,7 +199,7 @@ class TlsConnection : public Connection {
   bool lent_ = false;  // Another thread has the session.
   Signal returned_;
   std::string whom_;
-  Peer peer_;
+  Identity peer_;
   std::exception_ptr failure_;
 
   uint32_t size_ = 0;

@@ -13,12 +13,12 @@ namespace {
 
 using namespace openssl;
 
-std::optional<Peer> holder_of(const X509& certificate) {
+std::optional<Identity> holder_of(const X509& certificate) {
   const std::string name = subject_field(certificate, NID_commonName);
   const std::string unit = subject_field(certificate, NID_organizationalUnitName);
   const auto role = parse_role(unit);
   if (!role || name.empty()) return std::nullopt;
-  return Peer{{*role, name}, serial_of(certificate)};
+  return Identity{*role, name, serial_of(certificate), time_of(X509_get0_notAfter(&certificate))};
 }
 
 void require(bool holds, std::string_view problem) {
@@ -60,7 +60,7 @@ void TlsContext::load(const TlsCredentials& credentials) {
   require(SSL_CTX_use_PrivateKey(tls, key.get()) == 1 && SSL_CTX_check_private_key(tls) == 1,
           "the key does not belong to the certificate");
   context_ = context;
-  identity_ = holder->identity;
+  identity_ = *holder;
 }
 
 int TlsContext::verify(int chain_is_sound, X509_STORE_CTX* store) {
@@ -69,7 +69,7 @@ int TlsContext::verify(int chain_is_sound, X509_STORE_CTX* store) {
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto* self = static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
   const auto peer = holder_of(*X509_STORE_CTX_get_current_cert(store));
-  if (!peer || (SSL_is_server(session) == 0 && peer->identity.role != Role::kNode)) {
+  if (!peer || (SSL_is_server(session) == 0 && peer->role != Role::kNode)) {
     X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
     return 0;
   }
@@ -87,7 +87,7 @@ SslPtr TlsContext::new_session(bool as_server) const {
   return session;
 }
 
-Peer TlsContext::peer_of(const SSL& session) {
+Identity TlsContext::peer_of(const SSL& session) {
   const auto peer = holder_of(*SSL_get0_peer_certificate(&session));
   if (!peer) panic("a handshake ended without a verified peer");
   return *peer;

@@ -12,33 +12,28 @@ struct FreeSsl {
 };
 using SslPtr = std::unique_ptr<SSL, FreeSsl>;
 
-struct Peer {
-  Identity identity;
-  std::string serial;
-};
-
 class TlsContext {
  public:
   void load(const TlsCredentials& credentials);
-  void refuse_revoked(std::function<bool(const std::string&)> is_revoked) {
+  void refuse_revoked(std::function<bool(const Identity&)> is_revoked) {
     is_revoked_ = std::move(is_revoked);
   }
 
   const Identity& identity() const { return identity_; }
-  bool is_revoked(const Peer& peer) const { return is_revoked_ && is_revoked_(peer.serial); }
+  bool is_revoked(const Identity& peer) const { return is_revoked_ && is_revoked_(peer); }
 
   // A session that has not shaken hands yet. This context must outlive the handshake.
   SslPtr new_session(bool as_server) const;
 
   // After the handshake.
-  static Peer peer_of(const SSL& session);
+  static Identity peer_of(const SSL& session);
 
  private:
   static int verify(int chain_is_sound, X509_STORE_CTX* store);
 
   std::shared_ptr<SSL_CTX> context_;
   Identity identity_;
-  std::function<bool(const std::string&)> is_revoked_;
+  std::function<bool(const Identity&)> is_revoked_;
 };
 
 }  // namespace varve

@@ -46,7 +46,7 @@ class TlsLink : public WireLink {
     std::ignore = socket_.close(closed);
   }
 
-  const Identity& peer() const override { return peer_.identity; }
+  const Identity& peer() const override { return peer_; }
   bool is_resending() const override { return resending_of(descriptor_).now; }
 
   void send(std::span<const ByteView> pieces) override {
@@ -178,7 +178,7 @@ class TlsLink : public WireLink {
   std::deque<Bytes> held_back_;  // They come after all that the session has.
   size_t held_bytes_ = 0;        // At least their size.
 
-  Peer peer_ = session_.peer();
+  Identity peer_ = session_.peer();
   Reader* reader_ = nullptr;
   uint32_t size_ = 0;
   TlsSession::Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};

@@ -6,6 +6,7 @@
 
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "clients/net/address_book.h"
 #include "clients/net/tls_connection.h"
 
 namespace varve {
@@ -17,24 +18,6 @@ using boost::system::error_code;
 
 constexpr Duration kHandshakeLimit = 10s;
 constexpr size_t kMaxHandshakes = 1024;
-
-Task<std::vector<tcp::endpoint>> resolve(const Address& address) {
-  const std::string host = host_of(address);
-  const std::string port = port_of(address);
-  error_code is_a_name;
-  const auto number = asio::ip::make_address(host, is_a_name);
-  if (!is_a_name) co_return std::vector{tcp::endpoint(number, std::stoi(port))};
-
-  // Not Asio's own thread for look-ups, where one slow name would hold up all others.
-  const Promise<std::vector<tcp::endpoint>> found;
-  EventLoop& loop = EventLoop::current();
-  loop.submit(Pool::kBlocking, [&loop, found, host, port] {
-    error_code unknown;
-    const auto results = tcp::resolver(loop.context()).resolve(host, port, unknown);
-    loop.post([found, results] { found.set(std::vector<tcp::endpoint>(results.begin(), results.end())); });
-  });
-  co_return co_await found.get();
-}
 
 class TlsListener : public Listener {
  public:
@@ -103,14 +86,15 @@ TlsNetwork::TlsNetwork(const TlsCredentials& credentials) : context_(std::make_s
 void TlsNetwork::renew(const TlsCredentials& credentials) { context_->load(credentials); }
 const Identity& TlsNetwork::identity() const { return context_->identity(); }
 
-void TlsNetwork::refuse_revoked(std::function<bool(const std::string&)> is_revoked) {
+void TlsNetwork::refuse_revoked(std::function<bool(const Identity&)> is_revoked) {
   context_->refuse_revoked(std::move(is_revoked));
 }
 
 Task<std::unique_ptr<Connection>> TlsNetwork::connect(Address address, Promise<> reached) {
   const auto context = context_;
   std::string problem = "no such host";
-  for (const tcp::endpoint& endpoint : co_await resolve(address)) {
+  for (const asio::ip::address& number : co_await look_up(host_of(address))) {
+    const tcp::endpoint endpoint(number, std::stoi(port_of(address)));
     TcpSocket socket(EventLoop::current().context());
     const Promise<error_code> connected;
     socket.async_connect(endpoint, [connected](error_code error) { connected.set(error); });

@@ -25,9 +25,9 @@ class TlsNetwork : public Network {
   // For connections made from now on. Throws as the constructor does, and then changes nothing.
   void renew(const TlsCredentials& credentials);
 
-  // `is_revoked` gets a peer's serial number in upper-case hex, at the handshake and for every message,
+  // `is_revoked` gets a peer at the handshake and for every message,
   // so it must be quick. A revoked peer is refused, and its open connections break.
-  void refuse_revoked(std::function<bool(const std::string& serial)> is_revoked);
+  void refuse_revoked(std::function<bool(const Identity&)> is_revoked);
 
   // What our own certificate says.
   const Identity& identity() const;

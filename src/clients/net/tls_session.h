@@ -23,7 +23,7 @@ class TlsSession {
   TlsSession(const TlsContext& context, int socket, bool as_server, KeyRenewal renewal = KeyRenewal());
 
   Need shake_hands();
-  Peer peer() const { return TlsContext::peer_of(*ssl_); }
+  Identity peer() const { return TlsContext::peer_of(*ssl_); }
 
   Need read(Filling& filling);
   bool has_input() const;

@@ -1,8 +1,11 @@
 #include "node/access/credential_list.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "clients/net/role.h"
+#include "config/enrolment.h"
 #include "config/pki.h"
 
 namespace varve {
@@ -10,6 +13,10 @@ namespace {
 
 constexpr size_t kMostTokensEach = 100;
 constexpr Duration kLongestToken = kCertificateLifetime;
+
+constexpr Duration kArchivePatience = 5s;
+
+std::string id_of_name(const std::string& name) { return "name:" + name; }
 
 void check_id(const std::string& id) {
   if (id.empty() || id.size() > 64 || id.find_first_not_of("0123456789ABCDEF") != std::string::npos) {
@@ -34,7 +41,9 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, 
   const Roles people = {Role::kAdmin, Role::kOperator, Role::kViewer};
   server.handle<RecordCertificateRequest>({Role::kAdmin},
                                           [this](Identity, RecordCertificateRequest request) -> Task<Done> {
-                                            co_await record_certificate(request.certificate);
+                                            if (!request.renews.empty())
+                                              co_await require_not_revoked(request.renews);
+                                            co_await record_certificate(request.certificate, false);
                                             co_return Done{};
                                           });
   server.handle<RecordTokenRequest>(people, std::bind_front(&CredentialList::record_token, this));
@@ -45,11 +54,46 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, 
                                    [this](auto, auto request) { return check_token(request.id); });
 }
 
+Task<> CredentialList::wait_for_archive() {
+  if (archive_) co_await archive_->wait_until_read();
+}
+
+void CredentialList::keep_in(Bucket bucket, const std::string& authority) {
+  archive_.emplace(kv_, known_, bucket, inspect_certificate(authority).serial);
+}
+
 Task<> CredentialList::wait_until_loaded() { return known_.wait_until_loaded(); }
 
-bool CredentialList::is_revoked(const std::string& id) const {
-  const Credential* credential = known_.find(id);
-  return credential != nullptr && credential->revoked;
+bool CredentialList::is_revoked(const Credential& listed) const {
+  if (listed.revoked || !listed.self_listed) return listed.revoked;
+  const Credential* name = known_.find(id_of_name(listed.holder.name));
+  return name != nullptr && *listed.self_listed <= name->expires;
+}
+
+bool CredentialList::is_revoked(const Identity& holder) const {
+  const Credential* listed = known_.find(holder.serial);
+  return listed != nullptr ? is_revoked(*listed) : known_.find(id_of_name(holder.name)) != nullptr;
+}
+
+bool CredentialList::is_shut_out(const Identity& peer) const {
+  const bool is_person = peer.role != Role::kNode && peer.role != Role::kHost;
+  return is_revoked(peer) || (is_person && peer.expires < runtime().wall_time());
+}
+
+// A renewal carries a token on, so that Prometheus does not lose its own with an administrator's old
+// certificate.
+bool CredentialList::has_live_maker(const Credential& token) const {
+  const Identity& maker = token.holder;
+  const Timestamp time = runtime().wall_time();
+  if (is_revoked(maker)) return false;
+  if (maker.expires >= time) return true;
+  bool is_listed = false;
+  for (const auto& [id, each] : known_.all()) {
+    if (each.kind != CredentialKind::kCertificate || each.holder.name != maker.name) continue;
+    if (!each.revoked && each.expires >= time && each.holder.role <= maker.role) return true;
+    is_listed = true;
+  }
+  return !is_listed && maker.serial.empty();  // Release 0.2.0 did not record a token's maker.
 }
 
 bool CredentialList::is_host_revoked(const std::string& host) const {
@@ -68,11 +112,38 @@ Task<> CredentialList::record(Credential credential) {
     co_await replace(kv_, credential_key(credential.id), {}, credential);
 }
 
-Task<> CredentialList::record_certificate(std::string pem) {
+Task<> CredentialList::record_certificate(std::string pem, bool is_own) {
   const CertificateFacts facts = inspect_certificate(pem);
   const auto role = parse_role(facts.subject.role);
   if (!role) throw Error(ErrorCode::kUsage, "the certificate of {} has no Varve role", facts.subject.name);
-  co_await record({facts.serial, CredentialKind::kCertificate, {*role, facts.subject.name}, facts.expires});
+  co_await record({.id = facts.serial,
+                   .holder = {*role, facts.subject.name},
+                   .expires = facts.expires,
+                   .self_listed = is_own ? std::optional(facts.issued) : std::nullopt});
+}
+
+Task<> CredentialList::require_not_revoked(std::string pem) {
+  const CertificateFacts facts = inspect_certificate(pem);
+  co_await known_.refresh(facts.serial);
+  co_await known_.refresh(id_of_name(facts.subject.name));
+  if (is_revoked(Identity{.name = facts.subject.name, .serial = facts.serial})) {
+    throw Error(ErrorCode::kDenied, "that certificate was revoked. To trust {} again, use `varve enrol`",
+                facts.subject.name);
+  }
+}
+
+Task<> CredentialList::stay_listed(std::string pem) {
+  Scope listing;
+  listing.spawn(
+      repeat("listing this node's certificate", 10s, [&] { return record_certificate(pem, true); }));
+  for (const std::string serial = inspect_certificate(pem).serial;; co_await known_.changed().wait()) {
+    if (const Credential* own = known_.find(serial); own != nullptr && is_revoked(*own)) {
+      throw Error(ErrorCode::kDenied,
+                  "the certificate of {} has been revoked. To trust this machine again, run `varve "
+                  "credentials renew` on its config",
+                  own->holder.name);
+    }
+  }
 }
 
 Task<Credential> CredentialList::record_token(Identity caller, RecordTokenRequest request) {
@@ -95,7 +166,7 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
   }
   const Credential token{request.id,
                          CredentialKind::kToken,
-                         {request.role, caller.name},
+                         {request.role, caller.name, caller.serial, caller.expires},
                          runtime().wall_time() + request.lifetime};
   co_await record(token);
   co_return token;
@@ -113,22 +184,45 @@ Task<> CredentialList::drop_expired_tokens() {
 
 Task<std::vector<Credential>> CredentialList::list() {
   std::vector<Credential> all = co_await load_all<Credential>(kv_, credential_key(""));
+  std::erase_if(all, [](const Credential& each) { return each.kind == CredentialKind::kName; });
+  for (Credential& each : all) each.revoked = is_revoked(each);
   std::ranges::sort(all, {}, [](const Credential& each) { return std::tie(each.holder.name, each.expires); });
   co_return all;
 }
 
 Task<std::vector<Credential>> CredentialList::revoke(std::string holder_or_id) {
+  if (holder_or_id == kFounder) {
+    throw Error(ErrorCode::kUsage,
+                "{} is the cluster file, which can issue any certificate. Revoke its tokens by id. If the "
+                "file was stolen, "
+                "create a new cluster that adopts the bucket",
+                kFounder);
+  }
   std::vector<Credential> chosen = co_await list();
   std::erase_if(chosen, [&](const Credential& each) {
-    return each.id != holder_or_id && each.holder.name != holder_or_id;
+    const bool was_made_by_it = !each.holder.serial.empty() && each.holder.serial == holder_or_id;
+    return each.id != holder_or_id && each.holder.name != holder_or_id && !was_made_by_it;
   });
   if (chosen.empty()) {
-    throw Error(ErrorCode::kNotFound, "no credential has the holder or id {:?}: see `varve credentials list`",
+    throw Error(ErrorCode::kNotFound,
+                "no credential has the holder or id {:?}: see `varve credentials list`. To shut out a config "
+                "that is not on "
+                "the list, enrol its name once more, and revoke that name",
                 holder_or_id);
+  }
+  if (chosen.front().holder.name == holder_or_id) {
+    const Credential name{
+        id_of_name(holder_or_id), CredentialKind::kName, {.name = holder_or_id}, runtime().wall_time(), true};
+    co_await kv_.commit({.changes = {{credential_key(name.id), encode(name)}}});
   }
   for (Credential& credential : chosen) {
     if (std::exchange(credential.revoked, true)) continue;
     co_await kv_.commit({.changes = {{credential_key(credential.id), encode(credential)}}});
+  }
+  try {
+    if (archive_) co_await with_timeout(kArchivePatience, "it", archive_->exchange());
+  } catch (const Error& error) {
+    spdlog::warn("the bucket will get the revocation later: {}", error.what());
   }
   co_return chosen;
 }
@@ -139,8 +233,10 @@ Task<Identity> CredentialList::check_token(std::string id) {
   if (known_.find(id) == nullptr) co_await known_.changed().wait_for(300ms);
   const Credential* token = known_.find(id);
   if (token == nullptr || token->kind != CredentialKind::kToken || token->revoked ||
-      token->expires < runtime().wall_time()) {
-    throw Error(ErrorCode::kDenied, "the token is unknown, expired or revoked: `varve token` makes another");
+      token->expires < runtime().wall_time() || !has_live_maker(*token)) {
+    throw Error(ErrorCode::kDenied,
+                "the token is unknown, expired or revoked, or its maker's certificate is: `varve token` "
+                "makes another");
   }
   co_return token->holder;
 }

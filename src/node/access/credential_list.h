@@ -2,8 +2,7 @@
 // etcd is down.
 #pragma once
 
-#include "clients/etcd/table.h"
-#include "protocol/access_messages.h"
+#include "node/access/revocation_archive.h"
 
 namespace varve {
 
@@ -20,14 +19,25 @@ class CredentialList {
   // Until then it does not know what is revoked.
   Task<> wait_until_loaded();
 
-  bool is_revoked(const std::string& id) const;
+  // From now on revocations are kept there too. `authority` is the cluster's, in PEM.
+  void keep_in(Bucket bucket, const std::string& authority);
+  Task<> wait_for_archive();  // Until etcd has all that is kept there.
+
+  // A person is also shut out once their certificate has expired.
+  bool is_shut_out(const Identity& peer) const;
 
   // Whether the host has had certificates, and all are revoked.
   bool is_host_revoked(const std::string& host) const;
 
-  Task<> record_certificate(std::string pem);
+  // Keeps this node's certificate on the list. Ends by throwing kDenied, once it is revoked.
+  Task<> stay_listed(std::string pem);
 
  private:
+  bool is_revoked(const Credential& listed) const;
+  bool is_revoked(const Identity& holder) const;
+  bool has_live_maker(const Credential& token) const;
+  Task<> require_not_revoked(std::string pem);
+  Task<> record_certificate(std::string pem, bool is_own);
   Task<> record(Credential credential);
   Task<Credential> record_token(Identity caller, RecordTokenRequest request);
   Task<std::vector<Credential>> list();
@@ -37,6 +47,7 @@ class CredentialList {
 
   Kv& kv_;
   Mirror<Credential> known_;
+  std::optional<RevocationArchive> archive_;
 };
 
 }  // namespace varve

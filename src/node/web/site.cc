@@ -103,6 +103,22 @@ Task<Identity> Site::authenticate(const WebRequest& request) {
   co_return co_await cluster_.call_any(CheckTokenRequest{token_id(token)}, kWebPatience);
 }
 
+WebResponse Site::while_authorised(WebResponse download, const WebRequest& request) {
+  static constexpr Duration kCheckEvery = 1s;
+  static constexpr Duration kPatienceForNodes = 2min;
+  if (!download.next_piece) return download;
+  download.next_piece = [this, next = std::move(download.next_piece),
+                         check = CheckTokenRequest{token_id(token_of(request))},
+                         checked = now()]() mutable -> Task<Bytes> {
+    if (now() - checked > kCheckEvery) {
+      co_await cluster_.call_any(check, kPatienceForNodes);
+      checked = now();
+    }
+    co_return co_await next();
+  };
+  return download;
+}
+
 Task<WebResponse> Site::route(const WebRequest& request) {
   const UrlPath& path = request.path;
   const bool is_session = path == UrlPath{"api", "v1", "session"};
@@ -169,7 +185,7 @@ Task<WebResponse> Site::about_group(const WebRequest& request, const Identity& w
   if (rest == UrlPath{"point"}) co_return co_await history_.point(group, request);
   if (rest.size() == 2 && rest[0] == "images") {
     require_role(who, Role::kOperator);
-    co_return co_await history_.image(group, rest[1], request, who);
+    co_return while_authorised(co_await history_.image(group, rest[1], request, who), request);
   }
   throw Error(ErrorCode::kNotFound, "there is no such page");
 }

@@ -17,6 +17,7 @@ class Site {
  private:
   Task<WebResponse> route(const WebRequest& request);
   Task<Identity> authenticate(const WebRequest& request);
+  WebResponse while_authorised(WebResponse download, const WebRequest& request);
   Task<WebResponse> about_group(const WebRequest& request, const Identity& who);
   Task<WebResponse> metrics();
 

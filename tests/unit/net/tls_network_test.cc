@@ -170,7 +170,7 @@ TEST_F(Tls, ALinkCarriesWholeFramesFromTheLoopAndFromOtherThreads) {
     while (sent_to.frames.size() < 3 * sizes.size()) co_await sent_to.changed.wait();
     for (const size_t size : sizes) EXPECT_EQ(std::ranges::count(sent_to.frames, pattern(size)), 3);
 
-    server.refuse_revoked([](const std::string&) { return true; });
+    server.refuse_revoked([](const Identity&) { return true; });
     link->send(std::array{as_view("more")});
     while (!sent_from.is_broken) co_await sent_from.changed.wait();
     EXPECT_TRUE(sent_to.is_broken);
@@ -240,7 +240,7 @@ TEST_F(Tls, RevokingBreaksOpenConnectionsUntilTheCertificateIsRenewed) {
   loop.run([&]() -> Task<> {
     co_await link();
     server.refuse_revoked(
-        [&](const std::string& serial) { return serial == inspect_certificate(host.certificate).serial; });
+        [&](const Identity& peer) { return peer.serial == inspect_certificate(host.certificate).serial; });
     near->send({pattern(10)});
     EXPECT_EQ(co_await failure_of(far->receive()), ErrorCode::kUnavailable);
     EXPECT_EQ(co_await failure_of(client.connect(address)), ErrorCode::kDenied);

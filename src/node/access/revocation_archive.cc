@@ -1,0 +1,122 @@
+#include "node/access/revocation_archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <set>
+
+#include "node/access/credential_list.h"
+#include "stored/catalogue/envelope.h"
+
+namespace varve {
+namespace {
+
+// So long may an emptied bucket be without the list.
+constexpr Duration kLookEvery = 1min;
+
+// The node that revokes writes at once. The others leave it that long, so that they seldom write too.
+constexpr Duration kLongestDeference = 10s;
+
+void merge(Credential& into, const Credential& other) {
+  into.revoked = into.revoked || other.revoked;
+  into.expires = std::max(into.expires, other.expires);
+  if (!other.self_listed) into.self_listed.reset();
+}
+
+// Returns whether that changes the list.
+bool merge(std::map<std::string, Credential>& list, const Credential& credential) {
+  const auto [entry, is_new] = list.try_emplace(credential.id, credential);
+  const Credential before = entry->second;
+  merge(entry->second, credential);
+  return is_new || entry->second != before;
+}
+
+std::vector<Credential> worth_keeping(std::vector<Credential> all) {
+  std::erase_if(all, [](const Credential& each) { return each.kind == CredentialKind::kToken; });
+  std::set<std::string> names;
+  for (const Credential& each : all) {
+    if (each.revoked) names.insert(each.holder.name);
+  }
+  std::erase_if(all, [&](const Credential& each) { return !names.contains(each.holder.name); });
+  return all;
+}
+
+}  // namespace
+
+RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority)
+    : kv_(kv), known_(known), bucket_(bucket), authority_(std::move(authority)) {
+  tasks_.spawn(repeat("keeping the revocations in the bucket", 1s, [this] { return keep_exchanging(); }));
+}
+
+std::string RevocationArchive::key_of(uint64_t number) const {
+  constexpr std::string_view kPrefix = "revocations/";
+  return fmt::format("{}{}/{:016x}", kPrefix, authority_, number);
+}
+
+Task<> RevocationArchive::keep_exchanging() {
+  co_await exchange();
+  const auto is_revoked = [](const auto& entry) { return entry.second.revoked; };
+  do {
+    co_await known_.changed().wait_for(kLookEvery);
+  } while (kept_.empty() && std::ranges::none_of(known_.all(), is_revoked));
+  co_await sleep_for(Duration(runtime().random() % kLongestDeference.count()));
+}
+
+Task<> RevocationArchive::exchange() {
+  const auto turn = co_await turn_.acquire();
+  co_await read_newest();
+  List wanted = kept_;
+  List listed;
+  for (Credential& each : co_await load_all<Credential>(kv_, credential_key(""))) listed[each.id] = each;
+  for (const auto& [id, credential] : kept_) {
+    if (merge(listed, credential)) co_await give_to_etcd(credential);
+  }
+  was_read_.set();
+
+  const auto values = std::views::values(listed);
+  bool has_news = false;
+  for (const Credential& each : worth_keeping({values.begin(), values.end()}))
+    has_news = merge(wanted, each) || has_news;
+  if (!has_news) co_return;
+  const std::string key = key_of(newest_ + 1);
+  co_await bucket_.store.put(key, {wrap(bucket_.key, key, encode(wanted))}, Urgency::kMetadata);
+}
+
+// It needs no listing: the step doubles while objects are there, and halves where they are not.
+Task<> RevocationArchive::read_newest() {
+  if (newest_ > 0 && !co_await read(newest_)) {
+    newest_ = 0;
+    kept_.clear();
+  }
+  for (uint64_t step = 1; step > 0;) {
+    const bool is_there = co_await read(newest_ + step);
+    if (is_there) newest_ += step;
+    step = is_there ? 2 * step : step / 2;
+  }
+}
+
+Task<bool> RevocationArchive::read(uint64_t number) {
+  const std::string key = key_of(number);
+  const std::optional<Bytes> stored = co_await bucket_.store.get(key, Urgency::kMetadata);
+  if (!stored) co_return false;
+  try {
+    for (const auto& [id, credential] : decode<List>(unwrap(bucket_.key, key, *stored)))
+      merge(kept_, credential);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    spdlog::error("{} is damaged, so check `varve credentials list` if etcd has been recovered: {}", key,
+                  error.what());
+  }
+  co_return true;
+}
+
+Task<> RevocationArchive::give_to_etcd(Credential credential) {
+  for (const std::string key = credential_key(credential.id);;) {
+    auto [listed, revision] = co_await load<Credential>(kv_, key);
+    if (revision == Revision{}) listed = credential;
+    merge(listed, credential);
+    if (co_await replace(kv_, key, revision, listed)) co_return;
+  }
+}
+
+}  // namespace varve

@@ -1,0 +1,43 @@
+// A copy of the revocations in the bucket, so that they outlast etcd's disks.
+//
+// Each object is the whole list of the names that have had a certificate revoked, with all of those names'
+// certificates. They are numbered from 1 and never deleted. A list only grows, so any node may merge any of
+// them.
+#pragma once
+
+#include "clients/etcd/table.h"
+#include "protocol/access_messages.h"
+#include "stored/format/bucket.h"
+
+namespace varve {
+
+class RevocationArchive {
+ public:
+  // A bucket may have served other clusters, so the objects are kept by `authority`, the serial of ours.
+  RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority);
+
+  // Gives etcd what only the bucket has, and the bucket what only etcd has. It also runs by itself.
+  Task<> exchange();
+  Task<> wait_until_read() const { return was_read_.get(); }
+
+ private:
+  using List = std::map<std::string, Credential>;
+
+  Task<> keep_exchanging();
+  Task<> read_newest();
+  Task<bool> read(uint64_t number);
+  Task<> give_to_etcd(Credential credential);
+  std::string key_of(uint64_t number) const;
+
+  Kv& kv_;
+  Mirror<Credential>& known_;
+  Bucket bucket_;
+  std::string authority_;
+  uint64_t newest_ = 0;
+  List kept_;  // By the objects up to that one.
+  Promise<> was_read_;
+  Semaphore turn_{1};
+  Scope tasks_;
+};
+
+}  // namespace varve

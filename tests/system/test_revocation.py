@@ -1,0 +1,123 @@
+"""A revocation holds, and nothing outlives the credential that made it."""
+
+import http.client
+import json
+import random
+import shutil
+import ssl
+import time
+
+import pytest
+
+from lab.harness.programs import MiB, wait_until
+from lab.harness.web import authority, get
+
+
+def as_founder(lab, *arguments, **options):
+    return lab.varve(*arguments, config=lab.root / "cluster.toml", **options)
+
+
+def enrol(lab, name, valid="730d"):
+    """Gives an operator's config, and its certificate's id."""
+    config = lab.fresh_path(name).with_suffix(".toml")
+    made = as_founder(lab, "enrol", "operator", name, "--valid", valid, "--out", config, "--json")
+    return config, json.loads(made.stdout)["id"]
+
+
+def gets_in(lab, config):
+    """At each node."""
+    addresses = [node["address"] for node in lab.processes("node")]
+    asked = [("group", "list", "--set", f"cluster.nodes={address}") for address in addresses]
+    return [lab.varve(*ask, config=config, expect=None).returncode == 0 for ask in asked]
+
+
+def recover_etcd(lab):
+    site = lab.names("node") + lab.names("etcd")
+    lab.kill(*site)
+    for name in site:
+        shutil.rmtree(lab.data_dir(name))
+    lab.lab("up")
+    lab.varve("adopt", "--yes")
+
+
+def test_revocations_outlast_etcd_and_reach_configs_that_it_has_forgotten(lab):
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    (bob, _), (lost, lost_id), (kept, _), (carol, _) = (
+        enrol(lab, name) for name in ("bob", "ann", "ann", "carol")
+    )
+    lab.varve("credentials", "revoke", "bob", "--yes")
+    trusted_again, _ = enrol(lab, "bob")
+    lab.varve("credentials", "revoke", lost_id, "--yes")
+    recover_etcd(lab)
+
+    assert {each["name"] for each in lab.json("credentials", "list") if each["revoked"]} == {"ann", "bob"}
+    for config in (bob, lost):
+        wait_until(lambda: not any(gets_in(lab, config)), "a refusal")
+    for config in (trusted_again, kept, carol):
+        wait_until(lambda: all(gets_in(lab, config)), "an answer")
+
+    # Only her renewed certificate is on the list.
+    shutil.copy(carol, earlier := lab.dir / "earlier.toml")
+    as_founder(lab, "credentials", "renew", carol)
+    lab.varve("credentials", "revoke", "carol", "--yes")
+    wait_until(lambda: not any(gets_in(lab, earlier)), "a refusal")
+    assert "revoked" in as_founder(lab, "credentials", "renew", earlier, expect=1).stderr
+    for nobody, code in (("", 1), ("founder", 2)):
+        lab.varve("credentials", "revoke", nobody, "--yes", expect=code)
+    assert all(gets_in(lab, kept))
+
+
+def test_a_token_ends_with_its_makers_certificate_unless_that_is_renewed(shared_lab):
+    lab, configs, ids, tokens = shared_lab, {}, {}, {}
+    for name, valid in (("revoked", "730d"), ("renewed", "20s"), ("expired", "20s")):
+        configs[name], ids[name] = enrol(lab, name, valid)
+        tokens[name] = lab.varve("token", "--valid", "729d", config=configs[name]).stdout.strip()
+        assert get(lab, "/api/v1/session", tokens[name])[0] == 200
+    as_founder(lab, "credentials", "renew", configs["renewed"])
+    lab.varve("credentials", "revoke", ids["revoked"], "--yes")
+    for name in ("revoked", "expired"):
+        wait_until(
+            lambda: get(lab, "/api/v1/session", tokens[name])[0] == 401,
+            f"the {name} one's refusal",
+            pause=0.5,
+        )
+    assert get(lab, "/api/v1/session", tokens["renewed"])[0] == 200
+
+
+def test_a_download_ends_with_its_token(shared_lab):
+    lab, size = shared_lab, 64 * MiB
+    lab.create_group("g")
+    lab.primary("g/v").write_bytes(random.randbytes(MiB) * (size // MiB))
+    lab.protect("g/v")
+    token = lab.varve("token", config=enrol(lab, "leaver")[0]).stdout.strip()
+    trust = ssl.create_default_context(cadata=authority(lab))
+    connection = http.client.HTTPSConnection("127.0.0.1", lab.process("node3")["ports"][1], context=trust)
+    connection.request(
+        "GET", "/api/v1/groups/g/images/v?at=latest", headers={"Authorization": f"Bearer {token}"}
+    )
+    download = connection.getresponse()
+    assert download.status == 200 and len(download.read(MiB)) == MiB
+    lab.varve("credentials", "revoke", "leaver", "--yes")
+    time.sleep(1.5)
+    with pytest.raises((http.client.IncompleteRead, OSError)):
+        download.read()
+
+
+def test_a_revoked_node_stops_and_says_why_until_it_is_renewed(lab):
+    lab.stopped.add("node3")
+    wait_until(lambda: "node3" in {each["name"] for each in lab.json("credentials", "list")}, "its listing")
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: not lab.process("node3")["pid"], "it to stop")
+    assert "has been revoked" in (lab.root / "logs/node3.log").read_text()
+    status = lab.json("status")
+    assert [node["name"] for node in status["nodes"] if node["state"] != "up"] == ["node3"]
+    assert "node-down" in [entry["cause"] for entry in status["attention"]]
+
+    time.sleep(1)  # A certificate's time of issue is in whole seconds.
+    as_founder(lab, "credentials", "renew", lab.process("node3")["config"])
+    lab.start("node3")
+    lab.create_group("g", copies=3)
+    lab.protect("g/v")
+    wait_until(lambda: "node3" in lab.group("g")["journal_nodes"], "it to hold a copy")
