@@ -32,6 +32,7 @@ Timestamp parse_moment(const std::string& text, Timestamp time) {
 
 std::string_view verdict_of(const GroupProtection& group, const PeriodProtection& period, Duration target) {
   if (group.worst_lag > target || !group.gaps.empty()) return "missed";
+  if (group.unprotected_minutes > 0) return group.first_covered ? "partly-unprotected" : "unprotected";
   if (!group.worst_lag) return "unknown";
   const bool begins_late = period.recorded_since.value_or(period.to) > period.from;
   return begins_late || group.unknown_minutes + period.unwatched_minutes > 0 ? "met-where-known" : "met";
@@ -68,6 +69,7 @@ Json describe(const Line& line, Duration target) {
           {"worst_lag_hour", group.worst_lag ? Json(format_time(group.worst_hour)) : Json()},
           {"lag_target_seconds", to_seconds(target)},
           {"lag_unknown_minutes", group.unknown_minutes},
+          {"unprotected_minutes", group.unprotected_minutes},
           {"gaps", gaps},
           {"gap_seconds", to_seconds(line.in_gaps)},
           {"drills_passed", group.drills_passed},
@@ -97,7 +99,8 @@ std::string format_csv(const Json& groups) {
                                    "drills_passed",
                                    "drills_failed",
                                    "stored_bytes",
-                                   "store_share"};
+                                   "store_share",
+                                   "unprotected_minutes"};
   std::string text = fmt::to_string(fmt::join(kColumns, ","));
   for (const Json& group : groups) {
     text += "\n" + as_spreadsheet_text(group["group"]);
@@ -119,7 +122,10 @@ std::string format_report(const std::vector<Line>& lines, const PeriodProtection
     std::string lag = group.worst_lag ? format_rough_duration(*group.worst_lag) : "unknown";
     if (group.unknown_minutes > 0)
       lag += fmt::format("; unknown for {}", format_count(group.unknown_minutes, "minute"));
-    rows.push_back({line.name, std::string(line.verdict), lag,
+    std::string verdict(line.verdict);
+    if (group.unprotected_minutes > 0)
+      verdict += fmt::format("; no protection for {}", format_count(group.unprotected_minutes, "minute"));
+    rows.push_back({line.name, verdict, lag,
                     group.gaps.empty()
                         ? "none"
                         : fmt::format("{}, for {}", group.gaps.size(), format_rough_duration(line.in_gaps)),

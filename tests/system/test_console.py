@@ -1,6 +1,7 @@
 """The console when things go wrong, and with what people really type."""
 
 import os
+import re
 import time
 from datetime import datetime, timedelta, timezone
 
@@ -103,4 +104,87 @@ def test_picking_stepping_and_downloading(lab, console, folder):
 
     browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Europe/Berlin"})
     console.enter("point", "2026-10-25 02:30")
-    console.see("skipped or repeated", "#answer")
+    console.see("is ambiguous", "#answer")
+
+
+def test_a_time_means_the_same_however_it_is_typed_or_copied(lab, console):
+    lab.create_group("other")
+    lab.protect("g/v")
+    time.sleep(1)
+    marked = lab.json("bookmark", "create", "g", "mark")["time"]
+    browser = console.browser
+    browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Asia/Kolkata"})
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    moment = datetime.fromisoformat(marked).replace(microsecond=500_000) - timedelta(seconds=0.5)
+    for index, form in enumerate(("%Y-%m-%d %H:%M:%S,%f", "%Y-%m-%dt%H:%M:%S.%f")):
+        wanted = moment + timedelta(microseconds=index + 1)
+        console.enter("point", wanted.astimezone(timezone(timedelta(hours=5.5))).strftime(form))
+        console.wait(
+            lambda: re.search(
+                wanted.strftime(r"%Y-%m-%dT%H:%M:%S.%f0*Z can be"), console.find("#answer").text
+            )
+        )
+    console.enter(
+        "point", browser.find_element(By.XPATH, "//td[button[.='mark']]/following-sibling::td").text
+    )
+    console.see(f"{marked} can be restored", "#answer")
+
+    # An answer that comes once its page has gone changes no address.
+    browser.execute_script(
+        """const ask = window.fetch;
+        window.fetch = async (url, options) => {
+          if (!url.includes("/point")) return ask(url, options);
+          await new Promise((go) => (window.letGo = go));
+          const body = await (await ask(url, options)).json();
+          setTimeout(() => (window.answered = true), 100);
+          return { ok: true, json: async () => body };
+        };"""
+    )
+    console.enter("point", "mark")
+    browser.execute_script("location.hash = '#/group/other'")
+    console.see("other", "#page h1")
+    browser.execute_script("letGo()")
+    console.wait(lambda: browser.execute_script("return window.answered"))
+    assert browser.current_url.endswith("#/group/other")
+
+
+def test_the_answer_follows_a_gap_that_swallows_its_moment(lab, console):
+    host = lab.protect("g/v")
+    host.stop()
+    with lab.primary("g/v").open("r+b") as primary:
+        primary.write(b"behind its back")
+    time.sleep(1)
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    console.enter("point", "latest")
+    console.see("can be restored", "#answer")
+    host.start()
+    console.see("protection lapsed", "#answer")
+    assert "can be restored." not in console.find("#answer").text
+
+
+def test_a_download_that_meets_damage_is_explained_and_its_moment_refused(lab, console, folder):
+    client = lab.protect("g/v", size=64 * MiB).client("g/v")
+    client.pwrite(os.urandom(MiB), 63 * MiB)
+    lab.bookmark("g", "mark")
+    lab.wait("g", "shipped")
+    (pack,) = (lab.data_dir("store") / "objects/varve/packs").iterdir()
+    client.zero(MiB, 63 * MiB)
+    lab.kill(*lab.names("node"))  # Or one of them would still have those writes.
+    content = bytearray(pack.read_bytes())
+    content[len(content) // 2] ^= 1
+    pack.write_bytes(content)
+    lab.env["VARVE_NODE_UPLOAD_CACHE"] = "0"
+    lab.lab("up")
+
+    console.browser.execute_cdp_cmd(
+        "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(folder)}
+    )
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    console.enter("point", "mark")
+    console.click("//button[.='Download the image']")
+    console.see("damaged or missing", "#answer")
+    assert "can be restored" not in console.find("#answer").text
+    console.see("Stored objects are damaged")

@@ -58,6 +58,39 @@ def test_every_enrolled_host_is_listed_with_its_volumes_started_or_not(lab):
     assert "there is no group missing" in lab.varve("host", "list").stdout
 
 
+def test_a_volume_that_never_started_needs_attention_until_it_is_mended_or_given_up(lab):
+    lab.create_group("db")
+    config, wal = enrol(lab, "db7"), lab.primary("db/wal")
+    wal.mkdir()
+    host = lab.protect("db/data", "db/wal", config=config)
+    wait_until(lambda: lab.group("db")["state"] == "no-splitter", "the failure")
+    (entry,) = lab.json("status")["attention"]
+    assert entry["cause"] == "volume-failed" and "db/wal" in entry["fact"] and "db7 says" in entry["detail"]
+    assert "db/wal" in lab.varve("doctor", expect=1).stdout
+    assert lab.json("report", "--from", "-1s")["groups"][0]["verdict"].endswith("unprotected")
+    assert [path.name for path in lab.restore("db@latest").iterdir()] == ["data.img"]
+
+    host.stop()
+    wal.rmdir()
+    wal.write_bytes(bytes(MiB))
+    host.start()
+    wait_until(lambda: lab.group("db")["state"] == "protected", "both volumes")
+    assert len(lab.group("db")["volumes"]) == 2
+
+    absent = (
+        "protect",
+        "--state",
+        lab.fresh_path("host"),
+        "--listen",
+        f"unix:{lab.sockets}/gone",
+        "db/old=/nowhere",
+    )
+    lab.varve(*absent, config=enrol(lab, "gone"), expect=1)
+    wait_until(lambda: lab.group("db")["state"] == "no-splitter", "that failure")
+    lab.varve("credentials", "revoke", "gone", "--yes")
+    assert lab.group("db")["state"] == "protected"
+
+
 def test_status_filters_and_group_set_takes_many(lab):
     for group in "db-1", "db-2", "mail":
         lab.create_group(group)

@@ -1,6 +1,7 @@
 #include "base/util/units.h"
 
 #include <date/date.h>
+#include <date/tz.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -76,14 +77,35 @@ std::optional<uint64_t> match_size(const std::string& lower_case) {
   return static_cast<uint64_t>(bytes);
 }
 
-// A wall time stands for no instant when the clocks skipped it, and for two when they repeated it.
-sys_seconds from_local_time(sys_seconds wall, std::string_view text) {
+std::chrono::seconds own_offset_at(sys_seconds instant) {
   tzset();
-  const auto offset_at = [](sys_seconds instant) {
-    const time_t seconds = instant.time_since_epoch().count();
-    std::tm fields{};
-    localtime_r(&seconds, &fields);
-    return std::chrono::seconds(fields.tm_gmtoff);
+  const time_t seconds = instant.time_since_epoch().count();
+  std::tm fields{};
+  localtime_r(&seconds, &fields);
+  return std::chrono::seconds(fields.tm_gmtoff);
+}
+
+std::chrono::seconds offset_in(const std::string& zone, sys_seconds instant) {
+  try {
+    return date::locate_zone(zone)->get_info(instant).offset;
+  } catch (const std::runtime_error&) {
+    throw Error(ErrorCode::kUsage, "the zone {:?} is not known here; add the time's offset, such as +01:00",
+                zone);
+  }
+}
+
+const std::regex& time_pattern() {
+  static const std::regex kPattern(R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d))"
+                                   R"((?::([0-5]\d|60)(?:[.,](\d{1,9}))?)?)"
+                                   R"( ?(Z|UTC|([+-])([01]\d|2[0-3])(?::?([0-5]\d))?)?)",
+                                   std::regex::icase);
+  return kPattern;
+}
+
+// A wall time stands for no instant when the clocks skipped it, and for two when they repeated it.
+sys_seconds from_local_time(sys_seconds wall, std::string_view text, const std::string& zone) {
+  const auto offset_at = [&](sys_seconds instant) {
+    return zone.empty() ? own_offset_at(instant) : offset_in(zone, instant);
   };
   std::set<sys_seconds> instants;
   for (const sys_seconds nearby : {wall - date::days(1), wall, wall + date::days(1)}) {
@@ -143,11 +165,9 @@ nanoseconds parse_duration(std::string_view text) {
   return nanoseconds(static_cast<int64_t>(total));
 }
 
-std::chrono::sys_time<nanoseconds> parse_time(std::string_view text) {
-  static const std::regex kPattern(R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d))"
-                                   R"((?::([0-5]\d|60)(?:[.,](\d{1,9}))?)?)"
-                                   R"( ?(Z|UTC|([+-])([01]\d|2[0-3])(?::?([0-5]\d))?)?)",
-                                   std::regex::icase);
+bool has_form_of_time(std::string_view text) { return std::regex_match(trim(text), time_pattern()); }
+
+std::chrono::sys_time<nanoseconds> parse_time(std::string_view text, const std::string& local_zone) {
   enum Field : uint8_t {
     kYear = 1,
     kMonth,
@@ -163,7 +183,7 @@ std::chrono::sys_time<nanoseconds> parse_time(std::string_view text) {
   };
   const std::string trimmed = trim(text);
   std::smatch match;
-  if (!std::regex_match(trimmed, match, kPattern)) {
+  if (!std::regex_match(trimmed, match, time_pattern())) {
     throw Error(ErrorCode::kUsage,
                 "'{}' is not a time; write it like 2027-01-31T23:59:00Z, with up to nine decimals", text);
   }
@@ -182,7 +202,7 @@ std::chrono::sys_time<nanoseconds> parse_time(std::string_view text) {
     const std::chrono::minutes offset((number(kZoneH) * 60) + number(kZoneM));
     instant += match[kSign] == "-" ? offset : -offset;
   } else {
-    instant = from_local_time(instant, text);
+    instant = from_local_time(instant, text, local_zone);
   }
   // Nanoseconds span the years 1678 to 2262. A time outside them is as unrestorable as their ends.
   constexpr sys_seconds kLast(std::chrono::seconds((kLargest / kSecond) - 1));

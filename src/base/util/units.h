@@ -20,7 +20,10 @@ std::chrono::nanoseconds parse_duration(std::string_view text);
 
 // RFC 3339 with up to nine decimals; a space may stand for the T, and the seconds may be left out.
 // Without a zone it is local time, and is refused if the clocks skipped or repeated it.
-std::chrono::sys_time<std::chrono::nanoseconds> parse_time(std::string_view text);
+// `local_zone` is a name such as Europe/Berlin, if that is not this machine's zone.
+std::chrono::sys_time<std::chrono::nanoseconds> parse_time(std::string_view text,
+                                                           const std::string& local_zone = "");
+bool has_form_of_time(std::string_view text);
 
 // "1 pack", "2 packs".
 std::string format_count(uint64_t count, std::string_view noun);

@@ -68,6 +68,7 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     inventory.nodes = co_await with_timeout(2s, "asking etcd", load_all<NodeInfo>(parts_.kv, node_key("")));
     if (only_group.empty()) inventory.groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
     inventory.bucket_trouble = trouble_of((co_await load<Owner>(parts_.kv, std::string(kOwnerKey))).value);
+    inventory.failed_volumes = co_await load_failed_volumes(parts_.kv);
     inventory.etcd_answered = true;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;

@@ -47,6 +47,10 @@ constexpr auto kCauses = std::to_array<CauseText>({
     {kSplitterStopped, "splitter-stopped", kProblem, kUnprotects, "no-splitter",
      "The splitter on {} has been stopped",
      "Start `varve protect` there, or use `varve volume retire` for volumes that are gone for good."},
+    {kVolumeFailed, "volume-failed", kProblem, kUnprotects, "no-splitter",
+     "A host was told to protect {} and cannot, so no restore has it",
+     "Mend what `varve host list` names, or take the volume off that host's list, and start its splitter "
+     "again. If the host is gone for good, revoke it."},
     {kEtcdDown, "etcd-down", kProblem, kStopsShipping, "not-shipping",
      "etcd does not answer. Writes go on, but nothing ships, and no group can fail over",
      "Start varve-etcd on a majority of its members."},

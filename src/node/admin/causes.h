@@ -23,6 +23,7 @@ enum class Cause : uint8_t {
   kSplitterRevoked,
   kSplitterSilent,
   kSplitterStopped,
+  kVolumeFailed,
   kEtcdDown,
   kStoreFailing,
   kShippingFails,

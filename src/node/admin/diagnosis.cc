@@ -122,6 +122,15 @@ void examine_splitters(GroupReport& group) {
     group.symptoms.push_back({cause_of(news.presence), news.host, news.last_heard});
 }
 
+// One that the group has shows in its splitter's silence.
+void examine_failed_volumes(GroupReport& group, const ClusterReport& report) {
+  const std::string prefix = group.group.name + "/";
+  for (const auto& [name, host, reason] : report.failed_volumes) {
+    if (name.starts_with(prefix) && !group.log->state.find_volume(name.substr(prefix.size())))
+      group.symptoms.push_back({kVolumeFailed, name, {}, fmt::format("{} says: {}", host, reason)});
+  }
+}
+
 void examine_shipping(GroupReport& group, const ClusterReport& report) {
   const ShipStatus& ship = group.ship;
   const Duration lag = ship.lag.value_or(Duration::max());
@@ -169,6 +178,7 @@ void diagnose(ClusterReport& report) {
       group.symptoms.push_back({kNoLeader, group.group.name, {}, group.ship.trouble});
     if (group.splitters) examine_splitters(group);
     if (group.log) {
+      examine_failed_volumes(group, report);
       examine_log(group);
       examine_shipping(group, report);
     }

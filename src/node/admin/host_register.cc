@@ -49,6 +49,21 @@ Task<std::vector<EnrolledHost>> list(Kv& kv) {
 
 }  // namespace
 
+Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv) {
+  std::vector<FailedVolume> failed;
+  for (const HostRecord& host : co_await load_all<HostRecord>(kv, host_key(""))) {
+    for (const auto& [name, reason] : host.announcement.volumes) {
+      if (!reason.empty()) failed.push_back({name, host.name, reason});
+    }
+  }
+  if (failed.empty()) co_return failed;
+  for (const EnrolledHost& host : co_await list(kv)) {
+    if (host.is_revoked)
+      std::erase_if(failed, [&](const FailedVolume& each) { return each.host == host.record.name; });
+  }
+  co_return failed;
+}
+
 void serve_host_register(Kv& kv, RpcServer& server) {
   server.handle<AnnounceHostRequest>({Role::kHost}, [&kv](Identity host, AnnounceHostRequest request) {
     return record(kv, std::move(host), std::move(request.announcement));

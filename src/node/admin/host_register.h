@@ -24,7 +24,15 @@ struct ListHostsRequest {
   using Reply = std::vector<EnrolledHost>;
 };
 
-// Answers that, and AnnounceHostRequest.
+// A volume that a host which is not revoked has last announced as failed.
+struct FailedVolume {
+  std::string name;  // GROUP/VOLUME
+  std::string host;
+  std::string reason;
+};
+Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv);
+
+// Answers ListHostsRequest and AnnounceHostRequest.
 void serve_host_register(Kv& kv, RpcServer& server);
 
 }  // namespace varve

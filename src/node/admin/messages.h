@@ -3,6 +3,7 @@
 
 #include "clients/net/rpc.h"
 #include "node/admin/attention.h"
+#include "node/admin/host_register.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/messages.h"
 #include "protocol/directory.h"
@@ -16,6 +17,7 @@ struct Inventory {
   std::vector<GroupInfo> groups;
   bool etcd_answered = false;
   std::optional<BucketTrouble> bucket_trouble;
+  std::vector<FailedVolume> failed_volumes;
 };
 
 struct InventoryRequest {

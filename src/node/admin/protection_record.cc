@@ -1,6 +1,7 @@
 #include "node/admin/protection_record.h"
 
 #include <bit>
+#include <set>
 
 #include "base/runtime/offload.h"
 #include "clients/etcd/table.h"
@@ -17,6 +18,7 @@ using std::chrono::seconds;
 constexpr std::string_view kPrefix = "protection/";
 constexpr size_t kDaysKept = 400;
 constexpr size_t kMostGapsInDay = 40;  // For each group. Past that, the last one grows.
+constexpr Duration kClockSlack = 2s;   // Between a keeper and a log.
 constexpr Duration kSavePatience = 3s;
 
 std::string key_of(std::chrono::sys_days day) {
@@ -46,11 +48,33 @@ void add_bounded(GroupDay& day, Timestamp from, Timestamp to) {
     add_gap(day.gaps, std::next(day.gaps.rbegin())->first, day.gaps.rbegin()->second);
 }
 
+// Whether an application's writes could be going unsaved, though no gap says so.
+bool is_exposed(const GroupReport& group) {
+  using enum Cause;
+  constexpr std::array kCauses{kGivenUp,      kSplitterRevoked, kSplitterSilent, kSplitterStopped,
+                               kVolumeFailed, kBucketEmptied,   kFenced,         kOutrun};
+  const bool has_lost_all_volumes = group.log && group.state().volumes.empty() && group.state().first_point;
+  return has_lost_all_volumes || std::ranges::any_of(kCauses, [&](Cause cause) { return group.has(cause); });
+}
+
+void mark_deleted_groups(ProtectionDay& day, const ClusterReport& cluster) {
+  std::set<std::string_view> present;
+  for (const GroupReport& group : cluster.groups) present.insert(group.group.name);
+  for (auto& [name, record] : day.groups) {
+    if (!present.contains(name)) mark_minute(record.exposed, cluster.time);
+  }
+}
+
 void observe(ProtectionDay& day, const ClusterReport& cluster) {
   mark_minute(day.watched, cluster.time);
   for (const GroupReport& group : cluster.groups) {
-    if (group.log && group.state().volumes.empty()) continue;
+    if (group.log && group.state().volumes.empty() && !group.state().first_point) continue;
     GroupDay& record = day.groups[group.group.name];
+    if (is_exposed(group)) {
+      mark_minute(record.exposed, cluster.time);
+    } else if (group.splitters && group.state().first_point) {
+      mark_minute(record.covered, cluster.time);
+    }
     if (group.ship.lag) {
       uint32_t& worst = record.worst_lag[hour_of(cluster.time)];
       worst = std::max<uint32_t>(worst, std::chrono::ceil<seconds>(*group.ship.lag).count());
@@ -75,6 +99,8 @@ void merge(ProtectionDay& into, const ProtectionDay& more) {
     for (const auto& [hour, lag] : group.worst_lag)
       record.worst_lag[hour] = std::max(record.worst_lag[hour], lag);
     merge(record.lag_unknown, group.lag_unknown);
+    merge(record.covered, group.covered);
+    merge(record.exposed, group.exposed);
     for (const auto& [from, to] : group.gaps) add_bounded(record, from, to);
   }
 }
@@ -86,6 +112,15 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
         take(from, value);
     }
   };
+  const auto for_each_minute = [&](const MinutesOfDay& marked, const auto& take) {
+    for_each_hour(marked, [&](Timestamp hour, uint64_t bits) {
+      for (; bits != 0; bits &= bits - 1) {
+        if (const Timestamp from = hour + minutes(std::countr_zero(bits));
+            from < period.to && period.from < from + 1min)
+          take(from);
+      }
+    });
+  };
   for (const auto& [name, group] : day.groups) {
     const auto sum = [&period, &name]() -> GroupProtection& { return period.groups[name]; };
     for_each_hour(group.worst_lag, [&](Timestamp hour, uint32_t lag) {
@@ -95,6 +130,11 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
     });
     for_each_hour(group.lag_unknown,
                   [&](Timestamp, uint64_t bits) { sum().unknown_minutes += std::popcount(bits); });
+    MinutesOfDay unprotected = group.exposed;
+    for (const auto& [hour, bits] : group.covered) unprotected[hour] &= ~bits;
+    for_each_minute(unprotected, [&](Timestamp) { ++sum().unprotected_minutes; });
+    for_each_minute(group.covered,
+                    [&](Timestamp minute) { sum().first_covered = sum().first_covered.value_or(minute); });
     for_each_hour(group.drills_passed, [&](Timestamp, uint32_t count) { sum().drills_passed += count; });
     for_each_hour(group.drills_failed, [&](Timestamp, uint32_t count) { sum().drills_failed += count; });
     for (const auto& [from, to] : group.gaps) {
@@ -109,10 +149,21 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
 void PeriodProtection::add_present(const ClusterReport& cluster) {
   ProtectionDay today;
   observe(today, cluster);
-  for (auto& [name, group] : today.groups) group.lag_unknown.clear();
+  for (auto& [name, group] : today.groups) group.lag_unknown = group.exposed = {};
   add_day(*this, floor<days>(cluster.time), today);
+  // The keepers may not have seen a whole minute of it yet.
+  for (auto& [name, sum] : groups) {
+    const auto is_it = [&name](const GroupReport& each) { return each.group.name == name; };
+    const auto present = std::ranges::find_if(cluster.groups, is_it);
+    if (cluster.time - to < 1min && (present == cluster.groups.end() || is_exposed(*present)))
+      sum.unprotected_minutes = std::max<uint64_t>(sum.unprotected_minutes, 1);
+  }
   for (const GroupReport& group : cluster.groups) {
     GroupProtection& sum = groups[group.group.name];
+    // It had points before its present history began, so it has started over, or been deleted and made again.
+    if (const Timestamp began = group.state().first_point.value_or(to);
+        group.log && sum.first_covered && *sum.first_covered + 1min + kClockSlack < began && began <= to)
+      add_gap(sum.gaps, std::max(*sum.first_covered, from), began);
     for (const Outage& gap : group.gaps())
       add_gap(sum.gaps, std::max(gap.from, from), std::min(gap.to.value_or(to), to));
   }
@@ -151,7 +202,10 @@ Task<> ProtectionRecord::add(const ClusterReport& cluster) {
   if (!cluster.etcd_answered || (seen_.size() == 1 && seen_[today] == saved_)) co_return;
   for (const auto& [day, seen] : seen_) {
     co_await with_timeout(kSavePatience, "saving the record of protection",
-                          update(day, [&](ProtectionDay& record) { merge(record, seen); }));
+                          update(day, [&](ProtectionDay& record) {
+                            merge(record, seen);
+                            if (day == today) mark_deleted_groups(record, cluster);
+                          }));
   }
   saved_ = seen_[today];
   seen_ = {{today, saved_}};

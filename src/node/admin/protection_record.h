@@ -17,6 +17,8 @@ struct GroupDay {
   std::map<Timestamp, Timestamp> gaps;  // From and to. They may overlap.
   std::map<uint8_t, uint32_t> drills_passed;
   std::map<uint8_t, uint32_t> drills_failed;
+  MinutesOfDay covered;  // It was seen with points, and with a splitter for each volume;
+  MinutesOfDay exposed;  // and without one, or not at all.
   bool operator==(const GroupDay&) const = default;
 };
 
@@ -26,7 +28,7 @@ struct ProtectionDay {
   bool operator==(const ProtectionDay&) const = default;
 };
 
-// One group over a period. All but the gaps are of the whole hours that it touches.
+// One group over a period. The lag and the drills are of the whole hours that it touches.
 struct GroupProtection {
   std::optional<Duration> worst_lag;
   Timestamp worst_hour;
@@ -34,6 +36,8 @@ struct GroupProtection {
   std::map<Timestamp, Timestamp> gaps;  // Disjoint, and cut to the period.
   uint64_t drills_passed = 0;
   uint64_t drills_failed = 0;
+  uint64_t unprotected_minutes = 0;        // That were exposed, and never covered.
+  std::optional<Timestamp> first_covered;  // The start of that minute.
 };
 
 struct PeriodProtection {
@@ -60,6 +64,7 @@ class ProtectionRecord {
 
   // While etcd is down, it keeps what it has seen for later.
   Task<> add(const ClusterReport& cluster);
+  Task<PeriodProtection> sum_up(Timestamp from, Timestamp to);
 
  private:
   using Day = std::chrono::sys_days;
@@ -67,7 +72,6 @@ class ProtectionRecord {
   Task<> update(Day day, std::function<void(ProtectionDay&)> change);
   Task<> drop_oldest();
   Task<> count_drill(std::string group, bool passed);
-  Task<PeriodProtection> sum_up(Timestamp from, Timestamp to);
 
   Kv& kv_;
   std::map<Day, ProtectionDay> seen_;  // Today, and earlier days until they are saved.

@@ -76,6 +76,7 @@ struct ClusterReport {
   Timestamp time;                            // Of the survey.
   std::optional<CollectorStatus> collector;  // These two need etcd.
   std::map<std::string, Drill> drills;
+  std::vector<FailedVolume> failed_volumes;
   std::vector<Symptom> symptoms;  // Of the cluster and its nodes. Each group has its own.
 
   // One line for each cause, the gravest first.

@@ -65,7 +65,9 @@ Task<> ask_etcd(ClusterClient& cluster, ClusterReport& report) {
 
 Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
   const Inventory inventory = co_await cluster.call_any(InventoryRequest{options.group}, options.patience);
-  ClusterReport report{.etcd_answered = inventory.etcd_answered, .bucket_trouble = inventory.bucket_trouble};
+  ClusterReport report{.etcd_answered = inventory.etcd_answered,
+                       .bucket_trouble = inventory.bucket_trouble,
+                       .failed_volumes = inventory.failed_volumes};
   if (options.with_groups) {
     for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
   }

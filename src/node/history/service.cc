@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "stored/pack/pack_error.h"
+
 namespace varve {
 namespace {
 
@@ -111,7 +113,13 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
   const auto turn = co_await volume_reads_.acquire();
   const auto reader = reader_for(log, request);
   const uint64_t share = passes_.size() < kMostPasses ? kGatheredByAll / passes_.size() : 0;
-  VolumeRuns reply = co_await reader->read(request, std::min(share, VolumeReader::kUsuallyGathered));
+  VolumeRuns reply;
+  try {
+    reply = co_await reader->read(request, std::min(share, VolumeReader::kUsuallyGathered));
+  } catch (const PackError& error) {
+    if (caller.role == Role::kNode && error.pack() != kLostPack) on_damage(request.group, error.pack());
+    throw;
+  }
   if (reply.next >= std::min(reply.size, request.end) && !request.ranges_only)
     std::erase_if(passes_, [&](const Pass& pass) { return pass.reader == reader; });
   co_return reply;

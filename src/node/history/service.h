@@ -20,6 +20,9 @@ class HistoryService {
   // `cluster` reaches the nodes as this node. Long lists are sorted on `disk`.
   HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer& server, ScratchPlace scratch, Disk& disk);
 
+  // Gets each pack in which a download of the console or the API has met damage.
+  std::function<void(const std::string& group, PackId)> on_damage = [](auto&, auto) {};
+
  private:
   struct Pass {
     GroupId group;

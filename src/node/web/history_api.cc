@@ -10,6 +10,7 @@
 #include "history/activity_json.h"
 #include "history/moment.h"
 #include "history/point.h"
+#include "node/admin/report.h"
 #include "protocol/access_messages.h"
 #include "protocol/read_runs.h"
 
@@ -23,7 +24,8 @@ constexpr Duration kReadPatience = 2min;
 
 Point point_of(const WebRequest& request) {
   if (!request.query.contains("at")) throw Error(ErrorCode::kUsage, "name the point with ?at=");
-  return parse_point(request.parameter("at"));
+  const std::string at = request.parameter("at");
+  return has_form_of_time(at) ? parse_time(at, request.parameter("zone")) : parse_point(at);
 }
 
 // Only `bytes=FIRST-` and `bytes=FIRST-LAST`. Any other header is ignored, as HTTP allows.
@@ -34,6 +36,20 @@ std::optional<Range> range_of(const std::string& header, uint64_t size) {
   const uint64_t first = std::stoull(match[1]);
   const uint64_t end = match.length(2) == 0 ? size : std::min<uint64_t>(size, std::stoull(match[2]) + 1);
   return Range{first, std::max(first, end) - first};
+}
+
+// By the rule of `group show`. The images of its sound volumes can still be read.
+Task<> require_unspoiled(ClusterClient& cluster, std::string group, Timestamp time) {
+  const GroupReport report{.stored = co_await cluster.call_any(StoredHistoryRequest{group}, kWebPatience)};
+  for (const auto& [from, to] : report.spoiled()) {
+    if (time < from || time > to.value_or(time)) continue;
+    throw Error(ErrorCode::kDamaged,
+                "{0}@{1} may need an object that is damaged or missing. `varve check {0}` names the volumes, "
+                "and `varve "
+                "restore --volume` gives the others.{2}",
+                group, format_time(time),
+                to ? fmt::format(" The next sound moment is {}.", format_time(*to + 1ns)) : "");
+  }
 }
 
 }  // namespace
@@ -109,6 +125,7 @@ Task<WebResponse> HistoryApi::activity(std::string group, const WebRequest& requ
 Task<WebResponse> HistoryApi::point(std::string group, const WebRequest& request) {
   const auto reading = co_await begin(group);
   co_await reading->open(point_of(request));
+  co_await require_unspoiled(cluster_, group, reading->moment->mark().time);
   json volumes = json::array();
   for (const auto& [id, volume] : reading->moment->volumes())
     volumes.push_back({{"name", volume.name}, {"size", volume.size}});

@@ -4,6 +4,7 @@
 
 #include "node/admin/admin_service.h"
 #include "node/admin/audited_calls.h"
+#include "node/admin/damage_follower.h"
 #include "node/admin/membership.h"
 #include "node/admin/store_watch.h"
 #include "node/admin/trend.h"
@@ -65,6 +66,9 @@ class WiredNode : public Node {
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     audit_calls(server_, audit_, *directory_);
+    history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
+    // A recovered cluster has its revocations back by the time that it has its history.
+    server_.after<AdoptRequest>([this](auto, auto, auto) { return credentials_.wait_for_archive(); });
   }
 
   Task<> listen(Network& network, Address address) {
@@ -109,6 +113,7 @@ class WiredNode : public Node {
   AuditLog audit_;
   Trend trend_;
   AdminService admin_;
+  DamageFollower damage_{cluster_};
 };
 
 }  // namespace

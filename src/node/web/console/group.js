@@ -1,7 +1,7 @@
 import { attentionCard } from "./attention.js";
 import { timeline } from "./charts.js";
 import { picker } from "./picker.js";
-import { badge, call, card, html, listCard, moment, outlook, rate, size, span, tile, toneOf } from "./ui.js";
+import { badge, call, card, exact, html, listCard, outlook, rate, size, span, tile, toneOf } from "./ui.js";
 
 const ACTIVITY_MS = 15000;
 const WINDOWS = { "All history": Infinity, "Last 3 days": 72 * 3600e3, "Last day": 86400e3, "Last hour": 3600e3, "Last 5 minutes": 300e3 };
@@ -16,16 +16,16 @@ function legend() {
 function details(pick) {
   const button = (text, point) => html("button", { onclick: () => pick(point) }, text);
   const suspicions = listCard("Began to fill with what looks encrypted", ["Volume", "After", ""],
-    ({ name, time }) => [html("span", { class: "bad" }, name), moment(time), button("Pick the moment before", time)], ({ name }) => name);
+    ({ name, time }) => [html("span", { class: "bad" }, name), exact(time), button("Pick the moment before", time)], ({ name }) => name);
   const pin = (bookmark) => (bookmark.pinned ? "pinned" : "");
   const bookmarks = listCard("Bookmarks", ["Name", "Time", ""],
-    (bookmark) => [button(bookmark.name, bookmark.name), moment(bookmark.time), pin(bookmark)],
-    (bookmark) => `${bookmark.name} ${moment(bookmark.time)} ${pin(bookmark)}`);
+    (bookmark) => [button(bookmark.name, bookmark.name), exact(bookmark.time), pin(bookmark)],
+    (bookmark) => `${bookmark.name} ${exact(bookmark.time)} ${pin(bookmark)}`);
   const volumes = listCard("Volumes", ["Volume", "Size", "Host", "State", "Splitter"],
     (volume) => [volume.name, size(volume.size), volume.host, badge(volume.state), badge(volume.splitter)],
     (volume) => `${volume.name} ${volume.host} ${volume.state} ${volume.splitter}`);
   const stretches = (title) =>
-    listCard(title, ["From", "To"], ({ from, to }) => [moment(from), to ? moment(to) : "open"], ({ from }) => moment(from));
+    listCard(title, ["From", "To"], ({ from, to }) => [exact(from), to ? exact(to) : "open"], ({ from }) => exact(from));
   const gaps = stretches("Gaps");
   // By the group's field. Each is shown only while it has entries.
   const caveats = {
@@ -63,7 +63,7 @@ export function groupPage(name, session, point) {
   const [note, drawing] = [html("span", { class: "warn" }), html("div", {})];
   const tiles = html("div", { class: "tiles" });
   const [policy, hint, activityNote] = ["faint", "faint", "warn"].map((kind) => html("span", { class: kind }));
-  const onHover = (time) => (hint.textContent = time ? `Click to pick ${moment(time)}.` : "Click to pick a moment.");
+  const onHover = (time) => (hint.textContent = time ? `Click to pick ${exact(time)}.` : "Click to pick a moment.");
   onHover(null);
   const chooser = picker(name, session, (time) => {
     known.picked = time;
@@ -109,6 +109,7 @@ export function groupPage(name, session, point) {
     const group = (known.group = await call(["groups", name]));
     if (body.hidden && point) chooser.pick(point);
     body.hidden = false;
+    chooser.follow(group);
     if (!group.leader) known.knowsBookmarks = false;
     else if (!isLoadingBookmarks) loadBookmarks();
     attention.show(group.attention);

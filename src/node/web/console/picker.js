@@ -2,21 +2,8 @@
 import { apiUrl, call, card, html, size, table } from "./ui.js";
 
 const STEPS = { "−1 min": -60e3, "−1 s": -1e3, "+1 s": 1e3, "+1 min": 60e3 };
+const ASK_AGAIN_MS = 30000;
 const UTC_TIME = /(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(?:\.\d+)?Z)/;
-const LOCAL_TIME = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d)(:\d\d(?:\.\d+)?)?$/;
-
-// The node would read a time without a zone in its own.
-function withZone(point) {
-  const [, date, minute, seconds = ":00"] = point.match(LOCAL_TIME) ?? [];
-  const wall = Date.parse(`${date}T${minute}Z`);
-  if (Number.isNaN(wall)) return point;
-  const offsetAt = (time) => -new Date(time).getTimezoneOffset();
-  const near = new Set([-86400e3, 86400e3].map((shift) => offsetAt(wall + shift)));
-  const offsets = [...near].filter((offset) => offsetAt(wall - offset * 60e3) === offset);
-  if (offsets.length !== 1) throw new Error(`The clocks here skipped or repeated ${point}. Add its zone, such as +01:00.`);
-  const zone = (offsets[0] < 0 ? "-" : "+") + new Date(Math.abs(offsets[0]) * 60e3).toISOString().slice(11, 16);
-  return `${date}T${minute}${seconds}${zone}`;
-}
 
 function command(text) {
   const copy = html("button", { onclick: () => navigator.clipboard.writeText(text) }, "Copy");
@@ -61,7 +48,7 @@ function waysBack({ group, time, volumes, warnings }, { role }) {
 export function picker(name, session, onPicked) {
   const input = html("input", { id: "point", "aria-label": "Point", placeholder: "A bookmark, -15m, latest, or a time", required: "" });
   const answer = html("div", { id: "answer" });
-  let [asked, stepFrom] = [0, NaN];
+  let [asked, stepFrom, shown] = [0, NaN, null];
   const step = ([text, ms]) => html("button", { type: "button", onclick: () => pick(new Date(stepFrom + ms).toISOString()) }, text);
   const steps = html("span", { class: "row", hidden: "" }, Object.entries(STEPS).map(step));
 
@@ -70,29 +57,42 @@ export function picker(name, session, onPicked) {
     return [html("p", { class: "bad" }, message.split(UTC_TIME).map(part))];
   }
 
-  async function pick(typed) {
+  // The node reads the point, so that the console and the commands agree on what a time is.
+  async function ask(point) {
     const turn = ++asked;
-    input.value = typed;
-    answer.replaceChildren(html("p", { class: "faint" }, "Looking…"));
-    let [point, found] = [typed, null];
-    try {
-      point = withZone(typed);
-      found = await call(["groups", name, "point"], { at: point });
-    } catch (error) {
-      found = { error };
-    }
-    if (turn !== asked) return;
-    answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, session)));
+    const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+    const found = await call(["groups", name, "point"], { at: point, zone }).catch((error) => ({ error }));
+    if (turn !== asked || !answer.isConnected) return;
+    // Those of `latest` are not given again for its time.
+    if (shown?.warnings && found.warnings) found.warnings = [...new Set([...shown.warnings, ...found.warnings])];
+    const verdict = found.error?.message ?? JSON.stringify(found);
+    if (verdict !== shown?.verdict) answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, session)));
+    shown = { point: found.time ?? point, verdict, warnings: found.warnings, at: Date.now() };
     stepFrom = Date.parse(found.time ?? (point.includes(":") ? point : ""));
     steps.hidden = Number.isNaN(stepFrom);
     // So the moment outlasts a reload and a new login.
-    history.replaceState(null, "", `#/group/${encodeURIComponent(name)}/${encodeURIComponent(found.time ?? point)}`);
+    history.replaceState(null, "", `#/group/${encodeURIComponent(name)}/${encodeURIComponent(shown.point)}`);
     onPicked(found.time);
+  }
+
+  function pick(typed) {
+    [input.value, shown] = [typed, null];
+    answer.replaceChildren(html("p", { class: "faint" }, "Looking…"));
+    return ask(typed);
+  }
+
+  // An answer holds only until the group's verdicts change, or retention passes its moment.
+  let verdicts = null;
+  function follow({ gaps, spoiled, suspect, unproven }) {
+    const now = JSON.stringify([gaps, spoiled, suspect, unproven]);
+    if (!shown || (now === verdicts && Date.now() - shown.at < ASK_AGAIN_MS)) return;
+    [verdicts, shown.at] = [now, Date.now()];
+    ask(shown.point);
   }
 
   const onsubmit = (event) => {
     event.preventDefault();
     pick(input.value.trim());
   };
-  return { pick, element: card("Pick a moment", html("form", { class: "row", onsubmit }, input, html("button", {}, "Look"), steps), answer) };
+  return { pick, follow, element: card("Pick a moment", html("form", { class: "row", onsubmit }, input, html("button", {}, "Look"), steps), answer) };
 }

@@ -88,6 +88,9 @@ export function span(seconds) {
 
 export const moment = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
+// For a time that may be pasted as a point, where a cut one would give other bytes.
+export const exact = (time) => time.replace("T", " ").replace("Z", " UTC");
+
 export function outlook(group) {
   if (group.write_limit != null) return `hosts are held to ${rate(group.write_limit)}`;
   if (group.full_in_seconds != null) return `journals full in ${span(group.full_in_seconds)}`;
