@@ -45,6 +45,7 @@ class Site {
     sim::Process& process;
     sim::SimDisk journal;
     sim::SimDisk index;
+    sim::SimStore* other_store = nullptr;  // In place of the site's, from its next start.
     Node* node = nullptr;  // While it runs.
     Scope life;
   };
@@ -168,7 +169,7 @@ class Site {
     Machine& machine = machines.at(name);
     const auto links = network.attach({Role::kNode, name});
     HookedKv etcd(kv.attach(name), name, hook);
-    HookedStore bucket(store_.attach(name), name, hook);
+    HookedStore bucket((machine.other_store != nullptr ? *machine.other_store : store_).attach(name), name, hook);
     const auto node = co_await Node::start(
         {.self = {name, name + ":1"},
          .network = *links,
