@@ -301,7 +301,7 @@ def assert_tls_is_demanded_and_closed_properly(port, certificates):
         plain.sendall(struct.pack(">I", 3))
         assert [ask(plain, 99), ask(plain, 7, bytes(MiB)), ask(plain, 5)] == [TLS_REQUIRED, TLS_REQUIRED, ACK]
         with context.wrap_socket(plain, server_hostname="127.0.0.1", suppress_ragged_eofs=False) as secure:
-            assert ask(secure, 7, bytes(6)) == ACK
+            assert ask(secure, 7, struct.pack(">I5sH", 5, b"tls/v", 0)) == ACK
             secure.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))
             assert secure.recv(1) == b""
 
