@@ -21,12 +21,18 @@ using testing::Not;
 using Answer = std::function<void(httplib::Response&)>;
 constexpr Urgency kData = Urgency::kData;
 
-Answer answer(int status, const std::string& body, const httplib::Headers& headers = {}) {
+Answer bare(int status, const std::string& body, const httplib::Headers& headers = {}) {
   return [=](httplib::Response& response) {
     response.status = status;
     response.body = body;
     response.headers = headers;
   };
+}
+
+// As the store's own are.
+Answer answer(int status, const std::string& body, httplib::Headers headers = {}) {
+  headers.emplace("ETag", "\"1\"");
+  return bare(status, body, headers);
 }
 
 Answer error(int status, const std::string& code, const httplib::Headers& headers = {}) {
@@ -124,6 +130,25 @@ TEST_F(S3QuirksTest, RetriesEveryPassingFault) {
       co_await store.put("k", {Bytes(std::string("content"))}, kData);
       EXPECT_EQ(requests().at(1).body, "content");
     }
+  });
+}
+
+TEST_F(S3QuirksTest, APageFromAProxyIsAnOutageWhateverItsStatus) {
+  options_.patience = 0s;
+  run([&](S3Store& store) -> Task<> {
+    for (const Answer& page : {answer(200, "<html>Back soon</html>", {{"Content-Type", "text/html"}}),
+                               bare(200, "Back soon"), bare(202, "{}")}) {
+      script({page});
+      EXPECT_EQ(co_await failure_of(store.put("k", {}, kData)), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.get("k", kData)), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.get_tail("k", 1, kData)), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.remove({"k"})), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.lock({"k", "v"}, {}, false)), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.lock_rule()), ErrorCode::kUnavailable);
+      EXPECT_EQ(co_await failure_of(store.keeps_versions()), ErrorCode::kUnavailable);
+    }
+    script({bare(204, "")});
+    EXPECT_EQ(co_await failure_of(store.put("k", {}, kData)), ErrorCode::kUnavailable);
   });
 }
 

@@ -53,6 +53,25 @@ std::string advice_on(const S3Problem& problem, const HttpResponse& response, co
   return actual.empty() || actual == region ? "" : "; the bucket's store.region is " + actual;
 }
 
+// A proxy before the store may answer with a page of its own, and with status 200. The store's documents are
+// checked where they are parsed. Its other answers to a change are empty, and those about an object's content
+// name that object's ETag or its time.
+bool is_the_stores(const S3Call& call, const HttpResponse& response) {
+  const bool has_tag = !response.header("etag").empty();
+  switch (call.answer) {
+    case S3Call::Answer::kDocument:
+      return true;
+    case S3Call::Answer::kEmpty:
+      return response.body.empty();
+    case S3Call::Answer::kStored:
+      return response.body.empty() && has_tag;
+    case S3Call::Answer::kObject:
+      return (has_tag || !response.header("last-modified").empty()) &&
+             !response.header("content-type").starts_with("text/html");
+  }
+  return false;
+}
+
 }  // namespace
 
 ErrorCode classify_s3_error(int status, std::string_view code) {
@@ -149,6 +168,11 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
   const bool answered = problem.code.empty() ? response.status / 100 == 2
                                              : std::ranges::count(call.expected_errors, problem.code) > 0;
   if (answered) {
+    if (problem.code.empty() && !is_the_stores(call, response)) {
+      throw Error(ErrorCode::kUnavailable,
+                  "{}: the answer, with status {}, is not the store's; check any proxy before it", what,
+                  response.status);
+    }
     if (call.accept) call.accept(response, problem.code);
     return;
   }

@@ -13,6 +13,9 @@
 namespace varve {
 
 struct S3Call {
+  // What the store sends when it has done as it was asked.
+  enum class Answer : uint8_t { kDocument, kEmpty, kStored, kObject };
+
   std::string method = "GET";
   std::string key;  // With the prefix. Empty for the bucket itself.
   std::map<std::string, std::string> query;
@@ -22,6 +25,7 @@ struct S3Call {
   std::vector<std::string> expected_errors;  // The error codes that count as answers.
   bool is_new_version = false;               // It gets the lock of S3Options.
 
+  Answer answer = Answer::kDocument;
   // Takes the answer, and its error code if any. Throwing kUnavailable here has the call tried again.
   std::function<void(const HttpResponse&, const std::string& error)> accept;
 };

@@ -66,13 +66,15 @@ Task<> S3Store::put(std::string key, Chain content, Urgency urgency) {
                            .key = session_->prefix() + key,
                            .body = std::move(content),
                            .urgency = urgency,
-                           .is_new_version = true});
+                           .is_new_version = true,
+                           .answer = S3Call::Answer::kStored});
 }
 
 Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, Urgency urgency) {
   S3Call call{.key = session_->prefix() + version.key,
               .urgency = urgency,
-              .expected_errors = {"NoSuchKey", "NoSuchVersion", "InvalidRange"}};
+              .expected_errors = {"NoSuchKey", "NoSuchVersion", "InvalidRange"},
+              .answer = S3Call::Answer::kObject};
   if (!version.id.empty()) call.query["versionId"] = version.id;
   const uint64_t asked = std::clamp<uint64_t>(part.length, 1, ObjectPart::kWhole);
   if (!part.offset) {
@@ -196,6 +198,7 @@ Task<> S3Store::remove_one(VersionName object, bool may_keep, Removal& removal) 
               .key = session_->prefix() + object.key,
               .urgency = Urgency::kBackground,
               .expected_errors = {"NoSuchKey", "NoSuchVersion"},
+              .answer = S3Call::Answer::kEmpty,
               .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
                 if (response.header("x-amz-delete-marker") == "true") removal.hidden.push_back(object.key);
               }};
@@ -251,7 +254,8 @@ Task<> S3Store::remove(std::vector<std::string> keys) {
 }
 
 Task<> S3Store::create_bucket() {
-  S3Call call{.method = "PUT", .expected_errors = {"BucketAlreadyOwnedByYou"}};
+  S3Call call{
+      .method = "PUT", .expected_errors = {"BucketAlreadyOwnedByYou"}, .answer = S3Call::Answer::kEmpty};
   if (session_->region() != "us-east-1") {
     pugi::xml_document request;
     request.append_child("CreateBucketConfiguration").append_child("LocationConstraint").text() =

@@ -52,6 +52,7 @@ Task<bool> S3Store::keeps_versions() {
   co_await session_->call({.method = "PUT",
                            .key = session_->prefix() + key,
                            .is_new_version = true,
+                           .answer = S3Call::Answer::kStored,
                            .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
                              id = response.header("x-amz-version-id");
                            }});
@@ -86,10 +87,12 @@ Task<> S3Store::repeat_version(VersionName version) {
 
 Task<std::optional<LockRule>> S3Store::lock_rule() {
   std::optional<LockRule> rule;
-  const auto accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+  const auto accept = [&](const HttpResponse& response, const std::string& error) {
+    if (!error.empty()) return;
     // A store that does not know the call lists the bucket.
     pugi::xml_document document;
     document.load_buffer(response.body.data(), response.body.size());
+    if (!document.child("ListBucketResult")) parse_xml(document, response, "ObjectLockConfiguration");
     const pugi::xml_node usual =
         document.first_element_by_path("ObjectLockConfiguration/Rule/DefaultRetention");
     const int days = usual.child("Days").text().as_int() + (365 * usual.child("Years").text().as_int());
@@ -121,7 +124,8 @@ Task<> S3Store::set_retention(VersionName version, Timestamp until, bool is_gove
                            .headers = {{"content-md5", digest}},
                            .body = body,
                            .urgency = Urgency::kData,
-                           .expected_errors = {"NoSuchKey", "NoSuchVersion"}});
+                           .expected_errors = {"NoSuchKey", "NoSuchVersion"},
+                           .answer = S3Call::Answer::kEmpty});
 }
 
 // A store refuses to shorten a lock or to change its mode, and it says that as it says much else.
