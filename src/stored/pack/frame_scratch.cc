@@ -26,13 +26,13 @@ Bytes bytes_of(const std::vector<T>& values) {
 FrameScratch::FrameScratch(std::filesystem::path folder, uint64_t promised)
     : folder_(std::move(folder)), limit_(std::min(scratch_room(folder_, promised), kMostMapped)) {}
 
-std::optional<FrameView> FrameScratch::find(PackRange range) const {
-  const auto found = offered_.find(range);
+std::optional<FrameView> FrameScratch::find(FrameVersion frame) const {
+  const auto found = offered_.find(frame);
   return found == offered_.end() ? std::nullopt : found->second;
 }
 
-std::optional<ByteView> FrameScratch::find_compact(PackRange range) const {
-  const auto found = compact_.find(range);
+std::optional<ByteView> FrameScratch::find_compact(FrameVersion frame) const {
+  const auto found = compact_.find(frame);
   return found == compact_.end() ? std::nullopt : std::optional(found->second);
 }
 
@@ -77,15 +77,15 @@ Task<> FrameScratch::keep_stored(const FrameEntry& entry, uint32_t version, Byte
     stored_[{pack, version, entry.stored.end()}] = {kept, stored.size()};
 }
 
-Task<> FrameScratch::keep_compact(PackRange range, const Frame& frame) {
+Task<> FrameScratch::keep_compact(FrameVersion which, const Frame& frame) {
   const Bytes compact = co_await offload(Pool::kCompute, [&] { return compact_frame(frame); });
   Chain content{compact};
-  if (const uint8_t* kept = co_await append(std::move(content))) compact_[range] = {kept, compact.size()};
+  if (const uint8_t* kept = co_await append(std::move(content))) compact_[which] = {kept, compact.size()};
 }
 
 Task<> FrameScratch::keep_ahead(const FrameEntry& entry, uint32_t version, Bytes stored) {
   ahead_ += stored.size();
-  offered_.try_emplace(entry.content);
+  offered_.try_emplace({entry.content, version});
   co_await keep_stored(entry, version, std::move(stored));
 }
 
@@ -95,12 +95,12 @@ void FrameScratch::forget_stored(const FrameEntry& entry, uint32_t version) {
 
 Task<> FrameScratch::offer(const FrameEntry& entry, uint32_t version, Bytes stored, const Frame& frame,
                            bool is_in_demand) {
-  const PackRange range = entry.content;
-  if (has_given_up_ || has_unpacked(range)) co_return;
-  const bool is_new = offered_.try_emplace(range).second && !is_in_demand;
+  const FrameVersion which{entry.content, version};
+  if (has_given_up_ || has_unpacked(which)) co_return;
+  const bool is_new = offered_.try_emplace(which).second && !is_in_demand;
   if (is_new && used_ + stored.size() > std::min(eager_limit_, limit_ / 2)) co_return;
   if (is_new || entry.head_size > 0) co_return co_await keep_stored(entry, version, std::move(stored));
-  if ((open_ + frame.memory()) * kRoomPerOpenByte > limit_) co_return co_await keep_compact(range, frame);
+  if ((open_ + frame.memory()) * kRoomPerOpenByte > limit_) co_return co_await keep_compact(which, frame);
   open_ += frame.memory();
   const Chain content{bytes_of(frame.steps), bytes_of(frame.signposts), bytes_of(frame.folds),
                       Bytes(nullptr, frame.literals)};
@@ -108,7 +108,7 @@ Task<> FrameScratch::offer(const FrameEntry& entry, uint32_t version, Bytes stor
   if (steps == nullptr) co_return;
   const uint8_t* signposts = steps + content[0].size();
   const uint8_t* folds = signposts + content[1].size();
-  offered_[range] = {{reinterpret_cast<const Step*>(steps), frame.steps.size()},
+  offered_[which] = {{reinterpret_cast<const Step*>(steps), frame.steps.size()},
                      {reinterpret_cast<const uint32_t*>(signposts), frame.signposts.size()},
                      {folds + content[2].size(), frame.literals.size()},
                      {},

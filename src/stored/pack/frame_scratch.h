@@ -14,6 +14,9 @@
 
 namespace varve {
 
+// A frame, in one version of its pack. Another version may have other steps, and other bases.
+using FrameVersion = std::pair<PackRange, uint32_t>;
+
 class FrameScratch {
  public:
   // It takes at most half of the room that is free there beyond `promised`. Its file has no name, and is
@@ -28,11 +31,11 @@ class FrameScratch {
   void keep_all_within(uint64_t bytes) { eager_limit_ = bytes; }
 
   // What these return stays valid while this object lives. The last gives stored bytes of one frame.
-  std::optional<FrameView> find(PackRange range) const;
-  std::optional<ByteView> find_compact(PackRange range) const;
+  std::optional<FrameView> find(FrameVersion frame) const;
+  std::optional<ByteView> find_compact(FrameVersion frame) const;
   std::optional<Bytes> find_stored(PackId pack, uint32_t version, Range range) const;
 
-  bool has_unpacked(PackRange range) const { return find(range) || find_compact(range); }
+  bool has_unpacked(FrameVersion frame) const { return find(frame) || find_compact(frame); }
 
   // Keeps a frame the second time that it is given, or at once if it `is_in_demand`. One that it cannot keep
   // costs only time.
@@ -48,7 +51,7 @@ class FrameScratch {
 
  private:
   void open();
-  Task<> keep_compact(PackRange range, const Frame& frame);
+  Task<> keep_compact(FrameVersion which, const Frame& frame);
   Task<> keep_stored(const FrameEntry& entry, uint32_t version, Bytes stored);
   Task<const uint8_t*> append(Chain content);  // Null if it has no room.
 
@@ -61,8 +64,8 @@ class FrameScratch {
   bool has_given_up_ = false;
   std::optional<Descriptor> file_;
   std::shared_ptr<const uint8_t> mapping_;
-  std::map<PackRange, std::optional<FrameView>> offered_;
-  std::map<PackRange, ByteView> compact_;
+  std::map<FrameVersion, std::optional<FrameView>> offered_;
+  std::map<FrameVersion, ByteView> compact_;
   std::map<std::tuple<PackId, uint32_t, uint64_t>, ByteView> stored_;  // By pack, version and where it ends.
 };
 

@@ -74,12 +74,12 @@ Task<> FrameSource::with_frame(PackRange range, Use use) {
 }
 
 Task<> FrameSource::with_view(PackRange range, std::function<Task<>(const FrameEntry&, FrameView)> use) {
-  const std::optional<FrameView> kept = scratch_ ? scratch_->find(range) : std::nullopt;
+  const auto pack = co_await tail(range.pack);
+  const std::optional<FrameView> kept = scratch_ ? scratch_->find({range, pack->version}) : std::nullopt;
   if (!kept) {
     co_return co_await with_frame(
         range, [&](const FrameEntry& entry, const Frame& frame) { return use(entry, frame.view()); });
   }
-  const auto pack = co_await tail(range.pack);
   co_await use(pack->directory.frames_of(range).front(), *kept);
 }
 
@@ -89,7 +89,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
   if (entries.size() != 1) throw PackError(range.pack, "a range that must lie in one frame does not");
   const FrameEntry& entry = entries.front();
 
-  auto frame = open_.find(entry.content);
+  auto frame = open_.find({entry.content, pack->version});
   Semaphore::Permit room;
   Semaphore::Permit in_use;
   try {
@@ -101,7 +101,7 @@ Task<bool> FrameSource::try_frame(PackRange range, const Use& use, bool may_retr
     }
     in_use = co_await frames_in_use_.acquire();
     if (!frame) {
-      frame = co_await open_.get(entry.content, [&]() -> Task<Frame> {
+      frame = co_await open_.get({entry.content, pack->version}, [&]() -> Task<Frame> {
         Frame opened =
             co_await offload(pool_, [&] { return open_frame(bucket_.key, entry, stored.value()); });
         const bool was_in_demand = is_in_demand(entry.content);
@@ -145,7 +145,7 @@ Task<Bytes> FrameSource::fetch(const PackTail& pack, PackId id, Range range) {
 Task<std::shared_ptr<const StripHead>> FrameSource::head_for(const PackTail& pack, const FrameEntry& entry,
                                                              std::span<const Range> wanted) {
   const PackRange range = entry.content;
-  if (entry.head_size == 0 || open_.find(range)) co_return nullptr;
+  if (entry.head_size == 0 || open_.find({range, pack.version})) co_return nullptr;
   if (!find_kept(pack, range.pack, entry.stored) &&
       (stored_.find({range.pack, entry.stored}) || is_in_demand(range) ||
        !size_if_read_in_part(entry, wanted))) {
@@ -165,9 +165,10 @@ Task<std::shared_ptr<const StripHead>> FrameSource::head_for(const PackTail& pac
 Task<bool> FrameSource::with_part(PackRange range, std::vector<Range> wanted, Use use) {
   const auto pack = co_await tail(range.pack);
   const FrameEntry& entry = pack->directory.frames_of(range).front();
-  if (is_compact(range) && !open_.find(range)) {
+  const FrameVersion which{range, pack->version};
+  if (is_compact(which) && !open_.find(which)) {
     const auto in_use = co_await frames_in_use_.acquire();
-    const ByteView compact = scratch_.value().find_compact(range).value();
+    const ByteView compact = scratch_.value().find_compact(which).value();
     const Frame frame = co_await offload(pool_, [&] { return expand_frame(compact, wanted); });
     co_await use(entry, frame);
     co_return true;
@@ -204,7 +205,7 @@ Task<bool> FrameSource::keep_in_scratch(PackRange frame) {
   const auto pack = co_await tail(frame.pack);
   const FrameEntry& entry = pack->directory.frames_of(frame).front();
   FrameScratch& scratch = scratch_.value();
-  if (pack->find(entry.stored) || scratch.has_unpacked(entry.content) ||
+  if (pack->find(entry.stored) || scratch.has_unpacked({entry.content, pack->version}) ||
       find_kept(*pack, frame.pack, entry.stored))
     co_return true;
   if (!scratch.has_room_ahead(entry.stored.length)) co_return false;
@@ -235,7 +236,8 @@ Task<Prefetched> FrameSource::prefetch(std::span<const Piece> pieces) {
       const FrameEntry& entry =
           known.directory.frames_of({piece->pack, piece->offset, piece->length}).front();
       if ((!frames.empty() && frames.back().second == &entry) || known.find(entry.stored)) continue;
-      if ((scratch_ && scratch_->has_unpacked(entry.content)) || find_kept(known, piece->pack, entry.stored))
+      if ((scratch_ && scratch_->has_unpacked({entry.content, known.version})) ||
+          find_kept(known, piece->pack, entry.stored))
         continue;
       frames.emplace_back(&known, &entry);
       bytes += entry.stored.length;

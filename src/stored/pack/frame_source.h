@@ -39,7 +39,7 @@ class FrameSource {
                                                   std::span<const Range> wanted);
 
   // Whether it is in scratch in the compact form, which is read in parts.
-  bool is_compact(PackRange frame) const { return scratch_ && scratch_->find_compact(frame); }
+  bool is_compact(FrameVersion frame) const { return scratch_ && scratch_->find_compact(frame); }
 
   // As with_frame(), but only `wanted` may be read. False, having used nothing, if the frame is better
   // read whole.
@@ -68,8 +68,8 @@ class FrameSource {
   // Stored frames are several times smaller than open ones, so a base that is needed again is seldom
   // fetched again.
   SharedCache<std::pair<PackId, Range>, Bytes> stored_;
-  SharedCache<PackRange, Frame> open_;
-  SharedCache<std::pair<PackRange, uint32_t>, StripHead> heads_;  // By frame and version.
+  SharedCache<FrameVersion, Frame> open_;
+  SharedCache<FrameVersion, StripHead> heads_;
   SharedCache<PackId, BlockSums> block_sums_;
   std::map<PackRange, Demand> demands_;
   std::optional<FrameScratch> scratch_;

@@ -95,17 +95,55 @@ Task<> Gather::look_up(PackId pack) {
 
 Task<> Gather::visit(PackRange range) {
   try {
-    co_await look_ahead(range);
-    if (!co_await visit_in_part(range)) {
-      co_await frames_.with_view(range, [&](const FrameEntry& entry, FrameView frame) {
-        if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
-        return copy_out(entry, frame, std::move(waiting_.extract(range).mapped()));
-      });
-    }
+    if (!co_await hand_on(range)) co_await visit_frame(range);
   } catch (...) {
     if (!failure_) failure_ = std::current_exception();
   }
   end_visit();
+}
+
+Task<> Gather::visit_frame(PackRange range) {
+  co_await look_ahead(range);
+  if (co_await visit_in_part(range)) co_return;
+  bool is_taken = false;
+  std::exception_ptr failure;
+  try {
+    co_return co_await frames_.with_view(range, [&](const FrameEntry& entry, FrameView frame) {
+      if (entry.content != range) throw PackError(range.pack, "a base is not one of its frames");
+      is_taken = true;
+      return copy_out(entry, frame, std::move(waiting_.extract(range).mapped()));
+    });
+  } catch (const PackError&) {
+    if (is_taken) throw;
+    failure = std::current_exception();
+  }
+  // The pack may have been replaced just now.
+  if (!co_await hand_on(range)) std::rethrow_exception(failure);
+}
+
+// A pack that was stored again from the journals has the same content, but may be cut into other frames.
+// Returns whether `range` is none of them. What is wanted of it is then left to those that hold it.
+Task<bool> Gather::hand_on(PackRange range) {
+  const auto tail = co_await frames_.tail(range.pack);
+  const auto entries = tail->directory.frames_of(range);
+  if (entries.front().content == range) co_return false;
+  if (relied_on_.contains(range))
+    throw PackError(range.pack, "it was replaced while a part of a piece was read");
+  const Fragments wanted = std::move(waiting_.extract(range).mapped());
+  for (const FrameEntry& entry : entries) {
+    std::vector<Fragment> inside;
+    for (Fragment fragment : wanted | std::views::join) {
+      const uint64_t start = range.offset + fragment.offset;
+      const Range part = Range{start, fragment.length}.within({entry.content.offset, entry.content.length});
+      if (part.empty()) continue;
+      fragment.out += part.offset - start;
+      fragment.offset = static_cast<uint32_t>(part.offset - entry.content.offset);
+      fragment.length = static_cast<uint32_t>(part.length);
+      inside.push_back(fragment);
+    }
+    add(entry.content, std::move(inside));
+  }
+  co_return true;
 }
 
 void Gather::end_visit() {
@@ -148,7 +186,7 @@ Task<bool> Gather::visit_in_part(PackRange range) {
   const auto tail = co_await frames_.tail(range.pack);
   const bool takes_strips =
       how_ == Fetching::kLeastBytes && tail->directory.frames_of(range).front().head_size > 0;
-  if (!takes_strips && !frames_.is_compact(range)) co_return false;
+  if (!takes_strips && !frames_.is_compact({range, tail->version})) co_return false;
   const size_t known = waiting_.at(range).size();
   std::vector<Range> ranges;
   for (const std::vector<Fragment>& some : waiting_.at(range)) {

@@ -24,7 +24,8 @@ class Gather {
 
   Gather(FrameSource& frames, Fetching how) : frames_(frames), how_(how) {}
 
-  // `frame` is a whole frame. Work begins at once, and the fragments' memory must outlive this.
+  // `frame` is a whole frame, of some version of its pack. Work begins at once, and the fragments' memory
+  // must outlive this.
   void add(PackRange frame, std::vector<Fragment> fragments);
 
   // For a piece that will not be compared with its checksum: the read fails unless the frame vouches for it.
@@ -37,6 +38,8 @@ class Gather {
   using Fragments = std::vector<std::vector<Fragment>>;
 
   Task<> visit(PackRange range);
+  Task<> visit_frame(PackRange range);
+  Task<bool> hand_on(PackRange range);
   Task<bool> visit_in_part(PackRange range);
   Task<> copy_out(const FrameEntry& entry, FrameView frame, Fragments wanted);
   Task<> refold(PackRange frame, FoldedFragments wanted);

@@ -169,6 +169,66 @@ TEST_F(PackReaderTest, FollowsAPackThatIsRewrittenUnderIt) {
   });
 }
 
+// As a rebuild from the journals leaves it: the next version, with no bases.
+void store_as_literals(sim::SimStore& bucket, const Key& key, PackId pack, ByteView content,
+                       const std::vector<uint64_t>& ends) {
+  std::vector<SealedFrame> frames;
+  for (uint64_t start = 0; const uint64_t end : ends) {
+    const PackRange range{pack, start, end - start};
+    const Frame frame{{{.length = static_cast<uint32_t>(range.length)}},
+                      content.subspan(start, range.length)};
+    frames.push_back({range, {}, seal_frame(key, range, frame, 1)});
+    start = end;
+  }
+  bucket.objects().erase(pack_key(pack));
+  bucket.objects()[pack_key(pack, 1)] = flatten(assemble_pack(key, frames));
+}
+
+TEST_F(PackReaderTest, NeverPairsACachedFrameWithTheDirectoryOfAnotherVersion) {
+  world_.run([&]() -> Task<> {
+    constexpr uint32_t kLength = 100'000;
+    const Content half = noise(kLength, 1);
+    const Content content = noise(2 * kLength, 1);
+    const PackRange base{{1, 1}, 0, kLength};
+    const PackRange copy{{1, 2}, 0, kLength};
+    const PackRange own{copy.pack, kLength, kLength};
+    const auto literals = [&](PackRange range, ByteView bytes) {
+      return SealedFrame{range, {}, seal_frame(key_, range, {{{.length = kLength}}, bytes}, 1)};
+    };
+    const ByteView rest = ByteView(content).subspan(kLength);
+    bucket_.objects()[pack_key(base.pack)] = flatten(assemble_pack(key_, std::array{literals(base, half)}));
+    const Frame delta{{{.length = kLength, .source = Step::kFirstBase}}};
+    const std::array frames{SealedFrame{copy, {base}, seal_frame(key_, copy, delta, 1)}, literals(own, rest)};
+    bucket_.objects()[pack_key(copy.pack)] = flatten(assemble_pack(key_, frames));
+
+    PackReader reader(*store_, key_);
+    const Piece first{copy.pack, 0, kLength, piece_checksum(half)};
+    const Piece second{copy.pack, kLength, kLength, piece_checksum(rest)};
+    EXPECT_TRUE(flatten(co_await reader.read({&first, 1})) == Bytes(half));
+    store_as_literals(bucket_, key_, copy.pack, content, {kLength, 2 * kLength});
+    EXPECT_TRUE(std::ranges::equal(flatten(co_await reader.read({&second, 1})).view(), rest));
+    EXPECT_TRUE(flatten(co_await reader.read({&first, 1})) == Bytes(half));
+  });
+}
+
+TEST_F(PackReaderTest, ReadsDeltasOfAPackThatWasCutIntoOtherFrames) {
+  for (const bool knows_the_old_directory : {false, true}) {
+    world_.run([&]() -> Task<> {
+      const auto node = start_node(nullptr);
+      const Content first = noise(300'000, 1);
+      const PackId base = (co_await ship(*node, {write_at(0, first)})).recipes[0][0].pack;
+      Content second = first;
+      for (size_t at = 0; at < second.size(); at += 1000) second[at] ^= 1;
+      const Shipped delta = co_await ship(*node, {write_at(0, second)});
+      EXPECT_LT(delta.uploaded, 50'000U);
+      PackReader reader(*store_, key_);
+      if (knows_the_old_directory) co_await reader.directory(base);
+      store_as_literals(bucket_, key_, base, first, {70'001, 200'000, first.size()});
+      EXPECT_TRUE(flatten(co_await reader.read(delta.recipes[0])) == Bytes(second));
+    });
+  }
+}
+
 TEST(PackKey, ParsesOnlyItsOwn) {
   const PackId pack{0xfedcba9876543210, 77};
   EXPECT_EQ(parse_pack_key(pack_key(pack)), pack);
