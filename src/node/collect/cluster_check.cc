@@ -157,13 +157,14 @@ class ClusterCheck {
   }
   bool is_back(PackId object) { return is_sound(object) && checker_.needed().contains(object); }
 
-  // Stores the object again, if the cluster still has what that takes. Time only makes that less likely.
+  // Stores the object again, if the cluster still has what that takes. Time only makes that less likely,
+  // unless another object that it takes has come back.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
-    if (id == kLostPack || (known.contains(id) && known.at(id).is_checked)) co_return false;
+    const bool was_tried = known.contains(id) && known.at(id).is_checked && !after_repair_;
+    if (id == kLostPack || (was_tried && !rebuilt_.contains(id))) co_return false;
     if (co_await put_back_from_nodes(parts_, id, damage.key)) {
       damage.cure = "It was stored again from a node's copy, so no point is spoiled.";
-    } else if (damage.key == pack_key(id) && ++rebuilds_ <= kMaxRebuilds &&
-               co_await rebuild_from_journals(parts_, id)) {
+    } else if (damage.key == pack_key(id) && co_await rebuild(id, known)) {
       damage.cure = "It was stored again from the journals, so no point is spoiled.";
     } else {
       co_return false;
@@ -172,6 +173,18 @@ class ClusterCheck {
     has_uncovered_more_ = true;
     co_await clear_damage(parts_.kv, id);
     co_return true;
+  }
+
+  Task<bool> rebuild(PackId pack, const std::map<PackId, Damage>& known) {
+    if (!rebuilt_.contains(pack) && ++rebuilds_ <= kMaxRebuilds) {
+      ObjectSet long_lost;
+      for (const auto& [object, damage] : known) {
+        if (damage.is_checked) long_lost.add(object);
+      }
+      const ObjectSet stored = co_await rebuild_from_journals(parts_, pack, std::move(long_lost));
+      rebuilt_ += stored;
+    }
+    co_return rebuilt_.contains(pack);
   }
 
   const Collector::Parts& parts_;
@@ -184,6 +197,7 @@ class ClusterCheck {
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
   size_t rebuilds_ = 0;
+  ObjectSet rebuilt_;
   bool has_uncovered_more_ = false;
   bool was_overtaken_ = false;
   std::vector<PinId> pins_;

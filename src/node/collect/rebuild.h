@@ -1,14 +1,15 @@
 // Stores a lost pack again, from writes that the journals have shipped and not yet written over.
 //
-// A pack's content is what the hosts wrote, and the timelines say where each write lies in it. So the new
-// version serves every piece and every delta of the old one, and no point is spoiled.
+// The new version has every byte that a point names. It lacks the text of folds, so the packs that copy from
+// that are stored again too, as the hosts wrote them. No point is spoiled.
 #pragma once
 
 #include "node/collect/collector.h"
 
 namespace varve {
 
-// Returns false, having changed nothing, unless the journals have all of the pack.
-Task<bool> rebuild_from_journals(const Collector::Parts& parts, PackId pack);
+// Returns the packs that it has stored. It stores none unless it can prove that those serve every point.
+// `long_lost` are timeline objects that an earlier check has found lost, and that are not waited for.
+Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost);
 
 }  // namespace varve

@@ -32,6 +32,16 @@ std::optional<StoredObject> parse_object(const ListedObject& listed) {
   return std::nullopt;
 }
 
+// A pack that was rebuilt while it was away ends with the last write that was known then.
+Task<bool> is_longer(Bucket bucket, StoredObject lower, PackDirectory higher) {
+  try {
+    const PackTail tail = co_await fetch_tail(bucket, lower.id, Urgency::kBackground);
+    co_return tail.directory.frames.back().content.end() > higher.frames.back().content.end();
+  } catch (const PackError&) {
+    co_return false;
+  }
+}
+
 }  // namespace
 
 Task<> Stocktake::list_all(const ObjectSet& known) {
@@ -140,7 +150,12 @@ Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report)
     report.downloaded_bytes += object->size();
     try {
       co_await verify_pack(bucket_.key, higher.id, *object);
-      keys.push_back(lower.key());
+      if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory)) {
+        report.problems.push_back(fmt::format("{} lacks the end of {}, so both are kept: delete the first",
+                                              higher.key(), lower.key()));
+      } else {
+        keys.push_back(lower.key());
+      }
     } catch (const PackError&) {
       report.problems.push_back(
           fmt::format("{} is damaged, so {} is kept: delete the first", higher.key(), lower.key()));

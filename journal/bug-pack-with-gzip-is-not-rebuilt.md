@@ -1,0 +1,29 @@
+# A pack with a fold could not be rebuilt from the journals
+
+Found by a model tester in the first check of 0.2.0.
+
+## How it showed
+
+A fresh pack was lost, and the journals had all its writes. With one small gzip file among them the rebuild gave up, and a pinned bookmark was lost.
+
+## Cause
+
+A fold's text lies in the pack's content, and no write covers it. The rebuild took that hole for a write that the journals lack.
+
+## Options
+
+Our own points do not need the text, since the rebuilt pieces are literals. Later packs may copy from it.
+
+| Option | |
+| --- | --- |
+| Unfold again | The result depends on the batch, on the work that a volume had left, and on the predictors' state, none of which is stored. A wrong guess would show only in other packs' checksums |
+| Zeros, and nothing else | A later pack would read wrongly, and only `check --read-data` would find that |
+| **Zeros, and rebuild the packs that copy from them too** | Those are younger, so the journals usually have them as well |
+
+The rebuild proves that it has every piece that a point or a pin names. It then opens each frame that may copy from a hole, and looks at its steps. Any pack that does, or that cannot be read and might, is
+condemned and rebuilt first, and so on. If one of them cannot be, nothing is stored.
+
+## Test and cost
+
+`Rebuild.APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText`. Rebuilt packs hold the compressed bytes as they came, so they are larger. One rebuild takes at most 32 packs, or about 512 MiB, and walks the timelines once for each pack with holes.
+An LSM store whose lost pack has a longer chain behind it is still healed only from its primary.

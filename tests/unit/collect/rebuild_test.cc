@@ -1,0 +1,101 @@
+// Packs that are stored again from the journals.
+#include <zstd.h>
+
+#include "stored/timeline/objects.h"
+#include "unit/collect/packs.h"
+
+namespace varve::rig {
+namespace {
+
+using Objects = std::map<std::string, Bytes>;
+
+void take_away(sim::SimStore& store, const Objects& objects) {
+  for (const auto& [key, content] : objects) store.objects().erase(key);
+}
+
+std::string compressed_log(size_t first_line) {
+  std::mt19937_64 random(1);
+  std::string text;
+  for (size_t line = 0; line < 4000; ++line) {
+    const std::string row = fmt::format("parcel {} scanned\n", random() % 1'000'000'000);
+    if (line >= first_line) text += row;
+  }
+  std::string packed(ZSTD_compressBound(text.size()), '\0');
+  packed.resize(ZSTD_compress(packed.data(), packed.size(), text.data(), text.size(), 3));
+  return packed;
+}
+
+TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
+  for (const std::string_view second_is : {"not written", "sound", "lost too"}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(second_is);
+      co_await site.create("g");
+      co_await site.write("g", 0, noise(64 * kKiB, 1));
+      co_await site.write("g", 128 * kKiB, compressed_log(0));
+      std::vector points = {co_await site.point("g")};
+      const Objects first = co_await added_by(site.ship("g"), store, "packs/");
+      const auto direct = store.attach();
+      const PackId id = parse_pack_key(first.begin()->first).value();
+      EXPECT_GT((co_await fetch_tail({*direct, site.key}, id, Urgency::kData)).directory.kept_bytes, 0U)
+          << "it should have a fold";
+      if (second_is != "not written") {
+        co_await site.write("g", 256 * kKiB, compressed_log(100));
+        points.push_back(co_await site.point("g"));
+        const Objects second = co_await added_by(site.ship("g"), store, "packs/");
+        EXPECT_LT(second.begin()->second.size(), compressed_log(100).size() / 2) << "it should be a delta";
+        if (second_is == "lost too") take_away(store, second);
+      }
+      take_away(store, first);
+      const CheckReport report = co_await site.check();
+      EXPECT_FALSE(report.damage.empty());
+      for (const Damage& damage : report.damage) EXPECT_FALSE(damage.cure.empty());
+      for (const KnownPoint& point : points) co_await site.expect_exact(point);
+      co_await site.collect();
+      EXPECT_TRUE((co_await site.check()).damage.empty());
+    });
+  }
+}
+
+// Both groups' writes are in one pack, and those of the second come last.
+TEST(Rebuild, WaitsForATimelineObjectThatMayNameMoreOfThePack) {
+  for (const bool pack_comes_back : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("a");
+      co_await site.create("b");
+      const LogStatus log = co_await site.admin.call_leader("a", LogStatusRequest{}, kPatience);
+      co_await site.admin.call_leader("b", MoveLogRequest{.copies = log.copies}, kPatience);
+      co_await sleep_for(1min);
+      EXPECT_EQ(co_await site.leader("a"), co_await site.leader("b"));
+      co_await site.write("a", 0, noise(64 * kKiB, 1));
+      co_await site.write("b", 0, noise(64 * kKiB, 2));
+      const std::vector points = {co_await site.point("a"), co_await site.point("b")};
+      const auto ship_both = [&]() -> Task<KnownPoint> {
+        co_await sleep_for(1min);
+        co_return KnownPoint{};
+      };
+      Objects packs = co_await added_by(ship_both(), store, "packs/");
+      EXPECT_EQ(packs.size(), 1U);
+      const auto direct = store.attach();
+      std::string last_segment;
+      for (const char* group : {"a", "b"}) {
+        const Catalogue catalogue = co_await find_catalogue({*direct, site.key}, group);
+        const std::span segments(&catalogue.timeline.open.segments.back(), 1);
+        co_await for_each_segment({*direct, site.key}, segments, [&](const Changes& changes) {
+          if (changes.pieces.front().offset > 0) last_segment = timeline_key(segments[0].id);
+        });
+      }
+      auto segment = store.objects().extract(last_segment);
+      take_away(store, packs);
+      co_await site.check();
+      store.objects().insert(std::move(segment));
+      if (pack_comes_back) store.objects().merge(packs);
+      co_await site.check();
+      co_await site.collect();
+      for (const KnownPoint& point : points) co_await site.expect_exact(point);
+      EXPECT_TRUE((co_await site.check()).damage.empty());
+    });
+  }
+}
+
+}  // namespace
+}  // namespace varve::rig
