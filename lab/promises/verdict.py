@@ -205,9 +205,10 @@ class Verdict:
                 return f"it gave {held_back}, though no fault came after that"
             times = {"name": held_back.name, "earliest": held_back.earliest, "latest": held_back.latest}
             return self.wrong_images(replace(restore, **times, held_back_to=0), images)
-        # Only a loss of every copy lets a moment that is marked as unproven lack writes.
+        # Only a loss of every copy lets a moment that is marked as unproven lack writes, and only its last.
         if restore.unproven and self.losses(restore) and self.gaps_touching(restore.point):
-            return ""
+            found = self.violation(replace(self.clocks.here(restore.point), earliest=0), images)
+            return found and f"{restore.images} is no prefix of the writes: {found}"
         point, labelled = self.clocks.here(restore.point), self.clocks.there(restore.point)
         gaps = self.gaps_touching(restore.point)
         if (

@@ -46,6 +46,7 @@ Task<> compare(Invocation& invocation, const Options& options, Moment& from, Mom
       fmt::print("{} {} {}\n", volumes.at(volume).name, range.offset, range.length);
     }
   });
+  for (Moment* moment : {&from, &to}) co_await moment->confirm_at_end();
   Json list = Json::array();
   Table table{{"VOLUME", "SIZE", "CHANGED", "RANGES"}};
   for (const auto& [id, volume] : volumes) {

@@ -34,13 +34,20 @@ struct Waiting {
 
 std::optional<Waiting> waiting_for(const LogStatus& log, const std::vector<std::string>& hosts) {
   Waiting waiting{log.group.name, log.state.time};
+  const auto add = [&](const std::string& host, Timestamp proven) {
+    waiting.proven_until = std::min(waiting.proven_until, proven);
+    waiting.hosts.insert(host);
+  };
   for (const auto& [id, volume] : log.state.volumes) {
     const Timestamp proven = volume.given_up ? volume.doubted_since : volume.settled_until(log.state.time);
     const bool is_silent =
         volume.given_up || volume.must_vouch() || proven < log.state.time - kLongestSilence;
-    if (!is_silent || std::ranges::count(hosts, volume.host) == 0) continue;
-    waiting.proven_until = std::min(waiting.proven_until, proven);
-    waiting.hosts.insert(volume.host);
+    for (const std::string& host : hosts) {
+      if (is_silent && volume.is_of(host)) add(host, proven);
+    }
+  }
+  for (const auto& [host, stretches] : log.state.withheld) {
+    if (std::ranges::count(hosts, host) > 0) add(host, stretches.front().from);
   }
   return waiting.hosts.empty() ? std::nullopt : std::optional(waiting);
 }
@@ -124,7 +131,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   invocation.print(
       {{"hosts", options.hosts}, {"groups", rows}, {"risk", risk}},
       fmt::format("{}{}\nTo protect these groups again, `varve volume move` or `varve volume retire` "
-                  "the host's volumes.",
+                  "any volumes that the host still has.",
                   options.yes ? risk + "\n" : "", format_table(table)));
 }
 

@@ -81,6 +81,7 @@ Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::
   co_await with_archive(invocation, options, [&](Archive& archive, ClusterClient* cluster) -> Task<> {
     Source source(archive, group, cluster);
     source.give_up(options.given_up);
+    source.judge_only(options.volumes);
     co_await use_pinned(source, use);
   });
 }
@@ -131,12 +132,24 @@ std::vector<std::string> names_in(const VolumePaths& paths) {
   return names;
 }
 
-void confirm_overwriting(const VolumePaths& paths, bool yes) {
+Task<> confirm_overwriting(const VolumePaths& paths, Moment& moment, std::string group_at_point, bool yes) {
   std::vector<std::string> lost;
   for (const auto& [name, path] : paths) {
     if (std::filesystem::exists(path)) lost.push_back(path);
   }
-  if (!lost.empty()) confirm(fmt::format("This overwrites {}.", fmt::join(lost, ", ")), yes);
+  if (lost.empty()) co_return;
+  Source& source = moment.source();
+  const Timestamp time = moment.mark().time;
+  const Caveats caveats = caveats_of(source, parse_group_point(group_at_point).point, time);
+  std::string question =
+      fmt::format("This overwrites {} with {}@{}.", fmt::join(lost, ", "), source.group(), format_time(time));
+  for (const std::string& warning : caveats.warnings) question += fmt::format("\n{}.", warning);
+  if (caveats.is_held_back) question += "\nIf the target has later writes, they may be in no point.";
+  confirm(question, yes);
+  if (yes) co_return;
+  // The answer may have taken long, and the pin was not renewed meanwhile.
+  co_await check_point_again(source, *co_await source.reload(), time);
+  co_await moment.confirm();
 }
 
 CLI::Option* add_volume_option(CLI::App& command, std::vector<std::string>& names) {

@@ -15,6 +15,7 @@ struct ReadingOptions {
   bool uses_uploads = false;  // It asks the nodes for what they have uploaded lately, as a hurried one does.
   bool reads_all = false;     // As in Moment::open().
   std::vector<std::string> given_up;  // Hosts.
+  std::vector<std::string> volumes;   // The only ones that will be read, if any.
 };
 
 void add_reading_options(CLI::App& command, ReadingOptions& options);
@@ -42,7 +43,9 @@ using VolumePaths = std::map<std::string, std::filesystem::path>;
 // From the VOLUME=PATH arguments of `option`.
 VolumePaths parse_volume_paths(const std::vector<std::string>& arguments, std::string_view option);
 std::vector<std::string> names_in(const VolumePaths& paths);
-void confirm_overwriting(const VolumePaths& paths, bool yes);
+
+// Names the moment, which was opened as `group_at_point`, and each of its warnings before it asks.
+Task<> confirm_overwriting(const VolumePaths& paths, Moment& moment, std::string group_at_point, bool yes);
 
 CLI::Option* add_volume_option(CLI::App& command, std::vector<std::string>& names);
 

@@ -27,7 +27,7 @@ Task<uint64_t> copy(Moment& moment, const Shapes& volumes, RestoreTarget& target
   for (const auto& [id, volume] : volumes) how.volumes.insert(id);
   const auto extents = co_await scratch.open("extents");
   const uint64_t bytes = co_await restore(moment, target, *extents, std::move(how));
-  co_await moment.confirm();
+  co_await moment.confirm_at_end();
   co_return bytes;
 }
 
@@ -35,7 +35,7 @@ Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Op
                                  VolumePaths& paths) {
   FolderTarget target(options.folder, (co_await moment.source().catalogue())->group.id, moment.mark().time,
                       volumes);
-  if (options.reading.scratch.empty()) moment.source().archive().packs.scratch().emplace(options.folder);
+  if (options.reading.scratch.empty()) moment.source().archive().use_scratch(options.folder);
   try {
     const uint64_t bytes =
         co_await copy(moment, volumes, target, target.scratch(), options, co_await target.open());
@@ -63,6 +63,14 @@ Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options
   co_return bytes;
 }
 
+// Scratch is needed before `folder` is made, and must be in the same file system.
+fs::path nearest_folder(const fs::path& folder) {
+  fs::path path = fs::absolute(folder);
+  for (std::error_code ignored; !fs::is_directory(path, ignored) && path.has_relative_path();)
+    path = path.parent_path();
+  return path;
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
   if (options.folder.empty() == options.onto.empty())
     throw Error(ErrorCode::kUsage, "say where the volumes go, with either --to DIR or --onto VOLUME=PATH");
@@ -77,13 +85,15 @@ Task<> run(Invocation& invocation, const Options& options) {
     if (!fs::exists(path))
       throw Error(ErrorCode::kUsage, "{} does not exist: for a new image use --to", path.string());
   }
-  confirm_overwriting(paths, options.yes);
 
   const Instant began = now();
   ReadingOptions reading = options.reading;
+  if (reading.scratch.empty() && !options.folder.empty()) reading.scratch = nearest_folder(options.folder);
   reading.reads_all = options.volumes.empty();
+  reading.volumes = paths.empty() ? options.volumes : names_in(paths);
   co_await with_moment(invocation, reading, point, [&](Moment& moment) -> Task<> {
-    const Shapes volumes = choose_volumes(moment, paths.empty() ? options.volumes : names_in(paths));
+    const Shapes volumes = choose_volumes(moment, reading.volumes);
+    co_await confirm_overwriting(paths, moment, point, options.yes);
     const uint64_t bytes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
                                                           : restore_onto(moment, volumes, options, paths));
     const std::string time = format_time(moment.mark().time);

@@ -15,6 +15,14 @@ struct Options {
 Task<> run(Invocation& invocation, const Options& options) {
   co_await with_moment(invocation, {}, options.point, [&](Moment& moment) -> Task<> {
     const std::string& group = moment.source().group();
+    const Caveats caveats =
+        caveats_of(moment.source(), parse_group_point(options.point).point, moment.mark().time);
+    if (caveats.is_held_back) {
+      throw Error(ErrorCode::kInGap,
+                  "nothing was changed: {0}@latest is not the present. To go back to the last proven moment, "
+                  "name it: varve rollback {0}@{1}",
+                  group, format_time(moment.mark().time));
+    }
     std::optional<Progress> progress;
     const auto [volumes, undo, bytes] = co_await roll_group_back(
         invocation.cluster(), moment,
@@ -27,11 +35,12 @@ Task<> run(Invocation& invocation, const Options& options) {
     const std::string time = format_time(moment.mark().time);
     std::string text = fmt::format("Rolled {} back to {}, changing {}.", group, time, format_size(bytes));
     text += fmt::format("\nThe state before is pinned as {}@{}.", group, undo.name);
-    invocation.print({{"group", group},
-                      {"time", time},
-                      {"volumes", volumes},
-                      {"changed_bytes", bytes},
-                      {"undo", undo.name}},
+    invocation.print(with_caveats({{"group", group},
+                                   {"time", time},
+                                   {"volumes", volumes},
+                                   {"changed_bytes", bytes},
+                                   {"undo", undo.name}},
+                                  moment, options.point),
                      text);
   });
 }

@@ -41,7 +41,7 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
   if (!paths.empty()) {
     choose_volumes(moment, names_in(paths));
     co_await filling.emplace(moment, options.state, paths).open([&] {
-      confirm_overwriting(paths, options.yes);
+      return confirm_overwriting(paths, moment, options.point, options.yes);
     });
     unfinished =
         Error(ErrorCode::kFailed, "the fill has not ended: serve {}@{} with the same options to go on",

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
@@ -11,6 +13,8 @@ namespace {
 using splitter::VolumeName;
 
 constexpr Duration kReportPatience = 2s;
+constexpr Duration kLongestHandover = 30s;
+constexpr int kTriesToReassign = 5;
 
 struct Options {
   std::string target;
@@ -112,35 +116,88 @@ Task<> resize(Invocation& invocation, const Options& options) {
                                format_size(options.size)));
 }
 
-Task<> reassign(Invocation& invocation, const VolumeName& name, std::optional<std::string> host, bool yes) {
-  const VolumeState volume = co_await describe(invocation.cluster(), name);
-  if (volume.must_vouch() && host != volume.host) {
-    confirm(fmt::format(
-                "The splitter on {0} has not vouched for {1}, so the group's moments since {2} will become a "
-                "gap. To keep them as unproven, run `varve give-up {0}` first.",
-                volume.host, name.text(), format_time(volume.held_since)),
-            yes);
+struct Presence {
+  VolumeState volume;
+  bool is_running = false;
+};
+
+// A splitter that runs is heard in the log each second, even while it waits for orders from a leader that has
+// hung. Silence counts only under one leader, and a handover is waited out.
+Task<Presence> find_splitter(ClusterClient& cluster, const VolumeName& name) {
+  const Instant deadline = now() + kLongestHandover;
+  for (;; co_await sleep_for(100ms)) {
+    const Epoch epoch = (co_await cluster.locate(name.group, kPatience)).epoch;
+    const VolumeState before = co_await describe(cluster, name);
+    if (before.is_replaced && now() < deadline) continue;
+    if (!before.attached) co_return Presence{before};
+    if (co_await ask_splitter(cluster, name.group, before)) co_return Presence{before, true};
+    const VolumeState after = co_await describe(cluster, name);
+    if (!after.attached || after.session != before.session) continue;
+    if (after.last_write != before.last_write) co_return Presence{after, true};
+    if ((co_await cluster.locate(name.group, kPatience)).epoch == epoch) co_return Presence{after};
   }
-  const bool keeps_serving = !host && co_await ask_splitter(invocation.cluster(), name.group, volume);
+}
+
+// Returns whether it has. If not, nobody knows what it has written since its last vouch.
+Task<bool> have_it_vouch(ClusterClient& cluster, const VolumeName& name) {
+  try {
+    co_await give_order(cluster, name.group, name.volume, {.kind = OrderKind::kVouch}, kPatience);
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kFailed) throw;
+  }
+  co_return false;
+}
+
+void warn_of_withholding(const VolumeName& name, const VolumeState& volume) {
+  spdlog::warn(
+      "the splitter on {0} has not vouched for {1} since {2}. The group's moments from then until now stay "
+      "refused, as in a gap, until `varve give-up {0}` releases them as unproven",
+      volume.awaited_host(), name.text(), format_time(volume.settled_until(Timestamp::max())));
+}
+
+Task<> reassign_as_found(ClusterClient& cluster, const VolumeName& name, std::optional<std::string> host,
+                         bool yes) {
+  const auto [volume, is_running] = co_await find_splitter(cluster, name);
+  const bool leaves = host != volume.host;
+  if (leaves && volume.is_awaited() && !is_running) warn_of_withholding(name, volume);
+  const bool keeps_serving = !host && is_running;
   if (keeps_serving) {
     confirm(
         fmt::format("The splitter on {} will go on serving {} without protection: no later write is saved.",
                     volume.host, name.text()),
         yes);
-  } else if (volume.attached && host != volume.host) {
+  } else if (volume.attached && leaves) {
     confirm(fmt::format(
                 "The splitter on {} has not stopped{}. Once it hears of this it stops serving {}, and its "
                 "clients get I/O errors.",
-                volume.host, host ? "" : ", and does not answer", name.text()),
+                volume.host, is_running ? "" : ", and does not answer", name.text()),
             yes);
   }
+  if (leaves && volume.is_awaited() && is_running && !co_await have_it_vouch(cluster, name))
+    warn_of_withholding(name, volume);
   const ReassignVolumeRequest request{
-      .volume = name.volume, .host = host, .keeps_serving = keeps_serving ? volume.session : Session{}};
+      .volume = name.volume,
+      .host = host,
+      .keeps_serving = keeps_serving ? volume.session : Session{},
+      .session = volume.session,
+      .last_write = is_running ? std::nullopt : std::optional(volume.last_write)};
   try {
-    co_await invocation.cluster().call_leader(name.group, request, kPatience);
+    co_await cluster.call_leader(name.group, request, kPatience);
   } catch (const Error& error) {
     // A request that was sent twice finds the volume retired already.
     if (host || error.code() != ErrorCode::kNotFound) throw;
+  }
+}
+
+Task<> reassign(Invocation& invocation, const VolumeName& name, std::optional<std::string> host, bool yes) {
+  for (int tries = 1;; ++tries) {
+    try {
+      co_return co_await reassign_as_found(invocation.cluster(), name, host, yes);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kExists || tries == kTriesToReassign) throw;
+      spdlog::warn("nothing was changed yet: {}", error.what());
+    }
   }
 }
 

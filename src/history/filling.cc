@@ -24,7 +24,7 @@ std::string log_name(const std::string& volume) { return volume + ".changed"; }
 
 }  // namespace
 
-Task<> Filling::open(std::function<void()> confirm) {
+Task<> Filling::open(std::function<Task<>()> confirm) {
   FillPlan plan{.group = (co_await moment_.source().catalogue())->group.id, .time = moment_.mark().time};
   for (const auto& [name, path] : paths_) plan.paths[name] = fs::absolute(path).lexically_normal();
   if (const auto stored = co_await state_.load("plan")) {
@@ -43,7 +43,7 @@ Task<> Filling::open(std::function<void()> confirm) {
     }
     co_return;
   }
-  confirm();
+  co_await confirm();
   for (const auto& [name, path] : paths_) {
     if (!fs::exists(path)) {
       Descriptor(path, O_RDWR | O_CREAT | O_EXCL).sync();

@@ -14,7 +14,7 @@ class Filling {
       : moment_(moment), folder_(std::move(state)), state_(folder_), paths_(std::move(paths)) {}
 
   // Refuses a folder that belongs to another fill, and calls `confirm` before a new one touches anything.
-  Task<> open(std::function<void()> confirm);
+  Task<> open(std::function<Task<>()> confirm);
 
   // Nothing for a volume that is not being filled.
   std::unique_ptr<Overlay> make_overlay(const VolumeShape& volume);

@@ -79,6 +79,11 @@ Task<> Moment::confirm() {
   co_await check_no_gap_is_known(source_, mark_.time);
 }
 
+Task<> Moment::confirm_at_end() {
+  co_await source_.look_once_more();
+  co_await confirm();
+}
+
 Task<Scan> Moment::scan(SpotRange range) {
   Scan scan;
   co_await retry([&](Opened& opened) -> Task<> { scan = co_await scan_in(opened, range); });

@@ -32,6 +32,9 @@ class Moment {
   // Throws kInGap if a gap has been found around it since it was opened. Call it before bytes leave.
   Task<> confirm();
 
+  // The same by what is known now, however long that takes to learn. Call it before a command succeeds.
+  Task<> confirm_at_end();
+
   // As View::scan(), but all that it leaves out is zeros, and nothing that it gives.
   Task<Scan> scan(SpotRange range);
   Task<> scan_all(SpotRange range, std::function<Task<>(Extents)> use);

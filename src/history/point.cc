@@ -26,22 +26,55 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
   return "The group has no point to restore yet.";
 }
 
+std::string how_to_give_up(const std::set<std::string>& hosts, bool is_shipped) {
+  return fmt::format(
+      "run `varve give-up {}`{}", fmt::join(hosts, " "),
+      is_shipped ? fmt::format(" (without a cluster, add `--give-up {}`)", fmt::join(hosts, " --give-up "))
+                 : "");
+}
+
 // Says whose word `time` waits for, and how to go on.
 std::string explain_unsettled(const GroupState& state, Timestamp time, bool is_shipped) {
   std::vector<std::string> volumes;
   std::set<std::string> hosts;
   for (const auto& [id, volume] : state.volumes) {
     if (volume.settled_until(state.time) >= time) continue;
-    volumes.push_back(fmt::format("{} on {}", volume.name, volume.host));
-    hosts.insert(volume.host);
+    volumes.push_back(fmt::format("{} on {}", volume.name, volume.awaited_host()));
+    hosts.insert(volume.awaited_host());
   }
-  const std::string without_cluster =
-      is_shipped ? fmt::format(" (without a cluster, add `--give-up {}`)", fmt::join(hosts, " --give-up "))
-                 : "";
   return fmt::format(
       "it may be inside a gap, since no splitter has vouched for {}. Start the splitter, or if the "
-      "host is gone for good, run `varve give-up {}`{}",
-      fmt::join(volumes, ", "), fmt::join(hosts, " "), without_cluster);
+      "host is gone for good, {}",
+      fmt::join(volumes, ", "), how_to_give_up(hosts, is_shipped));
+}
+
+std::set<std::string> hosts_withholding(const GroupState& state, Timestamp time) {
+  std::set<std::string> hosts;
+  for (const auto& [host, stretches] : state.withheld) {
+    if (find_outage(stretches, time) != nullptr) hosts.insert(host);
+  }
+  return hosts;
+}
+
+// Nothing unless the first copies of some volumes are why `time` is no point of the others.
+std::string explain_copying(const GroupState& state, Timestamp time) {
+  std::set<std::string> copied;
+  for (const FirstCopy& copy : state.copying) {
+    if (copy.when.contains(time)) copied.insert(copy.volume);
+  }
+  if (copied.empty()) return {};
+  std::vector<std::string> others;
+  for (const auto& [id, volume] : state.volumes) {
+    if (!copied.contains(volume.name)) others.push_back(volume.name);
+  }
+  constexpr size_t kMostNamed = 8;
+  others.resize(std::min(others.size(), kMostNamed));
+  return fmt::format("the first copy of {} had not ended{}", fmt::join(copied, ", "),
+                     others.empty()
+                         ? ""
+                         : fmt::format(". To have other volumes at that moment, name them to `varve "
+                                       "restore`, as with `--volume {}`",
+                                       fmt::join(others, " --volume ")));
 }
 
 std::string explain_open_gap(const GroupState& state, const Outage& gap) {
@@ -68,12 +101,18 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
   if (time > state.time) return {ErrorCode::kNotRetained, "it has not reached the store"};
   if (!state.first_point || time < *state.first_point)
     return {ErrorCode::kNotRetained, "it is before the end of the first copy"};
+  if (std::string why = explain_copying(state, time); !why.empty()) return {ErrorCode::kNotRetained, why};
   if (const Outage* unfinished = find_outage(state.first_copies, time)) {
     return {ErrorCode::kNotRetained, !unfinished->to && state.is_rolling_back()
                                          ? "a rollback has begun, and has not ended on every volume"
                                          : "a rollback, or a new volume's first copy, had not ended"};
   }
   if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time, is_shipped)};
+  if (const auto hosts = hosts_withholding(state, time); !hosts.empty()) {
+    return {ErrorCode::kInGap,
+            fmt::format("it may lack writes of {}, which never vouched for it. To restore it as unproven, {}",
+                        fmt::join(hosts, ", "), how_to_give_up(hosts, is_shipped))};
+  }
   return {ErrorCode::kNotRetained, "retention has thinned it away"};
 }
 
@@ -95,6 +134,7 @@ Task<GroupState> wait_until_settled(Source& source, GroupState state, Timestamp 
 // For a point that names its time without a clock.
 std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalogue) {
   if (const auto* time = std::get_if<Timestamp>(&point)) return *time;
+  if (const auto* earlier = std::get_if<Resolved>(&point)) return earlier->time;
   const auto* name = std::get_if<std::string>(&point);
   if (name == nullptr) return std::nullopt;
   if (const Bookmark* bookmark = catalogue.find_bookmark(*name)) return bookmark->time;
@@ -119,23 +159,30 @@ Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time,
               co_await load_retention(source.archive().bucket, catalogue.timeline), is_shipped);
 }
 
-// Bookmarks and `latest` name records, so no step of the clock affects them.
+// Bookmarks, `latest` and an alert's last clean moment name records, so no step of the clock affects them.
 void check_clock(std::string_view group, const Point& point, Timestamp time, const GroupState& state) {
   const bool counts_back = std::holds_alternative<Duration>(point);
   if (!counts_back && !std::holds_alternative<Timestamp>(point)) return;
   const Outage* stretch = find_outage(state.mistimed, time);
-  if (stretch == nullptr && counts_back) stretch = find_outage(state.mistimed, state.time);
+  // Counting back across a step would count time that never passed, or leave out time that did.
+  if (stretch == nullptr && counts_back && !state.mistimed.empty() && state.mistimed.back().to > time)
+    stretch = &state.mistimed.back();
   if (stretch == nullptr) return;
-  throw Error(
-      ErrorCode::kNotRetained,
-      "the nodes' clocks stepped, so no time between {} and {} says when a write to {} was made. Name "
-      "a time outside that stretch, a bookmark, or latest.",
-      format_time(stretch->from), format_time(*stretch->to), group);
+  for (const auto& [volume, alert] : state.live_alerts()) {
+    if (!counts_back && alert.last_clean == time) return;
+  }
+  throw Error(ErrorCode::kNotRetained,
+              "the nodes' clocks stepped, so no time between {} and {} says when a write to {} was made, and "
+              "none can "
+              "be counted back across that stretch. Name a time outside it, a bookmark, or latest.",
+              format_time(stretch->from), format_time(*stretch->to), group);
 }
 
-// The last point at or before `time`, or `time` itself if there is none.
+// The last point at or before `time`, or `time` itself if there is none. An added volume's first copy holds
+// nothing back, since the others' writes are saved meanwhile: a moment of it is given, to be refused.
 Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Timestamp time,
-                                 const GroupState& state) {
+                                 GroupState state) {
+  state.judge_only({});
   if (const auto recent = point_at_or_before(time, state, {catalogue.timeline.all_since})) co_return *recent;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   co_return point_at_or_before(time, state, kept).value_or(time);
@@ -147,7 +194,7 @@ Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
   const Timestamp newest = time;
   if (const auto* ago = std::get_if<Duration>(&point)) time = runtime().wall_time() - *ago;
   if (std::holds_alternative<Latest>(point))
-    time = co_await last_point_until(source, *catalogue, time, catalogue->state);
+    time = co_await last_point_until(source, *catalogue, catalogue->state.time, catalogue->state);
   time = fixed_time(point, *catalogue).value_or(time);
   if (catalogue->later_is_damaged && (std::holds_alternative<Latest>(point) || time > newest)) {
     throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing. {}", source.group(),

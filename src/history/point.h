@@ -10,8 +10,13 @@ namespace varve {
 
 struct Latest {};
 
-// The newest point, a bookmark's name, a time, or a while ago.
-using Point = std::variant<Latest, std::string, Timestamp, Duration>;
+// What a point was once resolved to. Like a bookmark it names a record, so no step of the clock affects it.
+struct Resolved {
+  Timestamp time;
+};
+
+// The newest point, a bookmark's name, a time, a while ago, or one of those as it was.
+using Point = std::variant<Latest, std::string, Timestamp, Duration, Resolved>;
 
 struct GroupPoint {
   std::string group;
@@ -24,7 +29,7 @@ GroupPoint parse_group_point(std::string_view text);  // GROUP@POINT
 
 // May wait a few seconds for a moment to settle. Throws kInGap or kNotRetained, naming the nearest points
 // that work, and kNotFound for an unknown group or bookmark. `latest` is the present if that is a point, and
-// otherwise the last one before it. Logs the warnings.
+// otherwise the last one before it, unless a first copy hides saved writes from it. Logs the warnings.
 Task<Timestamp> resolve_point(Source& source, Point point);
 
 // The time that lies so long ago, by the clock that resolve_point() would use. It need not be a point.

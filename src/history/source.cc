@@ -14,6 +14,7 @@ constexpr Duration kCatalogueLasts = 10s;
 // Shipped history can be read without a leader, so a silent one may hold reads up only now and then.
 constexpr Duration kLookPatience = 500ms;
 constexpr Duration kPauseAfterSilence = 5s;
+constexpr Duration kLastLookPatience = 3s;
 
 }  // namespace
 
@@ -89,21 +90,24 @@ const GroupState& Source::newest_state() const {
 }
 
 void Source::use(Catalogue catalogue) {
-  for (auto& [id, volume] : catalogue.state.volumes) {
-    if (volume.is_awaited() && std::ranges::count(given_up_, volume.host) > 0)
-      volume.give_up(catalogue.state.time);
+  for (const std::string& host : given_up_) {
+    catalogue.state.withheld.erase(host);
+    for (auto& [id, volume] : catalogue.state.volumes) {
+      if (volume.is_awaited() && volume.is_of(host)) volume.give_up(catalogue.state.time);
+    }
   }
+  if (!only_.empty()) catalogue.state.judge_only(only_);
   catalogue_ = std::make_shared<Catalogue>(std::move(catalogue));
 }
 
-void Source::note(const GroupState& state) {
+void Source::note(GroupState& state) {
+  if (!only_.empty()) state.judge_only(only_);
   if (!live_ || live_->position < state.position) live_ = state;
 }
 
 Task<bool> Source::ask_leader_for_gaps(Duration patience) {
   try {
-    const LogStatus status =
-        co_await cluster_->call_leader(group_, LogStatusRequest{.quick = true}, patience);
+    LogStatus status = co_await cluster_->call_leader(group_, LogStatusRequest{.quick = true}, patience);
     check_same_group(status.group.id);
     note(status.state);
     co_return true;
@@ -128,6 +132,18 @@ Task<> Source::look_for_new_gaps() {
   if (now() < next_look_) co_return;
   const bool answered = co_await ask_leader_for_gaps(kLookPatience);
   next_look_ = now() + (answered ? kAnswerLasts : kPauseAfterSilence);
+}
+
+Task<> Source::look_once_more() {
+  try {
+    if (cluster_ != nullptr) {
+      co_await ask_leader_for_gaps(kLastLookPatience);
+    } else {
+      co_await reload();
+    }
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;  // The group's deletion leaves what was read right.
+  }
 }
 
 Task<LogStatus> Source::status() {

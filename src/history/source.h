@@ -20,6 +20,9 @@ class Source {
   // From the store alone, and before the first load: reads as if an operator had given these hosts up.
   void give_up(std::vector<std::string> hosts) { given_up_ = std::move(hosts); }
 
+  // Before the first load: only these volumes will be read, so the first copies of others refuse no moment.
+  void judge_only(std::vector<std::string> volumes) { only_ = std::move(volumes); }
+
   // From now on the cluster keeps what each catalogue names, until unpin() or some minutes after the process.
   void pin();
   Task<> unpin();
@@ -47,6 +50,9 @@ class Source {
   // The same, cheap enough to call before each read. From the store alone it looks in the background.
   Task<> look_for_new_gaps();
 
+  // The same, but it waits for an answer that is from after the call: for the end of a command.
+  Task<> look_once_more();
+
   // The moment that `latest` last stood for through the cluster, even if it was no point.
   Timestamp present() const { return present_; }
   void set_present(Timestamp time) { present_ = time; }
@@ -63,7 +69,7 @@ class Source {
   Task<LogStatus> ask_status(LogStatusRequest request);
   Task<> renew_pin();
   void use(Catalogue catalogue);
-  void note(const GroupState& state);
+  void note(GroupState& state);
 
   Archive& archive_;
   std::string group_;
@@ -71,6 +77,7 @@ class Source {
   GroupId id_;
   std::shared_ptr<const Catalogue> catalogue_;
   std::vector<std::string> given_up_;
+  std::vector<std::string> only_;  // Empty for all.
   std::optional<GroupState> live_;
   Timestamp present_;
   Instant next_look_;

@@ -56,6 +56,7 @@ Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
     const auto records =
         co_await read_some(source, state.position + 1, copies ? kReadSize : kListSize, !copies);
     if (copies) co_await source.require_same_group();
+    bool is_in_jump = false;
     co_await offload(Pool::kCompute, [&] {
       if (copies) copy->add(records);
       Changes changes;
@@ -65,13 +66,17 @@ Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
                           static_cast<uint32_t>(record->checksum)};
         changes.add(state, *record, std::span(&piece, record->kind == RecordKind::kWrite ? 1 : 0));
         if (!jumps || until.includes({state.time, state.position})) continue;
-        if (until.time == Timestamp::max() || state.settled_until() < until.time ||
-            find_outage(state.gaps, until.time) != nullptr) {
+        if (until.time == Timestamp::max() || find_outage(state.gaps, until.time) != nullptr)
           throw lost(source);
-        }
+        is_in_jump = true;
       }
       use(changes);
     });
+    if (!is_in_jump || state.settled_until() >= until.time) continue;
+    // The recovery cast doubt on the moment. Only later records tell whether it has lost anything.
+    const GroupState newest = (co_await source.status()).state;
+    if (newest.settled_until() < until.time || find_outage(newest.gaps_and_withheld(), until.time) != nullptr)
+      throw lost(source);
   }
 }
 

@@ -143,6 +143,10 @@ struct ReassignVolumeRequest {
   std::string volume;
   std::optional<std::string> host;
   Session keeps_serving;  // A retired volume's session that was live, and may go on without protection.
+
+  // What the caller has gone by. If the volume's differ by now, the call throws kExists and changes nothing.
+  std::optional<Session> session;
+  std::optional<WriteId> last_write;  // Of a splitter that was taken for silent, or stopped.
 };
 
 // These two ask whether an administrator has ended the protection of a volume, and left it to this host.

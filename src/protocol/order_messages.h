@@ -20,6 +20,7 @@ enum class OrderKind : uint8_t {
   kReserve,   // Promises the rollback with this `token` to `position`, if it begins by `deadline`.
   kRelease,   // Says that this rollback will never begin, or has ended.
   kRollBack,  // Says that it has begun, and awaits the volume's part. Gives in `bytes` what that changed.
+  kVouch,     // Vouches for all so far, and promises not to go on alone in the next seconds.
 };
 
 struct Order {

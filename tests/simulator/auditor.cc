@@ -23,6 +23,15 @@ bool is_rechecking(const GroupState& state) {
                              [](const auto& entry) { return entry.second.rechecked_since.has_value(); });
 }
 
+Windows when_it_was_so(const Application& volume, const Images& images) {
+  const auto found = images.find(volume.plan.name);
+  const bool is_there = found != images.end();
+  Windows windows = volume.truth.windows_of(is_there ? checksum(found->second) : VolumeTruth::kAbsent);
+  if (is_there && volume.meddling)
+    std::ranges::copy(volume.truth.windows_but_for_meddling(found->second), std::back_inserter(windows));
+  return windows;
+}
+
 }  // namespace
 
 Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Application*> volumes)
@@ -88,9 +97,13 @@ Task<> Auditor::make_bookmark() {
 Task<bool> Auditor::wait_until_shipped(Duration patience) {
   const Timestamp asked = world_.true_time();
   const WaitShippedRequest request{.patience = patience};
-  if (!co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, patience + 1s)))
-    co_return false;
-  shipped_ = std::max(shipped_, asked);
+  const auto until = co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, patience + 1s));
+  if (!until) co_return false;
+  // The answer may be the moment at which a splitter stopped, if that may have started alone since.
+  const Excuses& excuses = estate_.excuses;
+  const bool may_be_a_stop =
+      excuses.gap_groups.contains(group_.name) && excuses.stopped_groups.contains(group_.name);
+  shipped_ = std::max(shipped_, may_be_a_stop ? std::min(asked, at(*until).window.from) : asked);
   co_return true;
 }
 
@@ -184,7 +197,7 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   if (const auto* time = std::get_if<Timestamp>(&target.point)) label = *time;
   if (const auto* name = std::get_if<std::string>(&target.point)) label = bookmark_labels_.at(*name);
   if (label > final_.time) co_return;
-  const bool in_gap = is_inside(final_.gaps, label);
+  const bool in_gap = is_inside(final_.gaps_and_withheld(), label);
   const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
   const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
@@ -210,7 +223,7 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
 
 void Auditor::check_outages() const {
   estate_.tally.gaps += final_.gaps.size();
-  for (const Outage& gap : final_.gaps) {
+  for (const Outage& gap : final_.gaps_and_withheld()) {
     const Window when{gap.from, gap.to.value_or(Timestamp::max())};
     require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when),
             "{} has a gap {} that no fault accounts for", group_.name, describe({when}));
@@ -292,21 +305,30 @@ Task<> Auditor::audit_points(bool from_store, bool is_damaged) {
   });
 }
 
+// Each volume may lack its last writes, but must be as it once was, no later than the moment.
+void Auditor::require_a_prefix(const Restored& restored, const std::string& what) const {
+  for (const Application* volume : volumes_) {
+    const Windows windows = when_it_was_so(*volume, restored.images);
+    require(!intersect(windows, {{.to = at(restored.label).window.to}}).empty(),
+            "{} is unproven, and no prefix of the writes: {} was so {}", what, volume->plan.name,
+            describe(windows));
+  }
+}
+
 void Auditor::judge() const {
   std::map<Timestamp, const Restored*> by_label;
   for (const Restored& restored : restored_) {
-    if (restored.is_unproven && may_lack_writes(at(restored.label).window)) continue;
     const std::string what = fmt::format(
         "{}@{} (as of {}), restored{} at {},", group_.name, restored.target.name, clock_text(restored.label),
         restored.from_store ? " from the store" : "", clock_text(restored.began));
+    if (restored.is_unproven && may_lack_writes(at(restored.label).window)) {
+      require_a_prefix(restored, what);
+      continue;
+    }
     Windows common = intersect({restored.target.window}, {at(restored.label).window});
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
-      const auto found = restored.images.find(volume->plan.name);
-      const bool is_there = found != restored.images.end();
-      Windows windows = volume->truth.windows_of(is_there ? checksum(found->second) : VolumeTruth::kAbsent);
-      if (is_there && volume->meddling)
-        std::ranges::copy(volume->truth.windows_but_for_meddling(found->second), std::back_inserter(windows));
+      const Windows windows = when_it_was_so(*volume, restored.images);
       facts += fmt::format("; {} was so {}", volume->plan.name, describe(windows));
       common = intersect(common, windows);
     }

@@ -57,6 +57,7 @@ class Auditor {
   Task<> check_reported_lag();
   bool may_have_expired(const Target& target) const;
   void check_outages() const;
+  void require_a_prefix(const Restored& restored, const std::string& what) const;
 
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;

@@ -40,8 +40,10 @@ struct Excuses {
   std::set<std::string> gap_groups;       // At any time.
   std::map<std::string, Windows> lapses;  // By group: when one of its splitters had a reason for a gap.
 
-  // By group: a host has started alone after a clean stop, or has forgotten that it went on alone. Moments
-  // from then on may lack writes, if they are marked as unproven.
+  std::set<std::string> stopped_groups;  // One of their splitters has been stopped cleanly.
+
+  // By group: a host has forgotten that it went on alone. Moments from then on may lack writes, if they are
+  // marked as unproven.
   std::map<std::string, Timestamp> unheard_since;
 
   bool etcd_upset = false;

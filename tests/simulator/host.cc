@@ -41,9 +41,6 @@ Task<> HostMachine::live() {
   }
   options.copy_rate = std::max(options.copy_rate, bytes / 60);  // All must be copied soon after the faults.
   splitter::Splitter splitter(disk, cluster, options);
-  Scope watching;
-  for (const auto& [name, exported] : splitter.exports())
-    watching.spawn(note_if_unheard(dynamic_cast<splitter::Volume&>(*exported)));
   co_await splitter.start();
   for (const auto& [name, exported] : splitter.exports()) {
     auto& volume = dynamic_cast<splitter::Volume&>(*exported);
@@ -61,17 +58,11 @@ Task<> HostMachine::live() {
                         [&](size_t index) { return applications[index].run(volume(index), cluster); });
   enter(Phase::kResting);
   while (!terminated_) co_await changed_.wait();
-  first_stopped_ = first_stopped_.value_or(estate_.world.true_time());
+  for (const Application& application : applications)
+    estate_.excuses.stopped_groups.insert(application.group.name);
   co_await splitter.stop();
   enter(Phase::kStopped);
   co_await sleep_for(24h);
-}
-
-Task<> HostMachine::note_if_unheard(splitter::Volume& volume) {
-  co_await volume.wait_until_started();
-  const std::string& group = volume.name().group;
-  if (!first_stopped_ || !estate_.excuses.gap_groups.contains(group) || volume.is_protected()) co_return;
-  estate_.excuses.note_unheard(group, *first_stopped_);
 }
 
 Task<> HostMachine::come_to_rest() {

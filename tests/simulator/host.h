@@ -26,12 +26,10 @@ class HostMachine : public Machine {
   enum class Phase : uint8_t { kStarting, kServing, kResting, kStopped };
 
   Task<> live() override;
-  Task<> note_if_unheard(splitter::Volume& volume);
   void enter(Phase phase);
 
   Phase phase_ = Phase::kStarting;
   bool terminated_ = false;
-  std::optional<Timestamp> first_stopped_;
   Signal changed_;
 };
 

@@ -64,6 +64,8 @@ Task<> OrderTaker::run(Job& job) {
       job.status.bytes = freezer_ != nullptr ? 1 : 0;
     } else if (job.order.kind == OrderKind::kThaw) {
       if (freezer_ != nullptr) co_await freezer_->thaw(job.order.token);
+    } else if (job.order.kind == OrderKind::kVouch) {
+      co_await volume_.promise_to_stay();
     } else {
       co_await volume_.carry_out(job.order, job.status);
     }

@@ -17,6 +17,7 @@ constexpr Duration kWarnEvery = 10min;
 constexpr Duration kPatience = 15s;
 constexpr Duration kShortestPatience = kLeastWaitToStartAlone;
 constexpr Duration kStopPatience = 3s;
+constexpr Duration kPromiseLasts = 10s;
 
 // If the log's clock gains more than this on the host's between two vouches, the host has stood still.
 constexpr Duration kStandstill = 500ms;
@@ -222,6 +223,8 @@ void Protection::open_gap() {
 
 void Protection::lapse() {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
+  const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
+  details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
@@ -249,10 +252,10 @@ Task<> Protection::stay() {
 }
 
 // The note may allow going alone only while the log knows of it: so from after a vouch that says so is
-// saved, until before one that takes it back is sent. After a detach the log calls later moments unproven.
+// saved, until before one that takes it back is sent.
 Task<> Protection::vouch() {
   const WriteReply progress = log_->progress();
-  const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap;
+  const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
   if (!may_go_alone) note_.max_stall.reset();
   if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
   const Instant sent = now();
@@ -265,6 +268,13 @@ Task<> Protection::vouch() {
   promised_ = promise;
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
+}
+
+Task<> Protection::promise_to_stay() {
+  stays_until_ = now() + kPromiseLasts;
+  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until; co_await sleep_for(kGlance)) {
+    if (now() >= deadline) throw Error(ErrorCode::kFailed, "its splitter cannot reach the log");
+  }
 }
 
 bool Protection::has_stood_still() const {
@@ -465,8 +475,10 @@ Task<> Protection::stop() {
     if (!log_answers) throw Error(ErrorCode::kUnavailable, "the cluster does not answer");
     reporting_.cancel();
     report_check();
-    co_await with_timeout(kStopPatience, "detaching",
-                          log_->wait_until_saved(log_->append(make_record(RecordKind::kDetach))));
+    const Detach detach{.holds_later_moments = true, .is_replaced = is_replaced_};
+    co_await with_timeout(
+        kStopPatience, "detaching",
+        log_->wait_until_saved(log_->append(make_record(RecordKind::kDetach, encode(detach)))));
   } catch (const Error& error) {
     spdlog::warn("{} stays attached until the next start: {}", replica_.name.text(), error.what());
   }

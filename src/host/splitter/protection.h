@@ -22,6 +22,13 @@ class Protection {
   // Leaves everything so that the next start has nothing to do, as far as the cluster answers.
   Task<> stop();
 
+  // Call it before stop(), and the log is told that the stop is a handover.
+  void expect_successor() { is_replaced_ = true; }
+
+  // Returns once the log knows that this splitter will not go on alone, whatever its group allows. That lasts
+  // for a few seconds, in which its volume can be retired or moved with no moment left in doubt.
+  Task<> promise_to_stay();
+
   // Makes every finished change durable on the primary, and notes which they are.
   Task<> flush();
 
@@ -105,6 +112,8 @@ class Protection {
   Duration calm_{};                   // How long the primary had to behave before the last gap closed,
   std::optional<Instant> calm_at_;    // and when that was.
   std::optional<Replica::HostTime> alone_since_;
+  Instant stays_until_;
+  bool is_replaced_ = false;
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;

@@ -102,6 +102,11 @@ Task<> Splitter::thaw() {
   for (auto& [group, freezer] : freezers_) co_await freezer.release();
 }
 
+Task<> Splitter::stop_for_successor() {
+  for (Volume& volume : volumes_) volume.expect_successor();
+  return stop();
+}
+
 Task<> Splitter::stop() {
   running_.cancel();
   co_await thaw();

@@ -59,6 +59,9 @@ class Splitter {
   // Call it once no client can reach the exports.
   Task<> stop();
 
+  // The same, before its clients are handed over to another splitter.
+  Task<> stop_for_successor();
+
  private:
   Task<> run(Volume& volume);
   void give_up(Error reason);

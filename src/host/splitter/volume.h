@@ -12,6 +12,8 @@ class Volume : public nbd::Export {
   // As Protection's. It also tries to finish a rollback that a crash cut short.
   Task<> start();
   Task<> stop();
+  Task<> promise_to_stay() { return protection_.promise_to_stay(); }
+  void expect_successor() { protection_.expect_successor(); }
   Task<Error> wait_for_failure() { return protection_.wait_for_failure(); }
 
   // Any order but kFreeze and kThaw. Fills in `status` as it goes.

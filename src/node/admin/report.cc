@@ -59,7 +59,7 @@ std::vector<Concern> GroupReport::attention() const {
 
 std::vector<Outage> GroupReport::gaps() const {
   const GroupState& known = state();
-  std::vector<Outage> gaps = known.gaps;
+  std::vector<Outage> gaps = known.gaps_and_withheld();
   const Timestamp settled = known.settled_until();
   const bool overdue = known.time - settled > std::max<Duration>(group.policy.max_stall, 2s);
   const bool in_doubt = std::ranges::any_of(known.volumes, [&](const auto& entry) {
@@ -93,7 +93,7 @@ std::vector<RestorableRange> GroupReport::spoiled() const {
 std::vector<RestorableRange> GroupReport::restorable() const {
   const GroupState& known = state();
   if (!known.first_point || !stored) return {};
-  std::vector<Outage> outages = known.gaps;
+  std::vector<Outage> outages = known.gaps_and_withheld();
   outages.insert(outages.end(), known.first_copies.begin(), known.first_copies.end());
   outages.insert(outages.end(), known.mistimed.begin(), known.mistimed.end());
   for (const auto& [from, to] : spoiled())
@@ -101,11 +101,11 @@ std::vector<RestorableRange> GroupReport::restorable() const {
   std::ranges::sort(outages, {}, &Outage::from);
 
   std::vector<RestorableRange> ranges;
+  const Timestamp end = known.settled_until();
   for (const Timestamp point : stored->retention.points) {
     const auto refuses = [&](const Outage& outage) { return outage.contains(point); };
-    if (std::ranges::none_of(outages, refuses)) ranges.push_back({point, point});
+    if (point <= end && std::ranges::none_of(outages, refuses)) ranges.push_back({point, point});
   }
-  const Timestamp end = known.settled_until();
   Timestamp from = std::max(*known.first_point, stored->retention.all_since);
   for (const Outage& outage : outages) {
     if (const Timestamp to = std::min(outage.from, end); from <= to) ranges.push_back({from, to});

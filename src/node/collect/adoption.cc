@@ -68,7 +68,7 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
   transaction.changes.push_back(
       {bookmarks_key(catalogue.group.id), encode(BookmarkList{catalogue.bookmarks})});
   GroupState state = catalogue.state;
-  if (!state.volumes.empty()) state.lose_history(state.settled_until());
+  if (!state.volumes.empty()) state.lose_history(state.time);
   co_await parts.logs.continue_group(catalogue.group, std::move(state), std::move(transaction));
 }
 

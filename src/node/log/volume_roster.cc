@@ -177,6 +177,13 @@ Task<Done> VolumeRoster::handle(Identity caller, ReassignVolumeRequest request) 
     co_await leader_->tick();
     throw Error(ErrorCode::kNotFound, "{} has no volume {}", leader_->group().name, request.volume);
   }
+  const VolumeState& volume = leader_->head().volumes.at(id);
+  if (request.session.value_or(volume.session) != volume.session ||
+      request.last_write.value_or(volume.last_write) != volume.last_write ||
+      (request.session && request.keeps_serving != Session{} && !volume.attached)) {
+    throw Error(ErrorCode::kExists, "the splitter of {} has started, stopped or spoken meanwhile",
+                request.volume);
+  }
   const Record record = request.host ? about(id, RecordKind::kAssign, Bytes(*request.host))
                                      : about(id, RecordKind::kRetire, encode(request.keeps_serving));
   co_await leader_->wait_until_committed(leader_->append(record));
@@ -189,11 +196,12 @@ Task<std::vector<std::string>> VolumeRoster::handle(Identity /*caller*/, GiveUpR
   std::vector<std::string> names;
   std::vector<VolumeId> awaited;
   for (const auto& [id, volume] : leader_->head().volumes) {
-    if (volume.host != request.host) continue;
+    if (!volume.is_of(request.host)) continue;
     if (volume.is_awaited()) awaited.push_back(id);
     if (volume.is_awaited() || volume.given_up) names.push_back(volume.name);
   }
   for (const VolumeId id : awaited) leader_->append(about(id, RecordKind::kGiveUp));
+  co_await leader_->amend([&](GroupState& state) { return state.withheld.erase(request.host) > 0; });
   co_await leader_->tick();
   co_return names;
 }

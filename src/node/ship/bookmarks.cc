@@ -34,7 +34,7 @@ Task<> require_restorable(GroupLog& log, Timestamp time) {
                   "`varve wait {0} --protected`",
                   name);
     }
-    if (find_outage(state.gaps, time) != nullptr || (time > state.settled_until() && now() >= deadline)) {
+    if (state.outage_at(time) != nullptr || (time > state.settled_until() && now() >= deadline)) {
       const auto point = newest_point(state);
       throw Error(ErrorCode::kInGap, "{0} is in a gap{1}: see `varve wait {0} --protected`", name,
                   point ? fmt::format(", and its newest point is {}", format_time(*point)) : "");
@@ -180,6 +180,14 @@ Task<> Bookmarks::drop_expired(GroupInfo group) {
     std::erase_if(list.bookmarks,
                   [&](const Bookmark& old) { return old.scheduled && !old.pinned && !kept.keeps(old.time); });
   });
+}
+
+Task<> Bookmarks::expire_alerts(GroupLog& log) {
+  if (log.committed().alerts.empty()) co_return;
+  const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(log.group().name));
+  if (record.value.catalogue.group.id != log.group().id) co_return;
+  co_await log.amend(
+      [&](GroupState& state) { return state.expire_alerts(record.value.catalogue.clock.now); });
 }
 
 Task<> Bookmarks::merge_gaps(GroupLog& log) {

@@ -28,6 +28,9 @@ class Bookmarks {
   // Drops the scheduled bookmarks whose points have expired.
   Task<> drop_expired(GroupInfo group);
 
+  // Ends the alerts of suspected encryption that are too old, and so unpins their last clean moments.
+  Task<> expire_alerts(GroupLog& log);
+
   // Bounds the number of the group's gaps, and spares every bookmark: see outage_merge.h.
   Task<> merge_gaps(GroupLog& log);
 

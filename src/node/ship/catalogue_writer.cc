@@ -85,7 +85,9 @@ Task<> CatalogueWriter::fence() {
 
 RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
   RetentionClock clock = published_.value().clock;
-  clock.advance(now() - clock_read_.value(), parts_.logs.cluster_time(), policy);
+  GroupPolicy with_alerts = policy;  // The clock must not catch up before their pins have truly expired.
+  if (!log_.committed().alerts.empty()) with_alerts.keep.push_back({.span = EncryptionAlert::kKeptFor});
+  clock.advance(now() - clock_read_.value(), parts_.logs.cluster_time(), with_alerts);
   return clock;
 }
 

@@ -13,6 +13,19 @@ std::optional<Timestamp> covered_until(const GroupState& state) {
   return state.volumes.empty() ? state.time : newest_point(state);
 }
 
+// Whether it has given back all that was saved by `wanted`. A splitter that has stopped cleanly holds later
+// moments back, but that hides nothing unless another has changed a volume since.
+bool covers(const GroupState& state, std::optional<Timestamp> last_change, Timestamp wanted) {
+  const std::optional<Timestamp> until = covered_until(state);
+  if (until >= wanted) return true;
+  if (!until || until < last_change) return false;
+  GroupState but_for_stops = state;
+  for (auto& [id, volume] : but_for_stops.volumes) {
+    if (volume.may_start_alone && !volume.attached) volume.vouched_until.reset();
+  }
+  return covered_until(but_for_stops) >= wanted;
+}
+
 }  // namespace
 
 void GroupShipper::require_leadership() const {
@@ -90,9 +103,11 @@ Task<Timestamp> GroupShipper::wait_shipped(std::optional<Timestamp> until, Durat
   while (true) {
     require_leadership();
     const auto& published = catalogue_.published();
-    const auto point = published ? covered_until(published->state) : std::nullopt;
-    if (point && *point >= wanted && catalogue_.published_bookmarks() >= bookmarks) co_return *point;
-    const bool in_log = covered_until(log_->committed()) >= wanted;
+    const auto last_change = published ? published->last_change : std::nullopt;
+    if (published && covers(published->state, last_change, wanted) &&
+        catalogue_.published_bookmarks() >= bookmarks)
+      co_return covered_until(published->state).value();
+    const bool in_log = covers(log_->committed(), last_change, wanted);
     if (now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "{} is not shipped yet: {}", log_->group().name,
                   !trouble().empty() ? trouble()

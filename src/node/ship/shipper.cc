@@ -158,6 +158,7 @@ class NodeShipper : public Shipper, Sender {
         co_await bookmarks_.drop_dead_holds(group->log().group());
         Timeline timeline = co_await group->thin(request.dry_run);
         if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
+        if (!request.dry_run) co_await bookmarks_.expire_alerts(group->log());
         if (!request.dry_run) co_await bookmarks_.merge_gaps(group->log());
         co_return Thinned{std::move(timeline)};
       } catch (const Error& error) {

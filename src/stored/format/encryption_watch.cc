@@ -29,7 +29,7 @@ void EncryptionWatch::see(Timestamp first, uint64_t plain_bytes, uint64_t encryp
   if (encrypted_bytes > 0) {
     if (first - std::exchange(grew_at, first) > kLongestPause) lead = 0;
     if (lead == 0) {
-      was_plain = plain > encrypted && plain >= suspicious_bytes(volume_size);
+      was_plain = is_mostly_plain(volume_size);
       if (first - began > kSameOnset) began = first;
     }
   }
@@ -61,6 +61,16 @@ void EncryptionWatch::see(const Record& write, uint64_t volume_size) {
   if (!write.is_copy) return see(first, bytes - encrypted_bytes, encrypted_bytes, volume_size);
   plain += bytes - encrypted_bytes;
   encrypted += encrypted_bytes;
+}
+
+std::vector<Timestamp> EncryptionWatch::candidates(Timestamp time, uint64_t volume_size) const {
+  std::vector<Timestamp> moments;
+  if (is_rising(time)) moments.push_back(last_clean());
+  if (!is_mostly_plain(volume_size)) return moments;
+  if (time - began <= kSameOnset + kVerdictWithin) moments.push_back(last_clean());
+  if (unjudged > 0 && time - unjudged_since <= kVerdictWithin) moments.push_back(unjudged_since - 1ns);
+  if (time - compressed_since <= kVerdictWithin) moments.push_back(compressed_since - 1ns);
+  return moments;
 }
 
 }  // namespace varve

@@ -38,11 +38,19 @@ struct EncryptionWatch {
   bool is_rising(Timestamp time) const { return was_plain && lead > 0 && time - grew_at <= kLongestPause; }
   bool suspects(uint64_t volume_size) const { return was_plain && lead >= suspicious_bytes(volume_size); }
   Timestamp last_clean() const { return began - 1ns; }
+
+  // The moments up to `time` that an alert may yet name as the last clean one.
+  std::vector<Timestamp> candidates(Timestamp time, uint64_t volume_size) const;
+
+ private:
+  bool is_mostly_plain(uint64_t volume_size) const {
+    return plain > encrypted && plain >= suspicious_bytes(volume_size);
+  }
 };
 
 // A suspicion that an operator has not dismissed.
 struct EncryptionAlert {
-  static constexpr Duration kKeptFor = 30 * 24h;
+  static constexpr Duration kKeptFor = 30 * 24h;  // By the clock that history ages by.
 
   Timestamp raised;
   Timestamp last_clean;

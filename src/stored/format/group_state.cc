@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
+#include <set>
 
 #include "base/util/defer.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxSuspect = 100;
 
 constexpr size_t kMaxUnproven = 100;
+constexpr size_t kMaxWithheldForHost = 100;
+constexpr size_t kMaxCopying = 2 * kMaxVolumesInGroup;
 
 // Keeps `stretches` in order, and disjoint.
 void insert_stretch(std::vector<Outage>& stretches, Outage added) {
@@ -24,6 +27,18 @@ void insert_stretch(std::vector<Outage>& stretches, Outage added) {
     if (end_of(added) < end_of(*std::prev(last))) added.to = std::prev(last)->to;
   }
   stretches.insert(stretches.erase(first, last), added);
+}
+
+void remove_stretch(std::vector<Outage>& stretches, const Outage& cut) {
+  std::vector<Outage> rest;
+  const auto keep = [&](Timestamp from, std::optional<Timestamp> to) {
+    if (!to || from + 1ns < *to) rest.push_back({from, to});
+  };
+  for (const auto& [from, to] : stretches) {
+    keep(from, std::min(to.value_or(Timestamp::max()), cut.from + 1ns));
+    if (cut.to) keep(std::max(from, *cut.to - 1ns), to);
+  }
+  stretches = std::move(rest);
 }
 
 bool any_in_phase(const GroupState& state, VolumePhase phase) {
@@ -55,14 +70,46 @@ void end_finished_rollback(GroupState& state) {
   for (auto& [id, volume] : state.volumes) volume.rollback.reset();
 }
 
-// Past the limit the two nearest stretches become one, which only ever warns more.
-void leave_unproven(GroupState& state, Timestamp from, Timestamp to) {
-  std::vector<Outage>& stretches = state.unproven;
+// Past the limit the two nearest stretches become one.
+void insert_within(std::vector<Outage>& stretches, Timestamp from, Timestamp to, size_t limit) {
   if (from + 1ns < to) insert_stretch(stretches, {from, to});
-  if (stretches.size() <= kMaxUnproven) return;
+  if (stretches.size() <= limit) return;
   const auto space_after = [&](size_t i) { return stretches[i + 1].from - stretches[i].to.value_or(to); };
-  const size_t nearest = std::ranges::min(std::views::iota(size_t{0}, kMaxUnproven), {}, space_after);
+  const size_t nearest = std::ranges::min(std::views::iota(size_t{0}, limit), {}, space_after);
   insert_stretch(stretches, {stretches[nearest].from, stretches[nearest + 1].to});
+}
+
+void leave_unproven(GroupState& state, Timestamp from, Timestamp to) {
+  insert_within(state.unproven, from, to, kMaxUnproven);
+}
+
+// Nobody can vouch for the volume any more. What waited for that, up to `last`, waits for an operator.
+void withhold(GroupState& state, VolumeState& volume, Timestamp last) {
+  const Timestamp settled = volume.settled_until(state.time);
+  if (volume.phase != VolumePhase::kProtected || !volume.is_awaited() || settled >= last) return;
+  insert_within(state.withheld[volume.awaited_host()], settled, last + 1ns, kMaxWithheldForHost);
+  volume.give_up(state.time);
+}
+
+// Makes the open entries of `copying` those of the present. New ones begin after `since`.
+void note_copying(GroupState& state, Timestamp since) {
+  std::set<std::string_view> unnoted;
+  if (state.first_point && !state.is_rolling_back()) {
+    for (const auto& [id, volume] : state.volumes) {
+      if (volume.phase == VolumePhase::kFirstCopy) unnoted.insert(volume.name);
+    }
+  }
+  std::vector<FirstCopy>& copying = state.copying;
+  for (FirstCopy& copy : copying) {
+    if (!copy.when.to && unnoted.erase(copy.volume) == 0) copy.when.to = state.time;
+  }
+  for (const std::string_view name : unnoted) copying.push_back({std::string(name), {since}});
+  if (copying.size() <= kMaxCopying) return;
+  // The moments of an entry that is forgotten must be in no other, and so are refused for every volume.
+  const auto end_of = [](const FirstCopy& copy) { return copy.when.to.value_or(Timestamp::max()); };
+  const Timestamp forgotten = end_of(std::ranges::min(copying, {}, end_of));
+  std::erase_if(copying, [&](const FirstCopy& copy) { return end_of(copy) <= forgotten; });
+  for (FirstCopy& copy : copying) copy.when.from = std::max(copy.when.from, forgotten - 1ns);
 }
 
 // For a stopped splitter that will never say whether it has written alone.
@@ -85,6 +132,7 @@ void suspect_before_gap(GroupState& state, const VolumeState& volume, Timestamp 
 
 // Only a finding takes back moments that were settled.
 void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details = {}) {
+  if (details.cannot_vouch) withhold(state, volume, time);
   if (!details.outside_change) stop_expecting(state, volume, time + 1ns);
   if (volume.phase != VolumePhase::kFirstCopy) {
     volume.phase = VolumePhase::kResync;
@@ -108,6 +156,18 @@ Lapse lapse_of(const Record& record) {
   return record.payload.empty() ? Lapse{} : decode<Lapse>(record.payload);
 }
 
+Detach detach_of(const Record& record) {
+  return record.payload.empty() ? Detach{} : decode<Detach>(record.payload);
+}
+
+void assign(GroupState& state, const Record& record) {
+  VolumeState& volume = state.volumes.at(record.volume);
+  if (volume.is_awaited()) volume.former_host = std::string(volume.awaited_host());
+  volume.host = record.payload.text();
+  stop_expecting(state, volume, record.time);
+  volume.clean_at = record.time;
+}
+
 void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
   if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
@@ -116,6 +176,7 @@ void attach(GroupState& state, const Record& record) {
   volume.session = details.session;
   volume.lineage = details.lineage;
   volume.attached = true;
+  volume.is_replaced = false;
   volume.noted = {};
   if (volume.clean_at == Timestamp{}) volume.clean_at = record.time;
   volume.session_began = record.position;
@@ -124,13 +185,15 @@ void attach(GroupState& state, const Record& record) {
 
 // Returns whether it changes more than how far the volume is vouched for.
 bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
-  const auto [until, rechecks, was_away] = decode<Vouch>(record.payload);
+  const auto [until, rechecks, says_it_was_away] = decode<Vouch>(record.payload);
+  // If this is still set, it is back from a clean stop too soon to have started alone.
+  const bool was_away = says_it_was_away && !volume.may_start_alone;
   if (was_away && volume.vouched_until) {
     const bool was_served = volume.doubt != Doubt::kNone && (volume.given_up || volume.doubt_expires);
     leave_unproven(state, was_served ? volume.doubted_since : *volume.vouched_until,
                    std::min(until.value_or(record.time), record.time));
   }
-  const bool routine = volume.doubt == Doubt::kNone && !was_away &&
+  const bool routine = volume.doubt == Doubt::kNone && !says_it_was_away &&
                        until.has_value() == volume.vouched_until.has_value() &&
                        rechecks == volume.rechecked_since.has_value();
   // A comparison cannot find a write that the host lost too, or that was overwritten before its turn.
@@ -154,9 +217,9 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   return !routine;
 }
 
-// A volume that leaves without vouching leaves its unsettled moments unknown for good.
 void retire(GroupState& state, const Record& record) {
   VolumeState& volume = state.volumes.at(record.volume);
+  if (record.kind == RecordKind::kRetire) withhold(state, volume, record.time - 1ns);
   stop_expecting(state, volume, record.time);
   if (volume.is_awaited()) lapse(state, volume, record.time - 1ns);
   if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, record.time);
@@ -175,6 +238,7 @@ void begin_rollback(GroupState& state, const Record& record) {
     state.volumes.at(id).rollback = RollbackPart{order.token, order.target, order.target_time, record.time};
   state.last_rollback = order.token;
   open_outage(state.first_copies, record.time - 1ns);
+  note_copying(state, record.time);
 }
 
 // Nobody knows when a difference arose, so all is suspect since history was last found equal. That includes
@@ -199,22 +263,20 @@ void note_finding(GroupState& state, const Record& record) {
   state.close_finished_outages();
 }
 
-// A step of the clock does not age it.
-bool has_expired(const EncryptionAlert& alert, const GroupState& state) {
-  Duration age = state.time - alert.raised;
-  for (const Outage& step : state.mistimed) {
-    if (step.from >= alert.raised) age -= step.to.value_or(state.time) - step.from;
-  }
-  return age > EncryptionAlert::kKeptFor;
-}
-
 // An alert stays as it is, so that an attack cannot push its pin along.
 void watch_for_encryption(GroupState& state, VolumeState& volume, const Record& write) {
   EncryptionWatch& watch = volume.encryption;
   watch.see(write, volume.size);
   if (write.texture != Texture::kEncrypted || write.is_copy || !watch.suspects(volume.size)) return;
-  std::erase_if(state.alerts, [&](const auto& entry) { return has_expired(entry.second, state); });
   state.alerts.try_emplace(volume.name, EncryptionAlert{write.time, watch.last_clean()});
+}
+
+// A splitter that says when it started alone has vouched for the time between its clean stop and then.
+void note_lone_start(VolumeState& volume, const Record& record) {
+  const Lapse details = lapse_of(record);
+  if (volume.vouched_until && details.outside_change && !details.cannot_vouch)
+    volume.vouched_until =
+        std::clamp(details.outside_change->after, *volume.vouched_until, record.time - 1ns);
 }
 
 // Returns whether the record is news.
@@ -222,7 +284,9 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   const Defer heard([&, may_start_alone = record.kind == RecordKind::kDetach && volume.vouched_until] {
     volume.clean_at = record.time;
     volume.may_start_alone = may_start_alone;
+    volume.former_host.clear();
   });
+  if (volume.may_start_alone && record.kind == RecordKind::kLapse) note_lone_start(volume, record);
   // It may have run alone meanwhile, and gone back to a snapshot that knows nothing of it.
   if (record.time - volume.clean_at >= kLeastWaitToStartAlone) stop_expecting(state, volume, record.time);
   volume.last_write = record.write;
@@ -256,7 +320,10 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
     }
     case RecordKind::kDetach:
       volume.attached = false;
-      volume.vouched_until.reset();
+      volume.is_replaced = detach_of(record).is_replaced;
+      volume.vouched_until = volume.vouched_until && detach_of(record).holds_later_moments
+                                 ? std::optional(record.time)
+                                 : std::nullopt;
       volume.end_doubt();
       break;
     default:
@@ -296,10 +363,9 @@ void GroupState::apply(const Record& record) {
       attach(*this, record);
       break;
     case RecordKind::kAssign:
-      volumes.at(record.volume).host = record.payload.text();
-      stop_expecting(*this, volumes.at(record.volume), time);
-      volumes.at(record.volume).clean_at = time;
+      assign(*this, record);
       break;
+    case RecordKind::kRetireWithGap:
     case RecordKind::kRetire:
       retire(*this, record);
       break;
@@ -331,6 +397,7 @@ Timestamp GroupState::settled_until() const {
 void GroupState::close_finished_outages() {
   if (!any_in_phase(*this, VolumePhase::kResync)) close_outage(gaps, time);
   end_finished_rollback(*this);
+  note_copying(*this, time);
   if (none_of_volumes(*this, &VolumeState::mismatch) && none_of_volumes(*this, &VolumeState::awaits_repair))
     close_outage(suspect, time);
   if (any_in_phase(*this, VolumePhase::kFirstCopy) || is_rolling_back()) return;
@@ -361,12 +428,24 @@ bool GroupState::is_rolling_back() const { return !none_of_volumes(*this, &Volum
 
 std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
   std::map<std::string, EncryptionAlert> live;
-  for (auto [name, alert] : alerts) {
-    if (has_expired(alert, *this)) continue;
-    while (const Outage* outage = outage_at(alert.last_clean)) alert.last_clean = outage->from;
-    live.emplace(name, alert);
-  }
+  for (const auto& [name, alert] : alerts) live[name] = {alert.raised, before_outages(alert.last_clean)};
   return live;
+}
+
+std::vector<Outage> GroupState::gaps_and_withheld() const {
+  std::vector<Outage> all = gaps;
+  for (const auto& [host, stretches] : withheld) {
+    for (const Outage& stretch : stretches) insert_stretch(all, stretch);
+  }
+  return all;
+}
+
+void GroupState::judge_only(std::span<const std::string> names) {
+  std::vector<Outage> explained;
+  for (const FirstCopy& copy : copying) insert_stretch(explained, copy.when);
+  for (const Outage& stretch : explained) remove_stretch(first_copies, stretch);
+  std::erase_if(copying, [&](const FirstCopy& copy) { return std::ranges::count(names, copy.volume) == 0; });
+  for (const FirstCopy& copy : copying) insert_stretch(first_copies, copy.when);
 }
 
 bool GroupState::dismiss_alert(const std::string& volume, Timestamp raised) {
@@ -380,9 +459,25 @@ bool GroupState::dismiss_alert(const std::string& volume, Timestamp raised) {
   return true;
 }
 
+bool GroupState::expire_alerts(Timestamp now) {
+  const size_t before = alerts.size();
+  for (const auto& [volume, alert] : live_alerts()) {
+    if (now - alert.raised > EncryptionAlert::kKeptFor) dismiss_alert(volume, alert.raised);
+  }
+  return alerts.size() < before;
+}
+
 const Outage* GroupState::outage_at(Timestamp moment) const {
-  const Outage* gap = find_outage(gaps, moment);
-  return gap != nullptr ? gap : find_outage(first_copies, moment);
+  if (const Outage* gap = find_outage(gaps, moment)) return gap;
+  for (const auto& [host, stretches] : withheld) {
+    if (const Outage* stretch = find_outage(stretches, moment)) return stretch;
+  }
+  return find_outage(first_copies, moment);
+}
+
+Timestamp GroupState::before_outages(Timestamp moment) const {
+  while (const Outage* outage = outage_at(moment)) moment = outage->from;
+  return moment;
 }
 
 std::optional<VolumeId> GroupState::find_volume(std::string_view name) const {
@@ -396,11 +491,13 @@ void GroupState::add_volume(VolumeId id, const Attach& details, Timestamp since)
   volumes[id] = {.name = details.volume, .host = details.host, .size = details.size};
   last_volume = std::max(last_volume, id);
   if (first_point) open_outage(first_copies, since);
+  note_copying(*this, since);
 }
 
 void GroupState::lose_history(Timestamp since) {
   open_outage(gaps, since);
   for (auto& [id, volume] : volumes) {
+    withhold(*this, volume, since);
     if (volume.given_up)
       lapse(*this, volume, time);  // Its unproven moments have been accepted, and stay points.
     lose_volume(id);
@@ -443,6 +540,7 @@ void check_record(const VolumeState& volume, const Record& record) {
   if (record.kind == RecordKind::kVouch) decode<Vouch>(record.payload);
   if (record.kind == RecordKind::kChecked) decode<Checked>(record.payload);
   if (record.kind == RecordKind::kLapse) lapse_of(record);
+  if (record.kind == RecordKind::kDetach) detach_of(record);
 }
 
 }  // namespace varve

@@ -78,6 +78,8 @@ struct VolumeState {
   EncryptionWatch encryption;
   bool awaits_repair = false;  // A comparison has found a difference, and its gap has not opened yet.
   Position synced;             // As in the last Checked.
+  std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
+  bool is_replaced = false;    // As in the last Detach, until the next attachment.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -89,6 +91,10 @@ struct VolumeState {
 
   // New moments are refused until its splitter has vouched for them.
   bool is_awaited() const { return must_vouch() || (vouched_until && !given_up); }
+
+  // The host whose splitter spoke last. Giving up either that one or `host` ends the wait.
+  const std::string& awaited_host() const { return former_host.empty() ? host : former_host; }
+  bool is_of(std::string_view named) const { return named == host || named == awaited_host(); }
 
   // The moments that waited for its splitter's word at `time`, and all later ones, become unproven.
   void give_up(Timestamp time);
@@ -117,6 +123,12 @@ inline const Outage* find_outage(const std::vector<Outage>& outages, Timestamp t
   return later != outages.begin() && std::prev(later)->contains(time) ? &*std::prev(later) : nullptr;
 }
 
+// While an added volume is first copied, and no rollback runs, the group's other volumes can be restored.
+struct FirstCopy {
+  std::string volume;
+  Outage when;
+};
+
 struct GroupState {
   Position position;   // Of the last record applied.
   Timestamp time;      // Of that record.
@@ -134,6 +146,13 @@ struct GroupState {
   std::vector<Outage> unproven;  // Those of unproven_stretches() that will never be proved.
   std::vector<Session> left_serving;  // Of the last volumes that were retired while their splitters lived.
   std::map<std::string, EncryptionAlert> alerts;  // By the volume's name. Read them with live_alerts().
+
+  // By host: moments that it never vouched for, and now cannot. They hold the other hosts' saved writes, so
+  // they are no gap: they are refused until that host is given up, and are unproven then.
+  std::map<std::string, std::vector<Outage>> withheld;
+
+  // Parts of `first_copies`. A moment that is in some of these is refused for those volumes only.
+  std::vector<FirstCopy> copying;
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);
@@ -153,15 +172,28 @@ struct GroupState {
 
   bool is_rolling_back() const;
 
-  // Those that have not expired. A last clean moment that has fallen into an outage gives way to its start.
+  // The gaps and the withheld stretches, which are refused alike. In order, and disjoint.
+  std::vector<Outage> gaps_and_withheld() const;
+
+  // From now on it judges moments for these volumes alone: the first copies of others refuse none.
+  void judge_only(std::span<const std::string> names);
+
+  // A last clean moment that has fallen into an outage gives way to its start.
   std::map<std::string, EncryptionAlert> live_alerts() const;
 
   // Returns whether it had one that was `raised` then. If the volume goes on being encrypted, that raises
   // another.
   bool dismiss_alert(const std::string& volume, Timestamp raised);
 
-  // The gap, later first copy or rollback that contains it; or null.
+  // Dismisses those that are too old at `now`, which is by the clock that history ages by. Returns whether
+  // there were any.
+  bool expire_alerts(Timestamp now);
+
+  // The gap, withheld stretch, later first copy or rollback that contains it; or null.
   const Outage* outage_at(Timestamp moment) const;
+
+  // `moment`, or the start of the outages that contain it.
+  Timestamp before_outages(Timestamp moment) const;
 
   std::optional<VolumeId> find_volume(std::string_view name) const;
 
@@ -169,6 +201,7 @@ struct GroupState {
   void add_volume(VolumeId id, const Attach& details, Timestamp since);
 
   // Records that all writes after `since` may be lost, and makes every splitter copy its volume again.
+  // Earlier moments that still wait for a splitter's word are withheld.
   void lose_history(Timestamp since);
 
   // The same for one volume, from the last moment that was not in doubt.

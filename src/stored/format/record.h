@@ -22,7 +22,7 @@ enum class RecordKind : uint8_t {
   kSynced = 4,   // The first copy or the resync is complete: history equals the primary again.
   kLapse = 5,    // History no longer equals the primary, so a gap opens. Payload: Lapse, or none.
   kVouch = 6,    // Payload: Vouch.
-  kDetach = 7,   // A clean stop: every acknowledged write is in the log, and no more will come.
+  kDetach = 7,   // A clean stop: every acknowledged write is in the log. Payload: Detach, or none.
   kChecked = 8,  // Payload: Checked.
 
   // From the leader.
@@ -30,8 +30,9 @@ enum class RecordKind : uint8_t {
   kSnapshot = 17,  // Payload: the whole GroupState. It opens each epoch, and only here may positions jump.
   kAttach = 18,    // Payload: Attach. Adds the volume, or fences its last session.
   kAssign = 19,    // Payload: the name of the host that may attach the volume from now on.
-  kRetire = 20,    // The volume leaves the group. Payload: a Session that may go on serving it, or none.
-  kGiveUp = 21,    // Later moments no longer wait for the volume's splitter to vouch, and are unproven.
+  kRetireWithGap = 20,  // As kRetire, but the moments that it would withhold become a gap. No longer written.
+  kGiveUp = 21,         // Later moments no longer wait for the volume's splitter to vouch, and are unproven.
+  kRetire = 22,         // The volume leaves the group. Payload: a Session that may go on serving it, or none.
 
   kRollBack = 24,    // Payload: RollBack. No moment is a point until each of its volumes has gone back.
   kRolledBack = 25,  // The volume has gone back.
@@ -101,6 +102,13 @@ struct Vouch {
   bool was_away = false;
 };
 
+struct Detach {
+  // If the splitter may go on alone, it may start alone too. So later moments wait for its next vouch.
+  bool holds_later_moments = false;
+
+  bool is_replaced = false;  // It hands its clients over to a splitter that is about to attach.
+};
+
 // The splitter has just found no sign that anyone else writes its primary.
 struct Checked {
   WriteId noted;    // Its state directory durably knows of this write, so one that does not is an old copy.
@@ -119,6 +127,9 @@ struct Lapse {
   bool found_by_recheck = false;  // It begins where the recheck's doubt did.
   bool found_loss = false;        // It begins where the volume's doubt did, even if it was given up.
   std::optional<OutsideChange> outside_change;  // It begins before that.
+
+  // It does not know what the last splitter did. The moments that waited for that one are withheld.
+  bool cannot_vouch = false;
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -28,7 +28,8 @@ void add_differences(const GroupState& before, const GroupState& after, Changes&
 
 void Changes::add(GroupState& state, const Record& record, std::span<const Piece> recipe) {
   const bool adds_volume = record.kind == RecordKind::kAttach && !state.volumes.contains(record.volume);
-  if (record.kind == RecordKind::kSnapshot || adds_volume || record.kind == RecordKind::kRetire) {
+  const bool retires = record.kind == RecordKind::kRetire || record.kind == RecordKind::kRetireWithGap;
+  if (record.kind == RecordKind::kSnapshot || adds_volume || retires) {
     if (record.position != state.position + 1 && state.position != Position{}) {
       list.push_back({.kind = Change::Kind::kLeap, .mark = {record.time, state.position + 1}});
       list.push_back({.kind = Change::Kind::kLand, .mark = {record.time, record.position}});

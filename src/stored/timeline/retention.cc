@@ -78,7 +78,8 @@ std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& sta
 std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const GroupState& newest) {
   for (const auto& [id, volume] : newest.volumes) {
     if (volume.rollback) pinned.push_back(volume.rollback->target_time);
-    if (volume.encryption.is_rising(newest.time)) pinned.push_back(volume.encryption.last_clean());
+    for (const Timestamp moment : volume.encryption.candidates(newest.time, volume.size))
+      pinned.push_back(newest.before_outages(moment));
   }
   for (const auto& [name, alert] : newest.live_alerts()) pinned.push_back(alert.last_clean);
   return pinned;
@@ -96,8 +97,14 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
   // Unsettled moments may yet become points, or a gap. What either outcome needs is kept.
   GroupState vouched = state;
   vouched.volumes.clear();
+  // Withheld moments may yet be released, and a first copy leaves the other volumes their points.
+  GroupState lenient = vouched;
+  lenient.withheld.clear();
+  lenient.judge_only({});
   const auto keep_newest_until = [&](Timestamp time) {
-    if (const auto newest = point_at_or_before(time, vouched, kept)) plan.points.push_back(*newest);
+    for (const GroupState* view : {&vouched, &lenient}) {
+      if (const auto newest = point_at_or_before(time, *view, kept)) plan.points.push_back(*newest);
+    }
   };
   keep_newest_until(state.time);
   for (const auto& [id, volume] : state.volumes) {
@@ -107,8 +114,10 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     if (volume.rechecked_since) keep_newest_until(*volume.rechecked_since);
   }
   for (const RetentionTier& tier : policy.keep) {
-    for (const Naming naming : {Naming::kAny, Naming::kByTime})
-      keep_first_of_each_period(tier, vouched, kept, now, naming, plan);
+    for (const Naming naming : {Naming::kAny, Naming::kByTime}) {
+      for (const GroupState* view : {&vouched, &lenient})
+        keep_first_of_each_period(tier, *view, kept, now, naming, plan);
+    }
   }
   std::erase_if(plan.points, [&](Timestamp time) { return time >= plan.all_since || !kept.keeps(time); });
   std::ranges::sort(plan.points);

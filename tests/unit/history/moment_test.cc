@@ -190,6 +190,19 @@ TEST(Point, ATimeThatTheClocksSteppedOverIsRefusedButLatestIsNot) {
   });
 }
 
+TEST(Point, AWhileAgoIsNotCountedAcrossAStepOfTheClocks) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, kMiB);
+    co_await host.protect();
+    co_await sleep_for(2min);
+    dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(1min);
+    co_await sleep_for(30s);
+    TestReader reader(estate);
+    EXPECT_EQ(co_await failure_of(reader.open(Duration(100s))), ErrorCode::kNotRetained);
+    EXPECT_EQ(co_await failure_of(reader.open(Duration(5s))), std::nullopt);
+  });
+}
+
 TEST(Point, IsParsedAsPeopleWriteIt) {
   EXPECT_EQ(std::get<Duration>(parse_group_point("g@-15m").point), 15min);
   EXPECT_EQ(std::get<std::string>(parse_group_point("g@2020-01-01").point), "2020-01-01");

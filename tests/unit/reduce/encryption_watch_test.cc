@@ -76,8 +76,10 @@ TEST_P(Encryption, PinsTheMomentBeforeItBeganAndNoLaterAlertMovesThat) {
   write(cipher(2 * kMiB));
   EXPECT_EQ(alert().last_clean, clean);
   state_.time += 29 * 24h;
+  EXPECT_FALSE(state_.expire_alerts(state_.time));
   EXPECT_TRUE(retained().keeps(clean));
   state_.time += 24h;
+  EXPECT_TRUE(state_.expire_alerts(state_.time));
   EXPECT_TRUE(is_quiet());
   EXPECT_FALSE(retained().keeps(clean));
 }
@@ -167,6 +169,27 @@ TEST_P(Encryption, ThePinOutlastsAStepOfTheClockAndItsVolumeAndAvoidsAGap) {
   EXPECT_TRUE(retained().keeps(clean));
   state_.gaps.push_back({clean - 5s, clean + 5s});
   EXPECT_EQ(alert().last_clean, clean - 5s);
+}
+
+TEST_P(Encryption, ThePinDoesNotAgeWhileTheClusterIsOff) {
+  write(text());
+  const Timestamp clean = write(cipher(2 * kMiB));
+  const Timestamp switched_off = state_.time;
+  state_.time += 31 * 24h;
+  write(cipher(2 * kMiB));
+  EXPECT_FALSE(state_.expire_alerts(switched_off + 1s));
+  EXPECT_TRUE(retained().keeps(clean));
+}
+
+TEST_P(Encryption, RetentionKeepsEachMomentThatAnAlertMayYetName) {
+  write(text());
+  const Timestamp clean = write(cipher(kMiB / 4));
+  write(ByteView(text()).first(kMiB));
+  state_.time += 35s;
+  const Retention before_the_attack = retained();
+  write(cipher(2 * kMiB));
+  EXPECT_EQ(alert().last_clean, clean);
+  EXPECT_TRUE(before_the_attack.keeps(clean));
 }
 
 }  // namespace

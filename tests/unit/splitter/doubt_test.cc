@@ -213,6 +213,9 @@ TEST(Doubt, WhatAStoppedHostMayHaveWrittenAloneStaysUnprovenIfItNeverTells) {
           if (ending == "replaced") co_await replacement.protect();
           if (ending != "replaced") co_await estate.admin.call_leader("g", request, 5s);
           Reader reader(estate, false);
+          EXPECT_EQ(co_await failure_of(reader.open(alone)), ErrorCode::kInGap) << ending;
+          const GiveUpRequest consent{.host = "host"};
+          co_await estate.admin.call_leader("g", consent, 5s);
           co_await reader.open(alone);
           EXPECT_TRUE(reader.caveats.is_unproven) << ending;
         },

@@ -66,7 +66,8 @@ TEST(Restart, ACleanStopLeavesNothingToDoAndNoGap) {
           co_await host.stop();
           host.power_cut();
           EXPECT_FALSE((co_await estate.state()).volumes.begin()->second.attached);
-          co_await host.expect_mirrored();
+          const Timestamp newest = (co_await estate.state()).settled_until();
+          EXPECT_TRUE(co_await estate.restore(newest) == host.primary->content());
           co_await host.protect();
           co_await host.scribble(30);
           co_await host.expect_mirrored();
