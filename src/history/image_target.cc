@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/io/identity.h"
 #include "base/runtime/offload.h"
 #include "base/util/sealed.h"
 #include "base/util/units.h"
@@ -27,7 +28,7 @@ void ImageTarget::add(VolumeId volume, const fs::path& path, uint64_t size) {
 }
 
 void ImageTarget::expect(uint64_t bytes) {
-  if (!is_blank_ || images_.empty()) return;
+  if (!are_new_files_ || images_.empty()) return;
   const fs::path folder = images_.begin()->second->file().path().parent_path().parent_path();
   uint64_t available = fs::space(folder).available;
   for (const auto& [volume, image] : images_) available += image->allocated();
@@ -68,6 +69,18 @@ Task<> ImageTarget::zero(Extents holes) {
   });
 }
 
+// A checksum covers a whole piece, so a part of one is fetched again.
+Task<Extents> ImageTarget::lacking(Extents written) {
+  co_await offload(Pool::kBlocking, [&] {
+    std::erase_if(written, [&](const Extent& extent) {
+      return extent.length == extent.piece.length &&
+             piece_checksum(images_.at(extent.volume)->file().read(extent.offset, extent.length)) ==
+                 extent.piece.checksum;
+    });
+  });
+  co_return written;
+}
+
 Task<> ImageTarget::reached(Piece /*done*/) { return sync(); }
 
 Task<> ImageTarget::sync() {
@@ -78,7 +91,7 @@ Task<> ImageTarget::sync() {
 
 FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)
     : folder_(std::move(folder)), saved_{group, time, std::move(volumes)} {
-  is_blank_ = true;
+  are_new_files_ = true;
   check_names_are_free();
   std::error_code error;
   made_folder_ = fs::create_directories(folder_, error);
@@ -110,6 +123,7 @@ Task<std::optional<Piece>> FolderTarget::open() {
   } catch (const Error& error) {
     spdlog::warn("starting from the beginning, as the progress file cannot be used: {}", error.what());
   }
+  is_blank_ = !done;
   if (!done) {
     co_await staging_->remove(kProgress);
     for (const std::string& name : co_await staging_->list()) co_await staging_->remove(name);
@@ -124,6 +138,17 @@ Task<> FolderTarget::reached(Piece done) {
   co_await sync();
   saved_.done = done;
   co_await staging_->save(kProgress, kProgressKind.seal(encode(saved_)));
+}
+
+bool FolderTarget::is_begun(const fs::path& folder) {
+  std::error_code ignored;
+  return fs::exists(folder / kStaging, ignored);
+}
+
+std::map<VolumeId, std::string> FolderTarget::identities() const {
+  std::map<VolumeId, std::string> found;
+  for (const auto& [id, volume] : saved_.volumes) found[id] = identity_of(staged(partial_name(volume)));
+  return found;
 }
 
 void FolderTarget::publish() {

@@ -18,12 +18,14 @@ class ImageTarget : public RestoreTarget {
   Task<> expect_scattered(Extents runs) override;
   Task<> write(std::vector<Filled> parts) override;
   Task<> zero(Extents holes) override;
+  Task<Extents> lacking(Extents written) override;
   Task<> reached(Piece done) override;
 
   Task<> sync();
 
  protected:
-  bool is_blank_ = false;  // The images began as holes.
+  bool are_new_files_ = false;
+  bool is_blank_ = false;  // They began as holes, and no earlier restore has written to them.
 
  private:
   std::map<VolumeId, std::unique_ptr<Image>> images_;
@@ -39,10 +41,16 @@ class FolderTarget : public ImageTarget {
   FolderTarget(std::filesystem::path folder, GroupId group, Timestamp time, Shapes volumes);
   ~FolderTarget() override;
 
+  // Whether an earlier restore has left unfinished images there.
+  static bool is_begun(const std::filesystem::path& folder);
+
   // Returns where an earlier restore stopped.
   Task<std::optional<Piece>> open();
 
   Task<> reached(Piece done) override;
+
+  // Of the images, before they are published.
+  std::map<VolumeId, std::string> identities() const;
 
   // After sync(): gives the images their names, and then makes those durable.
   void publish();

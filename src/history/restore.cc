@@ -75,6 +75,7 @@ class Restore {
     for (uint64_t at = part.from.offset; at < part.to.offset;) {
       Scan scan = co_await moment_.scan({{volume, at}, part.to});
       Extents holes;
+      Extents written;
       const auto skip_to = [&](uint64_t offset) {
         if (at < offset) holes.push_back({.volume = volume, .offset = at, .length = offset - at});
         at = offset;
@@ -83,12 +84,19 @@ class Restore {
         skip_to(extent.offset);
         at = extent.end();
         total_ += extent.length;
-        if (was_written(extent)) done_ += extent.length;
+        if (was_written(extent)) written.push_back(extent);
       }
       skip_to(scan.end.offset);
       std::erase_if(scan.extents, [&](const Extent& extent) { return was_written(extent); });
       co_await target_.zero(std::move(holes));
       std::ranges::copy(scattered_runs(scan.extents), std::back_inserter(scattered_));
+      for (const Extent& extent : written) done_ += extent.length;
+      if (!written.empty()) {
+        for (const Extent& extent : co_await target_.lacking(std::move(written))) {
+          done_ -= extent.length;
+          scan.extents.push_back(extent);
+        }
+      }
       const auto turn = co_await sorting_.acquire();
       co_await sorter_.add(scan.extents);
     }

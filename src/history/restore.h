@@ -28,6 +28,9 @@ class RestoreTarget {
   // Ranges of one volume that no write will cover, in order.
   virtual Task<> zero(Extents holes) = 0;
 
+  // Of extents that an earlier restore wrote, those that it cannot show to be there still.
+  virtual Task<Extents> lacking(Extents written) { co_return written; }
+
   // Every piece up to `done` has been written. Once that is durable, a later restore may go on after it.
   virtual Task<> reached(Piece done) = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/io/identity.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/image_target.h"
@@ -23,6 +24,14 @@ Task<bool> has_history(Source& source) {
   co_return shows_any();
 }
 
+void warn_of_earlier_run(const Source& source, RestoreNote& note) {
+  const std::string warning =
+      fmt::format("going on with an earlier restore to this folder, in which {}@{} was {}", source.group(),
+                  note.point, format_time(note.time));
+  spdlog::warn("{}", warning);
+  if (std::ranges::count(note.caveats.warnings, warning) == 0) note.caveats.warnings.push_back(warning);
+}
+
 class ManyRestore {
  public:
   ManyRestore(Archive& archive, ClusterClient* cluster, std::span<GroupRestore> groups, ManyOptions options)
@@ -33,7 +42,7 @@ class ManyRestore {
         jobs_(groups.size()) {}
 
   Task<> run() {
-    archive_.packs.scratch().emplace(options_.scratch);
+    archive_.use_scratch(options_.scratch);
     room_ = 2 * scratch_room(options_.scratch, 0);
     co_await parallel_for(groups_.size(), kResolvedAtOnce, [this](size_t place) { return recall(place); });
     co_await parallel_for(groups_.size(), groups_.size(), [this](size_t place) { return attempt(place); });
@@ -45,7 +54,8 @@ class ManyRestore {
 
  private:
   struct Job {
-    std::optional<Timestamp> begun;  // The moment that an earlier run was copying.
+    std::optional<RestoreNote> earlier;  // Of a run whose images, whole or not, are still there.
+    bool keeps_latest = false;           // It is what it was for that run.
     bool has_history = false;
     uint64_t done = 0;
     uint64_t total = 0;
@@ -54,19 +64,45 @@ class ManyRestore {
   std::filesystem::path folder_of(size_t place) const { return options_.folder / groups_[place].group; }
 
   Task<> recall(size_t place) {
-    GroupRestore& group = groups_[place];
-    const std::optional<RestoreNote> note = co_await notes_.load(group.group);
-    if (!note || note->point != group.point) co_return;
-    jobs_[place].begun = note->time;
-    if (std::holds_alternative<Duration>(parse_point(note->point)) &&
-        times_ago_.emplace(note->point, note->time).second)
-      spdlog::warn("going on with an earlier restore to this folder, in which {} was {}", note->point,
-                   format_time(note->time));
-    const auto is_there = [&](const auto& entry) {
-      return exists(image_path(folder_of(place), entry.second));
-    };
-    group.was_whole = note->is_whole && std::ranges::all_of(note->volumes, is_there);
-    if (group.was_whole) group.restored = note;
+    std::optional<RestoreNote> note = co_await notes_.load(groups_[place].group);
+    if (!note || note->point != groups_[place].point) co_return;
+    note->is_whole =
+        note->is_whole && !note->images.empty() && std::ranges::all_of(note->images, [&](const auto& image) {
+          return identity_of(image_path(folder_of(place), note->volumes.at(image.first))) == image.second;
+        });
+    if (!note->is_whole && !FolderTarget::is_begun(folder_of(place))) co_return;
+    if (std::holds_alternative<Duration>(parse_point(note->point))) {
+      times_ago_.emplace(note->point, note->time);
+      recalled_points_.insert(note->point);
+    }
+    jobs_[place].earlier = std::move(note);
+  }
+
+  // Whether the images that an earlier run finished are still those of the point that is asked for.
+  Task<bool> keep_if_whole(size_t place, Source& source) {
+    std::optional<RestoreNote> note = jobs_[place].earlier;
+    if (!note || !note->is_whole) co_return false;
+    const auto turn = co_await resolving_.acquire();
+    const auto catalogue = co_await source.catalogue();
+    if (catalogue->group.id != note->group) co_return false;
+    jobs_[place].has_history = true;
+    const Point point = parse_point(note->point);
+    if (const auto* name = std::get_if<std::string>(&point)) {
+      const Bookmark* bookmark = catalogue->find_bookmark(*name);
+      if (bookmark == nullptr || bookmark->time != note->time) co_return false;
+    }
+    try {
+      const Timestamp time = co_await resolve_point(source, Resolved{note->time});
+      if ((co_await Moment::open(source, {time}))->position() != note->position) co_return false;
+      note->caveats = caveats_of(source, time, time);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kNotRetained) throw;  // Expiry leaves the images right.
+    }
+    if (std::holds_alternative<Latest>(point) || std::holds_alternative<Duration>(point))
+      warn_of_earlier_run(source, *note);
+    groups_[place].was_whole = true;
+    groups_[place].restored = std::move(note);
+    co_return true;
   }
 
   Task<> attempt(size_t place) {
@@ -74,7 +110,7 @@ class ManyRestore {
     try {
       Source source(archive_, group.group, cluster_);
       source.give_up(options_.given_up);
-      if (!group.was_whole)
+      if (!co_await keep_if_whole(place, source))
         co_await use_pinned(source, [&](Source& pinned) { return restore_group(place, pinned); });
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kUnavailable && cluster_ == nullptr) throw;
@@ -118,7 +154,10 @@ class ManyRestore {
     co_await ending_.wait(must_end_first);
     if (!moment) moment = co_await Moment::open(source, {note.time});
     note.volumes = moment->volumes();
-    note.caveats = caveats_of(source, parse_point(note.point), note.time);
+    note.position = moment->position();
+    const bool is_recalled = recalled_points_.contains(note.point) || jobs_[place].keeps_latest;
+    note.caveats = caveats_of(source, is_recalled ? Point(note.time) : parse_point(note.point), note.time);
+    if (is_recalled) warn_of_earlier_run(source, note);
     co_await copy(place, *moment, note);
     groups_[place].restored = std::move(note);
   }
@@ -133,11 +172,13 @@ class ManyRestore {
       }
       point = times_ago_.at(asked);
     }
-    if (const auto begun = jobs_[place].begun; begun && std::holds_alternative<Latest>(point)) {
+    Job& job = jobs_[place];
+    job.keeps_latest = false;
+    const GroupId group = (co_await source.catalogue())->group.id;
+    if (job.earlier && job.earlier->group == group && std::holds_alternative<Latest>(point)) {
       try {
-        const Timestamp time = co_await resolve_point(source, *begun);
-        spdlog::warn("going on with an earlier restore to this folder, in which {}@latest was {}",
-                     source.group(), format_time(time));
+        const Timestamp time = co_await resolve_point(source, Resolved{job.earlier->time});
+        job.keeps_latest = true;
         co_return time;
       } catch (const Error& error) {
         if (error.code() != ErrorCode::kInGap && error.code() != ErrorCode::kNotRetained) throw;
@@ -148,6 +189,7 @@ class ManyRestore {
 
   Task<> copy(size_t place, Moment& moment, RestoreNote& note) {
     const GroupInfo group = (co_await moment.source().catalogue())->group;
+    note.group = group.id;
     std::optional<FolderTarget> target;
     co_await offload(Pool::kBlocking,
                      [&] { target.emplace(folder_of(place), group.id, note.time, note.volumes); });
@@ -162,8 +204,9 @@ class ManyRestore {
       const auto extents = co_await target->scratch().open("extents");
       note.bytes = co_await restore(moment, *target, *extents, std::move(how));
       co_await target->sync();
-      co_await moment.confirm();
+      co_await moment.confirm_at_end();
       note.is_whole = true;
+      note.images = target->identities();
       co_await notes_.save(group.name, note);
       co_await naming_.wait(place);
       target->publish();
@@ -190,6 +233,7 @@ class ManyRestore {
   RestoreNotes notes_{options_.folder};
   std::vector<Job> jobs_;
   std::map<std::string, Timestamp> times_ago_;  // By point.
+  std::set<std::string> recalled_points_;       // Those whose times are an earlier run's.
   uint64_t room_ = 0;                           // In scratch, before the first image.
   uint64_t done_ = 0;
   uint64_t total_ = 0;

@@ -14,6 +14,9 @@ struct RestoreNote {
   Caveats caveats;
   uint64_t bytes = 0;
   bool is_whole = false;  // Its images are synced. They get their names next.
+  GroupId group;
+  Position position;
+  std::map<VolumeId, std::string> images;  // Once it is whole: the identity of each.
 };
 
 class RestoreNotes {

@@ -25,6 +25,8 @@ class MemoryTarget : public RestoreTarget {
     co_return;
   }
 
+  Task<Extents> lacking(Extents /*written*/) override { co_return Extents{}; }
+
   Task<> reached(Piece piece) override {
     done = piece;
     if (cuts_power) throw Error(ErrorCode::kFailed, "power cut");
