@@ -36,6 +36,15 @@ install_packages() {
   done
 }
 
+# Debian has no small S3 server. Without MinIO its tests are skipped, and say so; under CI they fail.
+install_minio() {
+  if [[ ! -x build/minio/bin/minio ]] && command -v micromamba >/dev/null; then
+    step "Installing MinIO from conda-forge"
+    micromamba create -qy -p "$PWD/build/minio" --override-channels -c conda-forge minio-server >&2
+  fi
+  PATH=$PWD/build/minio/bin:$PATH
+}
+
 # build PRESET [TARGET...]: the preset is one of CMakePresets.json.
 build() {
   step "Building $1"
