@@ -4,6 +4,26 @@
 #include "protocol/orders.h"
 
 namespace varve {
+namespace {
+
+// Those whose applications may be running. A splitter that is being replaced keeps its clients.
+std::vector<std::string> volumes_in_use(const GroupState& state) {
+  std::vector<std::string> names;
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume.attached || volume.is_replaced) names.push_back(volume.name);
+  }
+  return names;
+}
+
+void require_none_but(const std::vector<std::string>& frozen, const GroupState& state) {
+  for (const std::string& name : volumes_in_use(state)) {
+    if (std::ranges::count(frozen, name) == 0)
+      throw Error(ErrorCode::kFailed, "the splitter of {} started meanwhile, and was not frozen: try again",
+                  name);
+  }
+}
+
+}  // namespace
 
 Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
                                       CreateBookmarkRequest request) {
@@ -11,11 +31,17 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
   const auto ask = [&](auto question) {
     return cluster.call_leader(group, std::move(question), kOrderPatience);
   };
-  const LogStatus log = co_await ask(LogStatusRequest{});
-  std::vector<std::string> volumes;
-  for (const auto& [id, volume] : log.state.volumes) {
-    if (volume.attached) volumes.push_back(volume.name);
+  LogStatus log = co_await ask(LogStatusRequest{});
+  const auto is_replaced = [](const auto& entry) { return entry.second.is_replaced; };
+  for (const Instant deadline = now() + kOrderPatience;
+       std::ranges::any_of(log.state.volumes, is_replaced);) {
+    if (now() > deadline)
+      throw Error(ErrorCode::kUnavailable, "a splitter of {} has been replaced by one that has not started",
+                  group);
+    co_await sleep_for(50ms);
+    log = co_await ask(LogStatusRequest{});
   }
+  const std::vector<std::string> volumes = volumes_in_use(log.state);
 
   // Or the hosts that run would stay frozen while a dead one is waited for.
   (co_await order_all(cluster, group, volumes, {.kind = OrderKind::kReport})).rethrow();
@@ -30,7 +56,9 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
       throw Error(ErrorCode::kFailed, "no running host of {0} has a [hooks.{0}] section in its config",
                   group);
     }
-    request.time = (co_await ask(LogStatusRequest{.to_read = true})).state.time;
+    log = co_await ask(LogStatusRequest{.to_read = true});
+    require_none_but(volumes, log.state);
+    request.time = log.state.time;
   } catch (const Error&) {
     frozen.failure = std::current_exception();
   }

@@ -224,6 +224,44 @@ TEST_F(Freeze, AFreezeThatHangsIsThawedAndLeavesNoBookmark) {
   });
 }
 
+TEST_F(Freeze, AHostThatIsBeingReplacedIsWaitedForAndFrozen) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    TestHost other(estate, kSize, "other");
+    other.volume_name = "w";
+    co_await protect(host);
+    co_await protect(other);
+    co_await other.stop_for_successor();
+    other.kill();
+    Scope successor;
+    successor.spawn([&]() -> Task<> {
+      co_await sleep_for(1s);
+      co_await other.start();
+    });
+    co_await create_frozen_bookmark(estate.admin, "g", {.name = "b"});
+    EXPECT_THAT(ran_, ElementsAre("freeze", "freeze", "thaw", "thaw"));
+  });
+}
+
+TEST_F(Freeze, AHostThatStartsWhileTheOthersFreezeLeavesNoBookmark) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    TestHost other(estate, kSize, "other");
+    other.volume_name = "w";
+    on_freeze_ = nullptr;
+    co_await protect(host);
+    co_await protect(other);
+    co_await other.stop();
+    co_await create_frozen_bookmark(estate.admin, "g", {.name = "while-it-is-stopped"});
+    on_freeze_ = [&] { return other.start(); };
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
+              ErrorCode::kFailed);
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "freeze", "thaw"));
+    EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s),
+                ElementsAre(Field(&Bookmark::name, "while-it-is-stopped")));
+  });
+}
+
 TEST_F(Freeze, NoHostIsFrozenWhileAnotherIsDead) {
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
