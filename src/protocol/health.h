@@ -1,6 +1,7 @@
 // What a node says of itself, to its peers and to `varve status`.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/util/ids.h"
@@ -10,6 +11,10 @@ namespace varve {
 
 // A limit on a group's bytes a second that holds nobody back.
 constexpr double kNoGroupLimit = 1e12;
+
+// Whether a node gets through to etcd, or to the store. Both verdicts take many seconds of evidence, so that
+// the start or the end of an outage that all nodes share sets none of them against another.
+enum class Contact : uint8_t { kUnknown, kWorks, kFails };
 
 struct NodeHealth {
   NodeName name;
@@ -28,8 +33,14 @@ struct NodeHealth {
   double group_limit = kNoGroupLimit;
   bool loses_packets = false;
   double journal_laps = 0;  // How many times its size the journal has taken in this life.
+  bool disk_full = false;
+  Contact etcd = Contact::kUnknown;
+  Contact store = Contact::kUnknown;
+  std::optional<Duration> last_release_age;  // Of any log that it has a copy of.
 
-  bool is_fit() const { return !disk_failed && !disk_slow && !loses_packets; }
+  // To keep a copy, and to lead, which takes shipping too.
+  bool is_fit() const { return !disk_failed && !disk_slow && !disk_full && !loses_packets; }
+  bool is_fit_to_lead() const { return is_fit() && etcd != Contact::kFails && store != Contact::kFails; }
 
   double fullness() const {
     return journal_capacity == 0 ? 0
@@ -41,6 +52,7 @@ struct NodeHealth {
 struct HealthRequest {
   static constexpr std::string_view kMethod = "log.health";
   using Reply = NodeHealth;
+  bool try_store = false;  // From a node: for a while, find out whether the store works even if idle.
 };
 
 }  // namespace varve

@@ -50,6 +50,10 @@ constexpr Duration kSplitterHeartbeat = 500ms;
 constexpr Duration kWriteTimeout = 8s;
 constexpr Duration kSplitterLocates = 10s;
 
+// A node hands its logs to one that has reached etcd or the store for this long, while it has not. That is
+// longer than it takes any node to notice the end of an outage.
+constexpr Duration kContactIsKnown = 10s;
+
 static_assert(kLateFromLoss < kPingIsUnheard && kPingIsUnheard < kPingTimeout, "a lost packet is no timeout");
 static_assert(kWriteIsSuspicious <= kCallIsSuspicious && kCallIsSuspicious < kNodeIsDown,
               "callers are looking by the time that there is a new leader");

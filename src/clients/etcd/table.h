@@ -6,6 +6,7 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
+#include "base/util/defer.h"
 #include "clients/etcd/kv.h"
 
 namespace varve {
@@ -63,6 +64,10 @@ class Mirror {
 
   Signal& changed() { return changed_; }
 
+  // Whether its watch is open, and for how long that has been so or not.
+  bool is_following() const { return is_following_; }
+  Duration state_age() const { return now() - state_began_; }
+
   // Reads one key now. A watch takes seconds to notice that its member has gone.
   Task<> refresh(std::string name) {
     const auto [value, revision] = co_await load<T>(kv_, prefix_ + name);
@@ -82,6 +87,8 @@ class Mirror {
       values_[entry.key.substr(prefix_.size())] = decode<T>(entry.value);
     loaded_ = true;
     const auto watch = kv_.watch(prefix_, listing.revision);
+    set_following(true);
+    const Defer lost([this] { set_following(false); });
     while (true) {
       changed_.notify();
       for (const KvChange& change : co_await watch->next()) {
@@ -98,8 +105,15 @@ class Mirror {
     }
   }
 
+  void set_following(bool is_following) {
+    is_following_ = is_following;
+    state_began_ = now();
+  }
+
   Kv& kv_;
   std::string prefix_;
+  bool is_following_ = false;
+  Instant state_began_ = now();
   bool loaded_ = false;
   std::map<std::string, T, std::less<>> values_;
   Revision watched_;

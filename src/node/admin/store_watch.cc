@@ -3,6 +3,7 @@
 #include "base/util/defer.h"
 #include "node/admin/keepers.h"
 #include "node/catalogue/ownership.h"
+#include "protocol/timeouts.h"
 
 namespace varve {
 namespace {
@@ -11,6 +12,10 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kSuspectAfter = 2s;
 constexpr Duration kProbePatience = 5s;
 constexpr Duration kConfirmEvery = 3s;
+constexpr Duration kPauseInWriting = 5s;
+constexpr Duration kKeepsTrying = 15s;
+
+static_assert(kLookEvery + kProbePatience < kContactIsKnown);
 
 // Even an idle cluster asks whose the bucket is, and an outage is to show within 15 s.
 static_assert(kConfirmEvery + kSuspectAfter + kLookEvery + kProbePatience < 12s);
@@ -56,6 +61,7 @@ Task<std::optional<Bytes>> StoreWatch::get_tail(std::string key, uint64_t length
 }
 
 void StoreWatch::note_write() {
+  if (failing_since_ || !last_write_ || now() - *last_write_ > kPauseInWriting) writing_since_ = now();
   last_write_ = now();
   first_error_.reset();
   failing_since_.reset();
@@ -83,7 +89,7 @@ Task<> StoreWatch::probe_if_suspect() {
   const std::optional<Instant> since = suspect_since();
   const std::optional<Instant> write_before = last_write_;
   try {
-    if (since) {
+    if (since || (now() < try_until_ && (!last_write_ || now() - *last_write_ >= kSuspectAfter))) {
       left_probes_.insert(key);
       co_await with_timeout(kProbePatience, "a test write to the store",
                             store_.put(key, {Bytes(key)}, Urgency::kMetadata));
@@ -107,6 +113,14 @@ Task<> StoreWatch::confirm_if_keeper() {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a verdict is in etcd, and a failure was watched.
   }
 }
+
+Contact StoreWatch::contact() const {
+  if (failing_since_) return now() - *failing_since_ >= kContactIsKnown ? Contact::kFails : Contact::kUnknown;
+  const bool is_writing = last_write_ && now() - *last_write_ <= kPauseInWriting;
+  return is_writing && *last_write_ - writing_since_ >= kContactIsKnown ? Contact::kWorks : Contact::kUnknown;
+}
+
+void StoreWatch::keep_trying() { try_until_ = now() + kKeepsTrying; }
 
 StoreNews StoreWatch::news() const {
   const auto age = [](std::optional<Instant> time) {

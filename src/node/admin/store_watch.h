@@ -10,6 +10,7 @@
 #include "base/runtime/scope.h"
 #include "clients/net/rpc.h"
 #include "clients/s3/object_store.h"
+#include "node/log/store_access.h"
 #include "protocol/directory.h"
 #include "stored/format/bucket.h"
 
@@ -27,7 +28,7 @@ struct StoreNewsRequest {
   using Reply = StoreNews;
 };
 
-class StoreWatch : public ObjectStore {
+class StoreWatch : public ObjectStore, public StoreAccess {
  public:
   struct Parts {
     NodeName self;
@@ -47,6 +48,8 @@ class StoreWatch : public ObjectStore {
   Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
 
   StoreNews news() const;
+  Contact contact() const override;
+  void keep_trying() override;
 
  private:
   template <class T>
@@ -61,6 +64,8 @@ class StoreWatch : public ObjectStore {
   ObjectStore& store_ = parts_.bucket.store;
   std::list<Instant> calls_;  // When each that is under way began, oldest first.
   std::optional<Instant> last_write_;
+  Instant writing_since_;  // With no long pause.
+  Instant try_until_;
   std::optional<Instant> first_error_;  // Since the last write.
   std::optional<Instant> failing_since_;
   std::string error_;

@@ -7,6 +7,7 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/defer.h"
+#include "node/journal/compactor.h"
 #include "node/journal/entry_queue.h"
 #include "node/journal/segment_pool.h"
 #include "node/journal/stream_map.h"
@@ -42,6 +43,7 @@ class DiskJournal : public Journal {
     }
     tasks_.spawn(until_failure(pool_.maintain()));
     tasks_.spawn(until_failure(write_queued()));
+    tasks_.spawn(compactor_.run());
   }
 
   Task<> append(StreamId stream, std::vector<Record> records, Room room) override {
@@ -122,6 +124,10 @@ class DiskJournal : public Journal {
   bool failed() const override { return failure_.has_value(); }
   uint64_t identity(StreamId stream) const override { return pool_.identity(stream); }
   uint64_t capacity() const override { return pool_.capacity(); }
+  bool lacks_disk_space() const override {
+    return capacity() < pool_.full_capacity() &&
+           (capacity() < pool_.full_capacity() / 2 || used() > capacity() / 2);
+  }
   uint64_t used() const override { return pool_.sealed_bytes() + head_end_ + queue_.bytes(); }
   uint64_t taken() const override { return taken_before_head_ + head_end_; }
 
@@ -185,6 +191,9 @@ class DiskJournal : public Journal {
       if (is_idle() && head_end_ > 0) {
         co_await work_.wait_for(kIdleBeforeMark);
         if (is_idle()) co_await write_at(head_end_, {});
+        // On a disk with room for little else, appends stop before it is full, and only a sealed one is
+        // freed.
+        if (is_idle() && head_end_ > capacity() / 10 * 9) seal_head();
       }
       if (!wants_batch()) {
         co_await work_.wait();
@@ -307,6 +316,7 @@ class DiskJournal : public Journal {
 
   SegmentPool pool_;
   StreamMap map_;
+  Compactor compactor_{*this, map_};
   ReadPace read_pace_{[this] { return writing_.empty() ? 0 : head_end_ - writing_.front().offset; }};
 
   std::vector<std::weak_ptr<Segment>> used_;  // Since the start, oldest first.

@@ -83,7 +83,11 @@ class Journal {
   // when open() meets damage after which nothing was appended to the stream.
   virtual uint64_t identity(StreamId stream) const = 0;
 
+  // Less than was asked for while its disk is full.
   virtual uint64_t capacity() const = 0;
+
+  // Its disk is full, and that has cost it much of its size, or what is left is filling.
+  virtual bool lacks_disk_space() const = 0;
 
   // What new records cannot use, queued ones included.
   virtual uint64_t used() const = 0;

@@ -69,11 +69,26 @@ void Segment::add(const Label& label, Place place) {
     slot->second = stretches_.size();
     stretches_.push_back({.stream = label.stream, .first = label.position});
     places_.emplace_back();
+    sizes_.emplace_back();
   }
   Stretch& stretch = stretches_[slot->second];
   stretch.last = label.position;
   if (label.is_snapshot) stretch.last_snapshot = label.position;
   places_[slot->second].push_back(place);
+  sizes_[slot->second] += place.size;
+}
+
+Task<std::vector<uint64_t>> Segment::measure() {
+  std::vector<uint64_t> sizes;
+  while (sizes_.size() != stretches_.size() && sizes.size() < stretches_.size()) {
+    const Stretch stretch = stretches_[sizes.size()];
+    uint64_t size = 0;
+    for (const Place place : co_await locate(stretch.stream, stretch.first, stretch.last)) size += place.size;
+    sizes.push_back(size);
+  }
+  if (sizes_.size() != stretches_.size())
+    sizes_ = std::move(sizes);  // Unless the table was rebuilt meanwhile.
+  co_return sizes_;
 }
 
 void Segment::seal(uint64_t length) {
@@ -123,6 +138,7 @@ Task<> Segment::rebuild_table() {
   if (!places_.empty()) co_return;  // Another reader has done it.
   spdlog::warn("the table of journal segment {} is damaged: rebuilding it", info_.file);
   stretches_.clear();
+  sizes_.clear();
   for (const FoundBatch& batch : batches) {
     for (const auto& [label, place] : batch.intact) add(label, place);
   }

@@ -43,6 +43,9 @@ class Segment {
   // In the order written: a later one replaces what it overlaps.
   const std::vector<Stretch>& stretches() const { return stretches_; }
 
+  // The bytes of each stretch. The first call may read the table.
+  Task<std::vector<uint64_t>> measure();
+
   void add(const Label& label, Place place);
   void seal(uint64_t length);
 
@@ -66,6 +69,7 @@ class Segment {
   std::vector<Stretch> stretches_;
   std::vector<std::vector<Place>> places_;  // Of each stretch. Empty once they are in the table file.
   std::map<StreamId, size_t> growing_;      // Each stream's last stretch.
+  std::vector<uint64_t> sizes_;             // Of each stretch, unless they came from the table file.
   uint64_t places_begin_ = 0;
   bool table_tried_ = false;
 };

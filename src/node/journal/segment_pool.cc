@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kSegmentsInJournal = 32;
 constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
+constexpr uint64_t kLeastSegmentSize = 32 * kKiB;
 
 constexpr Duration kFullDiskRetry = 200ms;
 constexpr Duration kFullDiskMemory = 10s;
@@ -109,6 +110,7 @@ Task<Pin> SegmentPool::take_empty() {
   wake();
   while (spare_ == nullptr) co_await spare_ready_.wait();
   writer_waits_ = false;
+  has_given_any_ = true;
   wake();
   co_return pin(*std::exchange(spare_, nullptr));
 }
@@ -151,7 +153,13 @@ Task<> SegmentPool::maintain() {
     if (ceiling_ && now() > ceiling_expires_) ceiling_.reset();
     co_await free_unpinned();
     if (spare_ == nullptr && (writer_waits_ || !free_.empty() || allocated() + segment_size_ <= capacity_)) {
-      if (!co_await had_space(prepare_spare())) note_full_disk();
+      if (!co_await had_space(prepare_spare(segment_size_))) note_full_disk();
+      // Nothing is freed until an epoch has opened, so the writer must get whatever room there is.
+      const bool is_needed = writer_waits_ || !has_given_any_;
+      for (uint64_t size = segment_size_ / 4; spare_ == nullptr && is_needed && size >= kLeastSegmentSize;
+           size /= 4) {
+        if (co_await had_space(prepare_spare(size))) note_full_disk();
+      }
     }
     if (!free_.empty() && allocated() > capacity_) {
       co_await remove_free_file();
@@ -183,7 +191,7 @@ Task<> SegmentPool::free_unpinned() {
   std::ranges::move(freed, std::back_inserter(free_));
 }
 
-Task<> SegmentPool::prepare_spare() {
+Task<> SegmentPool::prepare_spare(uint64_t size) {
   if (free_.empty()) {
     free_.push_back(co_await SegmentFiles::open(disk_, next_file_));
     ++next_file_;
@@ -191,14 +199,12 @@ Task<> SegmentPool::prepare_spare() {
   SegmentFiles files = std::move(free_.back());
   free_.pop_back();
   File& file = *files.batches;
-  const bool was_smaller = file.size() < segment_size_;
-  const SegmentInfo info{.file = files.number,
-                         .sequence = next_sequence_++,
-                         .salt = runtime().random(),
-                         .length = segment_size_};
+  const bool was_smaller = file.size() < size;
+  const SegmentInfo info{
+      .file = files.number, .sequence = next_sequence_++, .salt = runtime().random(), .length = size};
   Segment& spare = segments_.emplace_back(info, std::move(files));
   try {
-    if (file.size() != segment_size_) co_await file.resize(segment_size_);
+    if (file.size() != size) co_await file.resize(size);
     co_await file.sync();
     co_await save_manifest();
   } catch (const Error&) {

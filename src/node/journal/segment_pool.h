@@ -37,6 +37,7 @@ class SegmentPool {
 
   // Less than was asked for while the disk is full.
   uint64_t capacity() const { return ceiling_ ? std::min(*ceiling_, capacity_) : capacity_; }
+  uint64_t full_capacity() const { return capacity_; }
   uint64_t emergency_room() const { return ceiling_ ? 0 : capacity_ / 8; }
 
  private:
@@ -48,7 +49,7 @@ class SegmentPool {
   void disown(const HiddenEnds& hidden);
   Task<> save_manifest();
   Task<> free_unpinned();
-  Task<> prepare_spare();
+  Task<> prepare_spare(uint64_t size);
   Task<> prime();
   Task<> remove_free_file();
   Task<> save_next_table();
@@ -69,6 +70,7 @@ class SegmentPool {
 
   Segment* spare_ = nullptr;
   bool writer_waits_ = false;
+  bool has_given_any_ = false;
   Signal spare_ready_;
   Primer primer_;
 

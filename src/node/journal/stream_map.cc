@@ -57,6 +57,30 @@ std::optional<StreamMap::Run> StreamMap::find(StreamId stream, Position position
   return std::prev(after)->second;
 }
 
+std::vector<std::pair<Position, Position>> StreamMap::parts_in(const Stretch& stretch,
+                                                               const Pin& segment) const {
+  std::vector<std::pair<Position, Position>> parts;
+  const auto runs = runs_.find(stretch.stream);
+  if (runs == runs_.end()) return parts;
+  auto run = runs->second.upper_bound(stretch.first);
+  if (run != runs->second.begin()) --run;
+  for (; run != runs->second.end() && run->first <= stretch.last; ++run) {
+    if (run->second.segment == segment && run->second.last >= stretch.first)
+      parts.emplace_back(std::max(run->first, stretch.first), std::min(run->second.last, stretch.last));
+  }
+  return parts;
+}
+
+std::map<uint64_t, std::weak_ptr<Segment>> StreamMap::segments() const {
+  std::map<uint64_t, std::weak_ptr<Segment>> segments;
+  for (const auto& [stream, runs] : runs_) {
+    for (const auto& [first, run] : runs) {
+      if (run.segment) segments.try_emplace(run.segment->info().sequence, run.segment);
+    }
+  }
+  return segments;
+}
+
 bool StreamMap::holds(StreamId stream, Position first, Position last) const {
   while (first <= last) {
     const auto run = find(stream, first);

@@ -21,7 +21,15 @@ class StreamMap {
   void set_unreadable(StreamId stream, Position position, const Pin& segment, bool is_unreadable);
 
   std::optional<Run> find(StreamId stream, Position position) const;
+
+  // The parts of `stretch` that are still read from `segment`, as first and last positions.
+  std::vector<std::pair<Position, Position>> parts_in(const Stretch& stretch, const Pin& segment) const;
+
   bool holds(StreamId stream, Position first, Position last) const;
+
+  // Those that it pins, by their sequence numbers.
+  std::map<uint64_t, std::weak_ptr<Segment>> segments() const;
+
   const std::map<StreamId, StreamExtent>& extents() const { return extents_; }
 
  private:

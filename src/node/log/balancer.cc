@@ -64,7 +64,7 @@ Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vecto
   std::map<NodeName, NodeLoad> nodes;
   for (const NodeHealth& health : co_await context.peers.probe({names.begin(), names.end()}, names.size())) {
     nodes[health.name] = {health.write_rate, health.led_rate, context.zone_of(health.name),
-                          health.is_fit() && !context.is_draining(health.name), health.fullness()};
+                          health.is_fit_to_lead() && !context.is_draining(health.name), health.fullness()};
   }
   co_return nodes;
 }

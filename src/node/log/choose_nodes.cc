@@ -55,8 +55,8 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
 
   const std::map<NodeName, double> places = draw_places(alive);
   const auto rank = [&](const NodeHealth& health) {
-    const bool unfit =
-        wishes.avoid.contains(health.name) || !health.is_fit() || health.fullness() > kNearlyFull;
+    const bool unfit = wishes.avoid.contains(health.name) || health.fullness() > kNearlyFull ||
+                       !(chosen.empty() ? health.is_fit_to_lead() : health.is_fit());
     const bool shares_zone = std::ranges::any_of(
         chosen, [&](const NodeName& node) { return context.zone_of(node) == context.zone_of(health.name); });
     const bool replaces = !wishes.current.empty() && !chosen.empty();
@@ -64,8 +64,14 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
                       !contains(wishes.current, health.name),
                       replaces ? places.at(health.name) : load_of(health, chosen.empty()));
   };
-  while (chosen.size() < wishes.count && !alive.empty()) {
+  const auto holds_up = [&](const NodeHealth& health) {
+    return !health.is_fit() || wishes.stuck.contains(health.name);
+  };
+  for (bool all_are_fit = true; chosen.size() < wishes.count;) {
+    if (all_are_fit && chosen.size() >= kLeastCopies) std::erase_if(alive, holds_up);
+    if (alive.empty()) break;
     const auto best = std::ranges::min_element(alive, {}, rank);
+    all_are_fit = all_are_fit && !holds_up(*best);
     chosen.push_back(best->name);
     alive.erase(best);
   }

@@ -5,15 +5,19 @@
 
 namespace varve {
 
+constexpr size_t kLeastCopies = 2;
+
 struct NodeWishes {
   size_t count = 0;
   std::vector<NodeName> given;    // Come first, unasked, and count.
   std::vector<NodeName> current;  // Kept where they are fit.
   std::set<NodeName> avoid;       // Taken only if there is no other.
+  std::set<NodeName> stuck;       // Those of them that count as unfit, whatever they say.
 };
 
 // Up to `count` nodes that answer now: fit ones first, then in different zones, then the least loaded. A
-// follower that replaces another is drawn at random, with better odds for the less loaded.
+// follower that replaces another is drawn at random, with better odds for the less loaded. Every copy holds
+// writes up, so an unfit node is never added to two that are fit.
 Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes);
 
 }  // namespace varve

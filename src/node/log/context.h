@@ -5,7 +5,9 @@
 #include "node/log/copies.h"
 #include "node/log/peers.h"
 #include "node/log/recent_records.h"
+#include "node/log/store_access.h"
 #include "protocol/paths.h"
+#include "protocol/timeouts.h"
 
 namespace varve {
 
@@ -21,6 +23,7 @@ struct LogContext {
   Peers peers{directory, rpc};
   ClusterClock clock{self, directory, rpc};
   Semaphore repair_turn{1};
+  StoreAccess* store = nullptr;
 
   // Sends a request of peer_messages.h to a node, which may be this one.
   template <class Request>
@@ -48,6 +51,26 @@ struct LogContext {
     return health == nullptr ? 0 : health->journal_laps;
   }
 
+  std::optional<Duration> last_release_age(const NodeName& node) const {
+    if (node == self) return copies.last_release_age();
+    const NodeHealth* health = peers.health(node);
+    return health == nullptr ? std::nullopt : health->last_release_age;
+  }
+
+  bool lacks_disk_space(const NodeName& node) const {
+    if (node == self) return journal.lacks_disk_space();
+    const NodeHealth* health = peers.health(node);
+    return health != nullptr && health->disk_full;
+  }
+
+  Contact store_contact() const { return store == nullptr ? Contact::kUnknown : store->contact(); }
+
+  Contact etcd_contact() const {
+    const Mirror<NodeInfo>& mirror = directory.nodes();
+    if (mirror.state_age() < kContactIsKnown) return Contact::kUnknown;
+    return mirror.is_following() ? Contact::kWorks : Contact::kFails;
+  }
+
   bool is_draining(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);
     return info == nullptr || info->draining;
@@ -57,6 +80,12 @@ struct LogContext {
   std::string zone_of(const NodeName& node) const {
     const NodeInfo* info = directory.nodes().find(node);
     return info == nullptr || info->zone.empty() ? "/" + node : info->zone;
+  }
+
+  std::set<std::string> zones_of(const std::vector<NodeName>& nodes) const {
+    std::set<std::string> zones;
+    for (const NodeName& node : nodes) zones.insert(zone_of(node));
+    return zones;
   }
 
   // Asks etcd: giving up on a node's records must not rest on a stale mirror.

@@ -3,8 +3,6 @@
 namespace varve {
 namespace {
 
-// Shipping needs a leader, and a leader needs a new epoch, so the last of a journal is kept for opening them.
-constexpr double kAppendLimit = 0.97;
 constexpr double kSpareCopyLimit = 0.86;
 constexpr Duration kLostTrimNoticed = 60s;  // Unless the journal is filling.
 constexpr Duration kSlowSync = 500ms;
@@ -12,6 +10,10 @@ constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
 // Released records are kept for their hosts only in a journal that is less full.
 constexpr double kKeepsReleasedBelow = 0.25;
+
+bool is_only_opened(const StreamExtent& extent) {
+  return extent.first == extent.last && extent.last == extent.last_snapshot;
+}
 
 void verify(std::span<const Record> records) {
   for (size_t i = 0; i < records.size(); ++i) {
@@ -42,7 +44,7 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   Live& live = live_[request.stream];
   live.committed.apply(request.snapshot);
   live.synced = request.snapshot.position;
-  co_return OpenReply{journal_.identity(request.stream), life_};
+  co_return OpenReply{journal_.identity(request.stream), life_, fullness()};
 }
 
 Copies::Live& Copies::open_epoch(const AppendFrame& head) {
@@ -122,9 +124,8 @@ Task<SealReply> Copies::handle(SealRequest request) {
     reply.extent = extent->second;
   }
   reply.has_later_records = std::ranges::any_of(streams_of(request.stream.group), [&](StreamId stream) {
-    const StreamExtent& extent = journal_.streams().at(stream);
-    const bool only_opened = extent.first == extent.last && extent.last == extent.last_snapshot;
-    return epoch_count(stream.epoch) > epoch_count(request.stream.epoch) && !only_opened;
+    return epoch_count(stream.epoch) > epoch_count(request.stream.epoch) &&
+           !is_only_opened(journal_.streams().at(stream));
   });
   co_return reply;
 }
@@ -147,6 +148,7 @@ Task<bool> Copies::handle(HoldsRequest request) {
 
 Task<Done> Copies::handle(TrimRequest request) {
   trim(request);
+  last_release_ = now();
   co_return Done{};
 }
 
@@ -170,6 +172,23 @@ void Copies::tidy(GroupId group, const Placement& placement, const GroupState& r
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
   trim({group, released.position, wanted_after(released)});
+}
+
+std::set<StreamId> Copies::tries_after(StreamId open) const {
+  std::set<StreamId> tries;
+  for (const StreamId stream : streams_of(open.group)) {
+    if (epoch_count(stream.epoch) == epoch_count(open.epoch) + 1 &&
+        is_only_opened(journal_.streams().at(stream)))
+      tries.insert(stream);
+  }
+  return tries;
+}
+
+void Copies::drop(const std::set<StreamId>& tries) {
+  for (const StreamId stream : tries) {
+    journal_.trim(stream, kEveryPosition);
+    live_.erase(stream);
+  }
 }
 
 void Copies::trim(const TrimRequest& request) {

@@ -11,6 +11,10 @@ namespace varve {
 
 class Copies {
  public:
+  // Of a journal. Shipping needs a leader, and a leader needs a new epoch, so the rest is kept for opening
+  // them.
+  static constexpr double kAppendLimit = 0.97;
+
   explicit Copies(Journal& journal);
   Copies(const Copies&) = delete;
   Copies& operator=(const Copies&) = delete;
@@ -33,6 +37,12 @@ class Copies {
   // Drops what the placement shows to be of no more use. It must have been read from etcd, not from a mirror.
   void tidy(GroupId group, const Placement& placement, const GroupState& released);
 
+  // The epochs that were prepared here to follow that one, and have only their opening snapshots.
+  std::set<StreamId> tries_after(StreamId open) const;
+
+  // They can never be chosen.
+  void drop(const std::set<StreamId>& tries);
+
   // Those that still need this node.
   std::set<GroupId> groups() const;
 
@@ -49,6 +59,9 @@ class Copies {
   Pressure pressure() { return intake_.pressure(journal_.used(), journal_.capacity()); }
   double write_rate() const;
   bool disk_slow() const;
+  std::optional<Duration> last_release_age() const {
+    return last_release_ ? std::optional(now() - *last_release_) : std::nullopt;
+  }
 
  private:
   // An epoch that this process opened. It exists in memory alone, and that is the seal on a restarted node.
@@ -81,6 +94,7 @@ class Copies {
   Journal& journal_;
   Intake intake_;
   uint64_t life_ = runtime().random();
+  std::optional<Instant> last_release_;
   std::map<StreamId, Live> live_;
   std::map<GroupId, Position> released_;  // Of the groups that keep released records for their hosts.
   std::set<StreamId> spent_;              // Their epochs are over, and all of their records are released.

@@ -8,7 +8,6 @@
 namespace varve {
 namespace {
 
-constexpr size_t kLeastCopies = 2;
 constexpr int kTriesToSwap = 3;
 
 // Where committed records may be missing, their positions may be in the store already, so none is used again.
@@ -70,10 +69,13 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
 // The spans that hold the old records, once the tail is on `holders`.
 std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
                                  const std::vector<Holder>& holders, Position unwanted,
-                                 const std::optional<LostTail>& loss) {
+                                 const std::optional<LostTail>& loss, bool is_out_of_room) {
   std::vector<LogSpan> spans = old.closed;
-  spans.push_back(old.open);
-  spans.back().last = tail.committed.position;
+  // The next snapshot says all that a lone one does. Kept, they would use up the room that opens epochs.
+  if (!is_out_of_room || tail.committed.position != old.open.first || !tail.records.empty()) {
+    spans.push_back(old.open);
+    spans.back().last = tail.committed.position;
+  }
   for (LogSpan& span : spans) span.last = std::min(span.last, tail.committed.position);
   if (!tail.records.empty()) {
     spans.push_back({old.open.epoch, tail.records.front().position, tail.records.back().position, holders});
@@ -89,7 +91,15 @@ Task<std::vector<NodeName>> choose_copies(LogContext& context, const GroupInfo& 
                                           const EpochChange& change) {
   if (!change.copies.empty()) co_return change.copies;
   const size_t count = std::max<size_t>(group.policy.copies, kLeastCopies);
-  co_return co_await choose_nodes(context, {count, {context.self}, open.nodes(), change.avoid});
+  co_return co_await choose_nodes(context, {count, {context.self}, open.nodes(), change.avoid, change.stuck});
+}
+
+bool is_better(const LogContext& context, const std::vector<NodeName>& copies, std::vector<NodeName> old,
+               size_t wanted, const EpochChange& change) {
+  if (std::ranges::is_permutation(copies, old)) return false;
+  if (change.is_for_zones && context.zones_of(copies).size() <= context.zones_of(old).size()) return false;
+  std::erase_if(old, [&](const NodeName& node) { return change.stuck.contains(node); });
+  return copies.size() >= std::max(kLeastCopies, std::min(old.size(), wanted));
 }
 
 // If etcd's leader fails meanwhile the answer is lost, and a mirror may take seconds to show what happened.
@@ -144,10 +154,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   times.note("read");
   const std::vector<NodeName> old_copies = old.value.open.nodes();
   const std::vector<NodeName> copies = co_await choose_copies(context, group, old.value.open, change);
-  if (change.optional && (std::ranges::is_permutation(copies, old_copies) ||
-                          copies.size() < std::min<size_t>(old_copies.size(), group.policy.copies))) {
+  if (change.optional && !is_better(context, copies, old_copies, group.policy.copies, change))
     co_return std::nullopt;
-  }
   if (copies.size() < kLeastCopies) throw Error(ErrorCode::kUnavailable, "no second node can take a copy");
   if (change.loss && change.loss->first <= released.value.position) change.loss.reset();
   times.note("choose");
@@ -165,11 +173,14 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   LogSpan open{.epoch = epoch_after(change.from),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};
+  bool is_out_of_room = false;
   co_await parallel_for(copies.size(), copies.size(), [&](size_t index) -> Task<> {
     const OpenRequest request{{group.id, open.epoch}, snapshot, change.from, end.tail.records};
     const OpenReply reply = co_await with_timeout(
         kOpenTimeout, "opening an epoch", context.ask(copies[index], request, kOpenTimeout, Lane::kEpochs));
     open.holders[index] = {copies[index], reply.journal};
+    is_out_of_room = is_out_of_room || reply.fullness > Copies::kAppendLimit;
+    context.peers.note_pressure(copies[index], {reply.fullness, context.pressure(copies[index]).group_limit});
     next.lives[copies[index]] = reply.life;
   });
   times.note("copy");
@@ -180,8 +191,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement = old.value;
     next.placement.open = open;
     next.placement.abandoned.clear();
-    next.placement.closed =
-        close_spans(old.value, end.tail, open.holders, wanted_after(released.value), change.loss);
+    next.placement.closed = close_spans(old.value, end.tail, open.holders, wanted_after(released.value),
+                                        change.loss, is_out_of_room);
     next.released = released.value;
     const KvTransaction swap{
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
@@ -189,7 +200,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     if (co_await swap_placement(context.kv, group.id, swap, open.epoch)) break;
     log = co_await load_log(context.kv, group, change.from);
     if (tries == kTriesToSwap || end.from_disks || change.loss ||
-        old.value.attachments != next.placement.attachments) {
+        old.value.attachments != next.placement.attachments ||
+        old.value.tries_called_off != next.placement.tries_called_off) {
       throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
     }
   }

@@ -20,7 +20,10 @@ struct EpochChange {
   Epoch from;                    // It is called off if the log has moved on from this.
   std::vector<NodeName> copies;  // This node first. Chosen by load if empty.
   std::set<NodeName> avoid;
-  bool optional = false;  // It is called off unless it finds other copies, and no fewer.
+  std::set<NodeName>
+      stuck;              // Those of `avoid` that hold writes up. Two copies are better than three with them.
+  bool optional = false;  // It is called off unless it finds other copies, and no fewer but for those.
+  bool is_for_zones = false;  // Or unless those are in more zones.
   std::optional<LostTail> loss;
   Testimonies testimonies;
 

@@ -30,6 +30,11 @@ constexpr double kOldSegment = 0.125;
 // Nothing is known of the journals that hold only earlier epochs, so those count as old after this long.
 constexpr Duration kOldEpoch = 10s;
 
+// A log is left behind once others have been released for this long, beginning that long after it was.
+constexpr Duration kLeftBehindAfter = 15s;
+constexpr Duration kPassedAfter = 5s;
+constexpr Duration kOthersStillShip = 90s;  // An idle group commits every minute.
+
 // A snapshot that changes the state, and follows it in the log.
 Record make_news(GroupState state) {
   state.last_news = state.position + 1;
@@ -59,6 +64,7 @@ void Leader::resume(const NewEpoch& next) {
     note_progress();
     for (const Record& record : records) context_.recent.add(stream, record);
   };
+  is_out_of_room_ = pressure().fullness > Copies::kAppendLimit;
   replicator_.reset();
   replicator_ = std::make_unique<Replicator>(context_, stream, head_.position, next.lives, written_, commit);
   note_progress();
@@ -100,7 +106,15 @@ bool Leader::has_room() const {
 }
 
 bool Leader::has_room_within(uint64_t bytes) const {
-  return replicator_ && replicator_->uncommitted_bytes() <= std::min(bytes, context_.journal.capacity() / 32);
+  // What full journals refuse would be copied, as a tail, into the room that opens epochs.
+  return replicator_ &&
+         replicator_->uncommitted_bytes() <= std::min(bytes, context_.journal.capacity() / 32) &&
+         !is_out_of_room_;
+}
+
+void Leader::look_at_journals() {
+  const bool was_out = std::exchange(is_out_of_room_, pressure().fullness > Copies::kAppendLimit);
+  if (was_out && !is_out_of_room_) note_progress();
 }
 
 Task<> Leader::wait_for_room(Instant deadline) {
@@ -289,9 +303,25 @@ Task<> Leader::release(GroupState shipped) {
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
   if (shipped.position > released_.position) released_ = std::move(shipped);
   context_.recent.trim(group_.id, released_.position);
+  released_at_ = now();
+  passed_at_.reset();
   if (deposed_) co_return;
   for (const NodeName& node : holders) tasks_.spawn(send_trim(node));
   for (const NodeName& node : placement_.open.nodes()) laps_at_release_[node] = context_.journal_laps(node);
+}
+
+bool Leader::is_left_behind() {
+  Instant latest = Instant::min();
+  for (const Holder& holder : placement_.open.holders) {
+    if (const auto age = context_.last_release_age(holder.node)) latest = std::max(latest, now() - *age);
+  }
+  if (latest < std::max(released_at_ + kPassedAfter, now() - kOthersStillShip)) {
+    passed_at_.reset();
+    return false;
+  }
+  if (!passed_at_) passed_at_ = latest;
+  return latest - *passed_at_ >= kLeftBehindAfter &&
+         committed_.bytes - std::min(committed_.bytes, released_.bytes) > context_.journal.capacity() / 4;
 }
 
 bool Leader::has_unreleased_spans() const {

@@ -55,6 +55,11 @@ class Leader : public GroupLog {
 
   const Placement& placement() const { return placement_; }
   Pressure pressure() const;
+
+  // Whether it has a large backlog, and has shipped nothing for a while in which other logs on its journals
+  // have. Ask again and again.
+  bool is_left_behind();
+
   double write_rate() const { return written_.rate(); }
   double recent_write_rate() const { return just_written_.rate(); }
   void inherit_write_rate(double rate) { written_.set(rate); }
@@ -68,6 +73,7 @@ class Leader : public GroupLog {
   // For the supervisor. Once stopped, it commits nothing until it resumes in a new epoch.
   std::optional<Replicator::Trouble> trouble() const;  // Not set while it is stopped.
   const std::optional<LostTail>& loss() const { return loss_; }
+  void look_at_journals();
   LogTail stop();
   void resume(const NewEpoch& next);
   void depose();
@@ -92,9 +98,12 @@ class Leader : public GroupLog {
   GroupState released_;
   ExpandingReader reader_{context_, group_.id};
   std::map<NodeName, double> laps_at_release_;  // Of the open epoch's journals.
+  Instant released_at_ = now();
+  std::optional<Instant> passed_at_;  // The first release of another log that was seen well after that.
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;
+  bool is_out_of_room_ = false;
   Epoch whole_in_;
   std::optional<LostTail> loss_;
   std::vector<Record> stopped_tail_;

@@ -13,6 +13,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kTidyInterval = 5s;
+constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way.
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
 constexpr Duration kLongestScan = 100ms;
@@ -44,6 +45,8 @@ class RunningLogService : public LogService {
   }
 
   Timestamp cluster_time() const override { return context_.clock.time(); }
+
+  void watch_store(StoreAccess& store) override { context_.store = &store; }
 
   Task<> create_group(GroupInfo group) override { return continue_group(std::move(group), {}, {}); }
 
@@ -117,8 +120,12 @@ class RunningLogService : public LogService {
   }
 
   void serve_clients(RpcServer& server) {
-    server.handle<HealthRequest>(kEveryone,
-                                 [this](Identity, HealthRequest) -> Task<NodeHealth> { co_return health(); });
+    server.handle<HealthRequest>(
+        kEveryone, [this](Identity caller, HealthRequest request) -> Task<NodeHealth> {
+          if (request.try_store && caller.role == Role::kNode && context_.store != nullptr)
+            context_.store->keep_trying();
+          co_return health();
+        });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
@@ -164,7 +171,11 @@ class RunningLogService : public LogService {
                       .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
                       .group_limit = context_.copies.pressure().group_limit,
                       .loses_packets = context_.peers.self_loses_packets(),
-                      .journal_laps = context_.copies.laps()};
+                      .journal_laps = context_.copies.laps(),
+                      .disk_full = context_.journal.lacks_disk_space(),
+                      .etcd = context_.etcd_contact(),
+                      .store = context_.store_contact(),
+                      .last_release_age = context_.copies.last_release_age()};
     for (const auto& leader : leaders) health.led_rate += leader->write_rate();
     return health;
   }
@@ -254,8 +265,20 @@ class RunningLogService : public LogService {
     co_await parallel_for(groups.size(), 4, [&](size_t index) -> Task<> {
       const auto placement = co_await load<Placement>(context_.kv, placement_key(groups[index]));
       const auto released = co_await load<GroupState>(context_.kv, released_key(groups[index]));
-      if (placement.exists()) context_.copies.tidy(groups[index], placement.value, released.value);
+      if (!placement.exists()) co_return;
+      context_.copies.tidy(groups[index], placement.value, released.value);
+      co_await drop_failed_tries(groups[index], placement);
     });
+  }
+
+  // Each try at an epoch leaves a snapshot, and its swap may be on its way. So they are called off in etcd
+  // first.
+  Task<> drop_failed_tries(GroupId group, Versioned<Placement> placement) {
+    const std::set<StreamId> tries = context_.copies.tries_after({group, placement.value.open.epoch});
+    if (tries.size() < kTriesToCallOff) co_return;
+    ++placement.value.tries_called_off;
+    if (co_await replace(context_.kv, placement_key(group), placement.revision, placement.value))
+      context_.copies.drop(tries);
   }
 
   LogContext context_;

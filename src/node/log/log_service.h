@@ -4,6 +4,7 @@
 
 #include "node/journal/journal.h"
 #include "node/log/group_log.h"
+#include "node/log/store_access.h"
 #include "protocol/directory.h"
 #include "protocol/health.h"
 
@@ -23,6 +24,9 @@ class LogService : public LedLogs {
   };
 
   static std::unique_ptr<LogService> start(Parts parts);
+
+  // Without it, the node never hands its logs over for lack of the store. It must last while the loop runs.
+  virtual void watch_store(StoreAccess& store) = 0;
 
   // Lists the group and places its log, in one transaction. Throws kExists if the name is taken by a group
   // with another id, so it is safe to repeat. A policy is changed by writing group_key().

@@ -11,6 +11,7 @@ namespace varve {
 struct OpenReply {
   uint64_t journal = 0;
   uint64_t life = 0;
+  double fullness = 0;
 };
 
 // Makes the node a copy of a new epoch, once it has synced the old epoch's tail and the opening snapshot.

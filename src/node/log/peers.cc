@@ -120,7 +120,8 @@ void Peers::note_pressure(const NodeName& node, Pressure pressure) {
   if (const auto found = watched_.find(node); found != watched_.end()) found->second.pressure = pressure;
 }
 
-Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough) {
+Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough,
+                                           HealthRequest request) {
   std::vector<NodeHealth> answers;
   size_t awaited = 0;
   Signal changed;
@@ -130,7 +131,7 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
     awaited += weight;
     asking.spawn([&, node, weight]() -> Task<> {
       try {
-        NodeHealth health = co_await rpc_.call(directory_.address_of(node), HealthRequest{}, kProbeTimeout);
+        NodeHealth health = co_await rpc_.call(directory_.address_of(node), request, kProbeTimeout);
         if (health.name == node) answers.push_back(std::move(health));
       } catch (const Error&) {  // A node that does not answer is left out.
       }

@@ -35,7 +35,7 @@ class Peers {
   void note_pressure(const NodeName& node, Pressure pressure);
 
   // Asks these nodes now. Returns soon after `enough` have answered, without waiting for a silent one.
-  Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough);
+  Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough, HealthRequest request = {});
 
  private:
   struct Peer {

@@ -39,7 +39,8 @@ struct Placement {
   bool deleted = false;         // The key stays, so that a node drops records only on a positive word.
   std::map<VolumeId, Attach> announced;           // Those attachments, until they are released.
   std::map<std::string, std::string> last_hosts;  // Of a deleted group, by volume, as far as they were known.
-  std::set<Position> abandoned;  // Unreadable records that an operator has given up, until the next epoch.
+  std::set<Position> abandoned;   // Unreadable records that an operator has given up, until the next epoch.
+  uint64_t tries_called_off = 0;  // No epoch is chosen that was prepared before this last rose.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };

@@ -26,7 +26,9 @@ Task<Fetched> fetch(LogContext& context, GroupId group, LogSpan span, Position f
   const StreamId stream{group, span.epoch};
   std::vector<NodeName> nodes = span.nodes();
   std::ranges::stable_sort(nodes, {}, [&](const NodeName& node) {
-    return std::pair(node != context.self, context.peers.is_down(node));
+    const NodeHealth* health = context.peers.health(node);
+    return std::tuple(node != context.self, context.peers.is_down(node),
+                      health != nullptr && health->disk_slow);
   });
   std::map<NodeName, ErrorCode> failures;
   for (const NodeName& node : nodes) {

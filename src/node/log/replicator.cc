@@ -149,9 +149,12 @@ Replicator::Trouble Replicator::trouble() const {
     const bool failing = copy.failures >= kFailuresToBeLate && !uncommitted_.empty();
     const bool sluggish = copy.sluggish.rate() > kSluggishShare * std::nano::den;
     const bool lossy = health != nullptr && health->loses_packets && !context_.peers.self_loses_packets();
-    const bool stuck = failing || lossy || (copy.behind_since && now() - *copy.behind_since > kCopyIsLate);
+    const bool is_full =
+        context_.lacks_disk_space(copy.node) || context_.pressure(copy.node).fullness > Copies::kAppendLimit;
+    const bool stuck =
+        failing || lossy || is_full || (copy.behind_since && now() - *copy.behind_since > kCopyIsLate);
     if (stuck || sluggish) trouble.late.insert(copy.node);
-    trouble.is_stuck = trouble.is_stuck || stuck;
+    if (stuck) trouble.stuck.insert(copy.node);
   }
   return trouble;
 }

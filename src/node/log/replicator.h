@@ -18,8 +18,9 @@ class Replicator {
   struct Trouble {
     std::set<NodeName> gone;  // Down, restarted or with a failed disk.
     std::set<NodeName> late;  // Far behind another copy.
+    std::set<NodeName>
+        stuck;  // Those of them that make no progress at all, lose packets or have a full disk.
     std::optional<Instant> sealed_at;
-    bool is_stuck = false;  // A late copy makes no progress at all, or its link loses packets.
   };
 
   // It gets the records in order. It may append, but not destroy the replicator.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReviewInterval = 20ms;
 constexpr Duration kRepairInterval = 1s;
 constexpr Duration kImprovementInterval = 1s;
+constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
 constexpr Duration kLongestCalm = 1min;
 constexpr Duration kMirrorIsLate = 50ms;
 
@@ -143,20 +144,21 @@ void Supervisor::review_led(GroupId id, Group& group) {
       info != nullptr && info->id == id) {
     leader->set_policy(info->policy);
   }
+  leader->look_at_journals();
   if (now() < group.next_attempt) return;
 
   const std::optional<Replicator::Trouble> trouble = leader->trouble();
   if (context_.journal.failed()) return attempt(group, hand_over(leader));
   if (trouble && trouble->sealed_at && now() - *trouble->sealed_at < kRivalsHeadStart) return;
   EpochChange change{.from = open.epoch, .loss = leader->loss()};
-  if (trouble) change.avoid = trouble->late;
+  if (trouble) std::tie(change.avoid, change.stuck) = std::tie(trouble->late, trouble->stuck);
   if (!trouble || trouble->sealed_at || !trouble->gone.empty() || change.loss) {
     return attempt(group, lead_next(id, std::move(change)));
   }
 
   if (now() < group.next_improvement) return;
-  if (!trouble->is_stuck && now() < group.calm_until) change.avoid.clear();
-  if (!trouble->is_stuck && !change.avoid.empty()) {
+  if (change.stuck.empty() && now() < group.calm_until) change.avoid.clear();
+  if (change.stuck.empty() && !change.avoid.empty()) {
     // If the last move did not help, all nodes may be as busy, and each move adds to their work.
     const bool helped = now() > group.calm_until + kLongestCalm / 4;
     group.calm = helped ? 4 * kImprovementInterval : std::min(2 * group.calm, kLongestCalm);
@@ -164,12 +166,32 @@ void Supervisor::review_led(GroupId id, Group& group) {
   }
   const bool leaving = context_.is_draining(context_.self) || change.avoid.contains(context_.self);
   const bool misplaced =
-      !change.avoid.empty() || open.holders.size() != leader->group().policy.copies ||
+      !change.avoid.empty() || open.holders.size() > leader->group().policy.copies ||
       std::ranges::any_of(open.holders, [&](const Holder& h) { return context_.is_draining(h.node); });
-  if (!leaving && !misplaced) return;
+  const std::optional<NodeName> fitter = relief_.find(open.nodes());
+  const bool lacks_copies = open.holders.size() < leader->group().policy.copies;
+  if (!change.stuck.empty()) group.next_spreading = now() + kSpreadingInterval;
+  if (!leaving && !misplaced && !fitter) {
+    if (now() < group.next_spreading) return;
+    if (!lacks_copies) group.next_spreading = now() + kSpreadingInterval;
+    if (!lacks_copies && !could_be_in_more_zones(open)) return;
+    change.is_for_zones = !lacks_copies;
+  }
   group.next_improvement = now() + kImprovementInterval;
   change.optional = true;
-  attempt(group, leaving ? hand_over(leader) : lead_next(id, std::move(change)));
+  if (fitter) return attempt(group, hand_to_fitter(leader, *fitter));
+  attempt(group, leaving ? hand_over(leader, change.stuck) : lead_next(id, std::move(change)));
+}
+
+bool Supervisor::could_be_in_more_zones(const LogSpan& open) const {
+  const std::set<std::string> zones = context_.zones_of(open.nodes());
+  return zones.size() < open.holders.size() && std::ranges::any_of(
+                                                   context_.directory.nodes().all(),
+                                                   [&](const auto& entry) {
+                                                     const auto& [name, node] = entry;
+                                                     return !node.draining && !context_.peers.is_down(name) &&
+                                                            !zones.contains(context_.zone_of(name));
+                                                   });
 }
 
 void Supervisor::review_followed(GroupId id, Group& group, const Placement& placement) {
@@ -199,7 +221,10 @@ void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement&
     return;
   }
   group.next_improvement = now() + kImprovementInterval;
-  attempt(group, lead_next(id, {.from = placement.open.epoch, .avoid = {leader->name}, .optional = true}));
+  attempt(group, lead_next(id, {.from = placement.open.epoch,
+                                .avoid = {leader->name},
+                                .stuck = {leader->name},
+                                .optional = true}));
 }
 
 void Supervisor::take_over_unasked(GroupId group) {
@@ -272,15 +297,25 @@ Task<> Supervisor::pass_on(const Leader& leader, std::vector<NodeName> copies) {
   co_await context_.call(copies.front(), request, kTakeOverTimeout, Lane::kControl);
 }
 
-Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader) {
+Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> stuck) {
   const NodeWishes wishes{.count = leader->group().policy.copies,
                           .current = leader->placement().open.nodes(),
-                          .avoid = {context_.self}};
+                          .avoid = {context_.self},
+                          .stuck = std::move(stuck)};
   std::vector<NodeName> copies = co_await choose_nodes(context_, wishes);
   if (context_.journal.failed()) std::erase(copies, context_.self);
-  if (copies.size() < 2 || std::ranges::find(copies, context_.self) != copies.end()) {
+  if (copies.size() < kLeastCopies || std::ranges::find(copies, context_.self) != copies.end()) {
     throw Error(ErrorCode::kUnavailable, "too few other nodes can take {}", leader->group().name);
   }
+  co_await pass_on(*leader, copies);
+  stop_leading(groups_.at(leader->group().id));
+}
+
+// This node may well stay a copy: that takes neither etcd nor the store.
+Task<> Supervisor::hand_to_fitter(std::shared_ptr<Leader> leader, NodeName fitter) {
+  const std::vector<NodeName> copies = co_await choose_nodes(
+      context_, {leader->group().policy.copies, {fitter}, leader->placement().open.nodes(), {context_.self}});
+  if (copies.size() < kLeastCopies) throw Error(ErrorCode::kUnavailable, "no second node can take a copy");
   co_await pass_on(*leader, copies);
   stop_leading(groups_.at(leader->group().id));
 }

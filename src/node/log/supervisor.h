@@ -1,6 +1,7 @@
 // Decides when this node should lead a log, stop leading it, or change its copies.
 #pragma once
 
+#include "node/log/relief.h"
 #include "node/log/volume_reports.h"
 #include "node/log/volume_roster.h"
 #include "node/log/write_admission.h"
@@ -49,7 +50,8 @@ class Supervisor {
     size_t attempts = 0;
     Instant next_attempt;
     Instant next_improvement;
-    Instant calm_until;  // A copy that is only sluggish stays until then.
+    Instant next_spreading;  // Over more zones, or more nodes.
+    Instant calm_until;      // A copy that is only sluggish stays until then.
     Duration calm{};
     std::optional<Instant> orphaned_at;
     std::string last_complaint;
@@ -66,11 +68,14 @@ class Supervisor {
   void attempt(Group& group, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
   Task<> pass_on(const Leader& leader, std::vector<NodeName> copies);
-  Task<> hand_over(std::shared_ptr<Leader> leader);
+  Task<> hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> stuck = {});
+  Task<> hand_to_fitter(std::shared_ptr<Leader> leader, NodeName fitter);
+  bool could_be_in_more_zones(const LogSpan& open) const;
   void stop_leading(Group& group);
 
   LogContext& context_;
   Mirror<Placement> placements_;
+  Relief relief_{context_};
   std::map<GroupId, Group> groups_;  // Entries are never erased, so references to them stay good.
   std::set<GroupId> concerns_;       // Those that it holds a copy of, or that have no holder left.
   bool placements_changed_ = true;

@@ -51,7 +51,8 @@ bool Throttle::must_stop(double fullness, double added, OverloadPolicy policy) {
   return stalled_ || is_full;
 }
 
-Duration Throttle::admit(uint64_t bytes, Pressure pressure, uint64_t capacity, OverloadPolicy policy) {
+Duration Throttle::admit(uint64_t bytes, Pressure pressure, uint64_t capacity, OverloadPolicy policy,
+                         bool is_left_behind) {
   watch_freeing(pressure.fullness * static_cast<double>(capacity));
   limit_ = std::max(pressure.group_limit, least_limit(pressure.fullness));
   allowance_.set_limits(limit_, 0);
@@ -60,7 +61,9 @@ Duration Throttle::admit(uint64_t bytes, Pressure pressure, uint64_t capacity, O
   allowance_.add(std::max(0.0, -allowance_.refill(now()) - overdraft - last_bytes_));
   const bool is_ahead = allowance_.balance() < -overdraft;
   Duration pause{};
-  if (must_stop(pressure.fullness, static_cast<double>(bytes) / static_cast<double>(capacity), policy)) {
+  if (must_stop(pressure.fullness, static_cast<double>(bytes) / static_cast<double>(capacity), policy) ||
+      (is_left_behind &&
+       pressure.fullness > (policy == OverloadPolicy::kGap ? kGapGroupsResume : Intake::kSlowFrom))) {
     limit_ = 0;
     pause = kLongestPause;
   } else if (policy == OverloadPolicy::kSlow && is_ahead) {

@@ -16,8 +16,10 @@ namespace varve {
 class Throttle {
  public:
   // Returns zero and charges `bytes` if they may be appended now, or else how long to wait before asking
-  // again. `pressure` is the worst of the group's journals, and `capacity` about their size.
-  Duration admit(uint64_t bytes, Pressure pressure, uint64_t capacity, OverloadPolicy policy);
+  // again. `pressure` is the worst of the group's journals, and `capacity` about their size. A group that
+  // `is_left_behind` by others that ship is stopped before it slows them.
+  Duration admit(uint64_t bytes, Pressure pressure, uint64_t capacity, OverloadPolicy policy,
+                 bool is_left_behind = false);
 
   // Bytes a second, while it holds the group back.
   std::optional<double> limit() const;

@@ -134,7 +134,8 @@ bool WriteAdmission::admit(Feed& feed, bool is_groups_turn) {
 bool WriteAdmission::may_append(uint64_t bytes) {
   const Pressure pressure = leader_->pressure();
   const Duration pause =
-      throttle_.admit(bytes, pressure, context_.journal.capacity(), leader_->group().policy.on_overload);
+      throttle_.admit(bytes, pressure, context_.journal.capacity(), leader_->group().policy.on_overload,
+                      pressure.fullness > Intake::kSlowFrom / 2 && leader_->is_left_behind());
   if (pause == Duration{}) return true;
   slowed_until_ = now() + pause;
   if (now() >= next_warning_) {

@@ -65,6 +65,7 @@ class WiredNode : public Node {
         audit_(name_, kv_, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
+    logs_->watch_store(store_watch_);
     audit_calls(server_, audit_, *directory_);
     history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
     // A recovered cluster has its revocations back by the time that it has its history.

@@ -30,5 +30,39 @@ TEST(JournalRoom, IdleGroupsDoNotHoldIt) {
   });
 }
 
+TEST(JournalRoom, ALeaderThatAloneLacksTheStoreHandsItsGroupOver) {
+  for (const bool follower_too : {false, true}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.watch_the_store();
+      co_await site.create("g");
+      co_await site.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, kPatience);
+      store.cut("n1");
+      if (follower_too) store.cut("n2");
+      const KnownPoint point = co_await site.fill("g", 1);
+      EXPECT_EQ(co_await site.leader("g"), follower_too ? "n3" : "n2");
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
+TEST(JournalRoom, AnOutageOfTheStoreMovesNothing) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.watch_the_store();
+    co_await site.create("g");
+    const auto epoch = [&]() -> Task<Epoch> {
+      co_return (co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience)).epoch;
+    };
+    const Epoch before = co_await epoch();
+    for (const Duration outage : {12s, 25s, 70s}) {
+      store.faults().down = true;
+      co_await site.write("g", 0, "x");
+      co_await sleep_for(outage);
+      store.faults().down = false;
+      co_await sleep_for(30s);
+    }
+    EXPECT_EQ(co_await epoch(), before);
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig

@@ -46,7 +46,7 @@ class Site {
     sim::SimDisk journal;
     sim::SimDisk index;
     sim::SimStore* other_store = nullptr;  // In place of the site's, from its next start.
-    Node* node = nullptr;  // While it runs.
+    Node* node = nullptr;                  // While it runs.
     Scope life;
   };
 
@@ -82,6 +82,11 @@ class Site {
   Task<> forget_released_records() { return restart_each(); }
   Task<> collect_by_itself() {
     collects_by_itself_ = true;
+    return restart_each();
+  }
+
+  Task<> watch_the_store() {
+    trend_period_ = 10s;
     return restart_each();
   }
 
@@ -169,7 +174,8 @@ class Site {
     Machine& machine = machines.at(name);
     const auto links = network.attach({Role::kNode, name});
     HookedKv etcd(kv.attach(name), name, hook);
-    HookedStore bucket((machine.other_store != nullptr ? *machine.other_store : store_).attach(name), name, hook);
+    HookedStore bucket((machine.other_store != nullptr ? *machine.other_store : store_).attach(name), name,
+                       hook);
     const auto node = co_await Node::start(
         {.self = {name, name + ":1"},
          .network = *links,
@@ -180,13 +186,15 @@ class Site {
          .journal_size = journal_size_,
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
-         .collect = {.automatic = collects_by_itself_, .mark_memory = kMiB, .read_memory = 8 * kMiB}});
+         .collect = {.automatic = collects_by_itself_, .mark_memory = kMiB, .read_memory = 8 * kMiB},
+         .trend_period = trend_period_});
     machine.node = node.get();
     co_await node->wait_until_removed();
   }
 
   sim::SimStore& store_;
   bool collects_by_itself_ = false;
+  Duration trend_period_{};
   uint64_t journal_size_ = 16 * kMiB;
   std::vector<Address> addresses_ = {"n1:1", "n2:1", "n3:1"};
   std::unique_ptr<Network> admin_links_ = network.attach({Role::kAdmin, "admin"});
