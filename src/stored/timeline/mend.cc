@@ -8,8 +8,8 @@
 namespace varve {
 namespace {
 
-// Past any of these, a checkpoint does not wait for the unknown ranges to be written again.
-constexpr uint64_t kMostUnknownBytes = 16 * kGiB;
+// Past either of these, a checkpoint does not wait for the unknown ranges to be written again, or for the
+// lost object to come back.
 constexpr size_t kMostSpans = 4;
 constexpr size_t kMostLayers = 64;
 
@@ -69,19 +69,17 @@ Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, co
   Mending mending;
   if (salvage.lost().empty()) co_return mending;
 
-  uint64_t bytes = 0;
   co_await salvage.find_unknown(cache, [&](SpotRange range) {
     return for_each_volume(state, range, [&](VolumeId volume, Range inside, Range) -> Task<> {
       if (inside.empty()) co_return;
       auto& ranges = mending.unknown[volume];
       if (ranges.size() < kMostRangesInVolume) ranges.push_back({inside.offset, 0});
-      bytes += inside.end() - ranges.back().end();
       ranges.back() = Range::between(ranges.back().offset, inside.end());
     });
   });
-  const bool may_wait = bytes <= kMostUnknownBytes && open.base.layers.size() < kMostLayers &&
-                        open.segments.size() < kMostSpans * budget.span_segments;
-  if (bytes > 0 && may_wait) co_return mending;
+  const bool may_wait =
+      open.base.layers.size() < kMostLayers && open.segments.size() < kMostSpans * budget.span_segments;
+  if (!mending.unknown.empty() && may_wait) co_return mending;
 
   Checkpoint fresh = co_await make_checkpoint(cache, next_id, budget.block_entries, open, salvage, state);
   if (!open.segments.empty()) {

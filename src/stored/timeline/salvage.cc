@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kBlocksAtOnce = 64;
 constexpr size_t kSegmentsAtOnce = 16;
 
+bool is_unknown(const Extent& extent) { return extent.piece.pack == kLostPack; }
+
 struct LayerVisit {
   Task<> visit(std::span<const ChildBlock> blocks, uint8_t height) {
     for (const ChildBlock& child : blocks) {
@@ -21,6 +23,7 @@ struct LayerVisit {
       blocks = blocks.subspan(some.size());
       for (const auto& block : co_await read(some, height)) {
         if (height > 0 && block) co_await visit(block->children, height - 1);
+        if (block && on_unknown && std::ranges::any_of(block->extents, is_unknown)) on_unknown();
       }
     }
   }
@@ -50,6 +53,7 @@ struct LayerVisit {
   bool reads_leaves;
   std::function<void(ObjectId)> on_object;
   LostObjects& lost;
+  std::function<void()> on_unknown;
   std::vector<SpotRange> holes;
   ObjectId last_object;
 };
@@ -57,8 +61,9 @@ struct LayerVisit {
 }  // namespace
 
 Task<std::vector<SpotRange>> visit_layer(BlockCache& cache, LayerRef layer, bool reads_leaves,
-                                         std::function<void(ObjectId)> on_object, LostObjects& lost) {
-  LayerVisit visit{cache, reads_leaves, std::move(on_object), lost};
+                                         std::function<void(ObjectId)> on_object, LostObjects& lost,
+                                         std::function<void()> on_unknown) {
+  LayerVisit visit{cache, reads_leaves, std::move(on_object), lost, std::move(on_unknown)};
   const ChildBlock root{.range = {}, .block = layer.root};
   co_await visit.visit(std::span(&root, 1), layer.height);
   std::ranges::sort(visit.holes, {}, &SpotRange::from);

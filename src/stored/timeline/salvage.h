@@ -9,9 +9,11 @@ namespace varve {
 using LostObjects = std::map<ObjectId, std::string>;
 
 // Names each object of a layer, and reads its branches. Returns, in order, the ranges of the blocks that
-// cannot be read, whose objects it adds to `lost`.
+// cannot be read, whose objects it adds to `lost`. It calls `on_unknown` if a leaf that it reads names
+// kLostPack.
 Task<std::vector<SpotRange>> visit_layer(BlockCache& cache, LayerRef layer, bool reads_leaves,
-                                         std::function<void(ObjectId)> on_object, LostObjects& lost);
+                                         std::function<void(ObjectId)> on_object, LostObjects& lost,
+                                         std::function<void()> on_unknown = {});
 
 class Salvage {
  public:

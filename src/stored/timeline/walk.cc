@@ -74,8 +74,11 @@ class SpanWalk {
   Task<> visit_whole() {
     for (const SegmentRef& segment : span_.segments) walk_.visitor.object(segment.id);
     LostObjects lost;
+    // A mended checkpoint shows ranges as lost that the moments before it may have again.
+    const auto on_unknown = [&] { seen_ = {}; };
     for (const LayerRef& layer : new_layers_)
-      co_await visit_layer(walk_.cache, layer, walk_.visitor.reads_all, walk_.visitor.object, lost);
+      co_await visit_layer(walk_.cache, layer, walk_.visitor.reads_all, walk_.visitor.object, lost,
+                           on_unknown);
     if (!lost.empty()) throw Error(ErrorCode::kDamaged, "{}", lost.begin()->second);
     if (walk_.visitor.reads_all)
       co_await for_each_segment(walk_.cache.bucket(), span_.segments, [](const Changes&) {});

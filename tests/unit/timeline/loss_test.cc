@@ -125,6 +125,40 @@ TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
   EXPECT_GE(mended, 12U);
 }
 
+// Returns the mending of a timeline whose last segment is away meanwhile.
+Task<Mending> mend_without_last_segment(TimelineRig& rig, GroupState state, size_t span_segments) {
+  auto away = rig.store.objects().extract(timeline_key(rig.timeline.open.segments.back().id));
+  const TimelineBudget budget{.span_segments = span_segments, .block_entries = 64};
+  Mending mending = co_await mend_timeline(
+      rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, budget, rig.timeline, state);
+  rig.store.objects().insert(std::move(away));
+  co_return mending;
+}
+
+TEST(LostTimelineObject, ACheckpointWaitsForItHoweverLargeTheVolumesAre) {
+  TimelineRig rig(1);
+  rig.world.run([&]() -> Task<> {
+    rig.timeline = co_await rig.extended(rig.log.grow(30));
+    GroupState state = rig.log.state();
+    for (auto& [id, volume] : state.volumes) volume.size = 100 * kGiB;
+    const Mending mending = co_await mend_without_last_segment(rig, state, 48);
+    EXPECT_FALSE(mending.unknown.empty());
+    EXPECT_FALSE(mending.timeline);
+  });
+}
+
+TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack) {
+  TimelineRig rig(1);
+  rig.world.run([&]() -> Task<> {
+    rig.timeline = co_await rig.extended(rig.log.grow(30));
+    rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
+    std::vector<Loss> losses;
+    const std::set<Piece> named = co_await walk_past(rig, losses, true);
+    EXPECT_TRUE(losses.empty());
+    EXPECT_TRUE(std::ranges::any_of(named, [](const Piece& piece) { return piece.pack == kLostPack; }));
+  });
+}
+
 TEST(LostTimelineObject, ItExpiresLikeAnyOther) {
   with_each_loss([](TimelineRig& rig, const std::set<Piece>&) -> Task<> {
     rig.timeline = co_await rig.writer->thin(rig.timeline, {rig.timeline.end.time});
