@@ -27,6 +27,9 @@ struct Scope::Root {
     [[noreturn]] static void unhandled_exception() {
       try {
         throw;
+      } catch (const std::bad_alloc&) {
+        std::fputs("varve: out of memory\n", stderr);
+        std::_Exit(1);
       } catch (const std::exception& error) {
         panic(fmt::format("a background task failed: {}", error.what()));
       }

@@ -1,8 +1,7 @@
 #include "stored/catalogue/envelope.h"
 
-#include <zstd.h>
-
 #include "base/util/error.h"
+#include "base/util/zstd_result.h"
 
 namespace varve {
 namespace {
@@ -28,7 +27,8 @@ Bytes unwrap(const Key& key, std::string_view object_key, ByteView stored) {
   const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size <= kMaxPlainSize) {
     Buffer plain(size);
-    if (ZSTD_decompress(plain.data(), size, frame.data(), frame.size()) == size) return plain.share();
+    if (unless_out_of_memory(ZSTD_decompress(plain.data(), size, frame.data(), frame.size())) == size)
+      return plain.share();
   }
   throw Error(ErrorCode::kDamaged, "{} does not decompress", object_key);
 }

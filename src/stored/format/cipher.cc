@@ -19,12 +19,16 @@ constexpr size_t kHeadSize = 1 + kNonceSize;
 
 using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
 
-void require(int result) { invariant(result == 1, "OpenSSL can run AES-GCM"); }
+// With these arguments, only want of memory makes OpenSSL fail.
+void require(int result) {
+  if (result != 1) throw std::bad_alloc();
+}
 
 // Transforms `in` into `out`, and leaves the tag to the caller.
 Context run(const Key& key, std::string_view place, const uint8_t* head, bool encrypting, const Chain& in,
             uint8_t* out) {
   Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  if (!context) throw std::bad_alloc();
   const Key derived = derive_key(key, place);
   int size = 0;
   require(EVP_CipherInit_ex(context.get(), EVP_aes_256_gcm(), nullptr, derived.data(), head + 1,
@@ -57,7 +61,7 @@ bool has_right_tag(EVP_CIPHER_CTX* context, ByteView encrypted) {
 
 Key random_key() {
   Key key{};
-  require(RAND_bytes(key.data(), static_cast<int>(key.size())));
+  invariant(RAND_bytes(key.data(), static_cast<int>(key.size())) == 1, "OpenSSL can draw a key");
   return key;
 }
 
@@ -65,7 +69,7 @@ Key derive_key(const Key& key, std::string_view purpose) {
   Key derived{};
   const auto* result = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_view(purpose).data(),
                             purpose.size(), derived.data(), nullptr);
-  invariant(result != nullptr, "OpenSSL can run HMAC");
+  if (result == nullptr) throw std::bad_alloc();
   return derived;
 }
 
@@ -96,6 +100,7 @@ Bytes decrypt(const Key& key, std::string_view place, ByteView encrypted) {
 }
 
 NumberedCipher::NumberedCipher(const Key& key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  if (!context_) throw std::bad_alloc();
   require(EVP_CipherInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1));
 }
 

@@ -1,8 +1,7 @@
 #include "stored/pack/column.h"
 
-#include <zstd.h>
-
 #include "base/util/error.h"
+#include "base/util/zstd_result.h"
 #include "stored/pack/sorted_text.h"
 
 namespace varve {
@@ -24,7 +23,8 @@ size_t check_zstd(size_t result) {
 
 Column compress_column(const Bytes& content, std::optional<int> level) {
   if (!level) return {Codec::kRaw, content};
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(unless_out_of_memory(ZSTD_createCCtx()),
+                                                                     ZSTD_freeCCtx);
   check_zstd(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, *level));
   check_zstd(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
   Buffer out(ZSTD_compressBound(content.size()));
@@ -54,7 +54,8 @@ Bytes expand_column(const Column& column, size_t limit) {
   const auto size = ZSTD_getFrameContentSize(column.stored.data(), column.stored.size());
   if (size > limit) throw Error(ErrorCode::kDamaged, "a compressed column has no valid size");
   Buffer out(size);
-  if (ZSTD_decompress(out.data(), size, column.stored.data(), column.stored.size()) != size) {
+  if (unless_out_of_memory(ZSTD_decompress(out.data(), size, column.stored.data(), column.stored.size())) !=
+      size) {
     throw Error(ErrorCode::kDamaged, "a compressed column does not expand");
   }
   return out.share();

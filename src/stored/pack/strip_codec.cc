@@ -20,7 +20,7 @@ ByteView StripCompressor::dictionary_from(ByteView content) {
 
 StripCompressor::StripCompressor(ByteView dictionary, std::optional<int> level) {
   if (!level) return;
-  context_.reset(ZSTD_createCCtx());
+  context_.reset(unless_out_of_memory(ZSTD_createCCtx()));
   check_zstd(ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, *level));
   check_zstd(ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_contentSizeFlag, 0));
   if (dictionary.empty()) return;
@@ -40,8 +40,9 @@ ByteView StripCompressor::compress(ByteView content) {
 }
 
 void StripExpander::expand(ByteView compressed, std::span<uint8_t> out) {
-  if (ZSTD_decompress_usingDict(context_.get(), out.data(), out.size(), compressed.data(), compressed.size(),
-                                dictionary_.data(), dictionary_.size()) != out.size()) {
+  if (unless_out_of_memory(ZSTD_decompress_usingDict(context_.get(), out.data(), out.size(),
+                                                     compressed.data(), compressed.size(), dictionary_.data(),
+                                                     dictionary_.size())) != out.size()) {
     throw Error(ErrorCode::kDamaged, "a compressed strip does not expand");
   }
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/util/bytes.h"
+#include "base/util/zstd_result.h"
 
 namespace varve {
 
@@ -35,7 +36,8 @@ class StripExpander {
 
  private:
   ByteView dictionary_;
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{unless_out_of_memory(ZSTD_createDCtx()),
+                                                                ZSTD_freeDCtx};
 };
 
 }  // namespace varve

@@ -1,0 +1,19 @@
+# A command that ran out of memory reported damage
+
+Found by a model tester of stress.
+
+## How it showed
+
+Under a low memory limit, `diff` on a sound bucket exited with 6: "a compressed column does not expand". At other limits it died of a signal.
+
+## Cause
+
+zstd returns want of memory as an error like any other, and three callers took every error for bad input. Contexts of zstd and OpenSSL were used without a look at whether they had been made, and a failed allocation in a background task aborted.
+
+## The fix
+
+Those places now throw `std::bad_alloc`, which no reader takes for damage, and a background task that meets it ends the process with 1 and a message. A library that fails inside a callback, or a thread that cannot grow its stack, can still end in a signal.
+
+## Test and cost
+
+`Column.WantOfMemoryIsNoDamage` expands a column in a process whose memory has run out. It is skipped under the sanitizers, which end such a process. It costs nothing.
