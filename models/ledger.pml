@@ -41,20 +41,19 @@ end:
   od
 }
 
-/* The first writes are not walked: what the sheet says of them is taken for every timeline. A pack enters
- * the table with its bases, and is never described again. */
+/* The first writes are not walked: what the sheet says of them is taken for every timeline, but for a pin
+ * that retains more. A pack enters the table with its bases, and is never described again. */
 inline mark() {
   catalogue = named;
   atomic {
     if
-#ifdef BUG_MAKE_A_SHEET_AGAIN_UNDER_A_PIN
     :: sheet = catalogue & FIRST_WRITES
-#else
-    :: !pinned -> sheet = catalogue & FIRST_WRITES
-#endif
     :: skip
     fi;
     marked = marked | PACKS_OF((catalogue | pinned) & ALL | sheet);
+#ifndef BUG_TAKE_A_LATER_SHEET_FOR_A_PIN
+    marked = marked | PACKS_OF(pinned & ~sheet);
+#endif
 #ifdef BUG_ENTER_NO_BASES
     table = table | marked;
 #else

@@ -52,7 +52,6 @@ std::map<GroupId, Needs::History> Needs::unmarked_histories(const Roots& roots) 
     histories[group.id].name = group.name;
     return true;
   };
-  // Pins come first, so that one of the very timeline that is committed still holds its sheets as they are.
   for (const auto& [group, timeline] : roots.pinned) {
     if (is_new(group, timeline)) histories[group.id].pinned.push_back(timeline);
   }
@@ -80,31 +79,48 @@ Task<> Needs::for_each_history(const Roots& roots, bool is_first) {
   });
 }
 
-// A pin may be older than the committed timeline, but not than a sheet: none is made again under a pin.
-Task<> Needs::mark_history(GroupId group, const History& history, size_t turn) {
-  const auto known = ledger_.root.sheets.find(group);
-  std::vector<SheetRef> sheets = known == ledger_.root.sheets.end() ? std::vector<SheetRef>() : known->second;
-  Upkeep upkeep = settings_.upkeep;
-  if (!history.pinned.empty())
-    upkeep = upkeep == Upkeep::kLazy || upkeep == Upkeep::kExact ? Upkeep::kAppend : Upkeep::kNone;
-  Counts counts;
+// Returns the timeline's sheets.
+Task<std::vector<SheetRef>> Needs::mark_with_sheets(const History& history, SheetsRequest request,
+                                                    size_t turn, Counts& counts) {
+  request.batch = ledger_.batch();
+  request.seed = seed_;
   for (bool had_sheets = true;; had_sheets = false) {
-    if (history.committed) {
-      SheetsRequest request{*history.committed,   std::move(sheets), upkeep, ledger_.batch(), seed_,
-                            settings_.scrub_share};
-      sheets = (co_await ask(history, std::move(request), turn, counts)).sheets;
-    }
-    if (co_await read_summaries(sheets, counts)) break;
+    std::vector<SheetRef> sheets = (co_await ask(history, request, turn, counts)).sheets;
+    if (co_await read_summaries(sheets, counts)) co_return sheets;
     if (!had_sheets) throw Error(ErrorCode::kUnavailable, "another collection has overtaken this one");
-    sheets.clear();
+    request.sheets.clear();
+  }
+}
+
+// A pin may be older than a sheet, which then lacks what only the pin retains. Such a pin gets sheets of its
+// own, so that the group's go on following its retention.
+Task<> Needs::mark_history(GroupId group, const History& history, size_t turn) {
+  const auto& known = ledger_.root.sheets;
+  const std::vector<SheetRef> before = known.contains(group) ? known.at(group) : std::vector<SheetRef>();
+  Counts counts;
+  if (history.committed) {
+    SheetsRequest request{.timeline = *history.committed,
+                          .sheets = before,
+                          .upkeep = settings_.upkeep,
+                          .scrub_share = settings_.scrub_share};
+    std::vector<SheetRef> sheets = co_await mark_with_sheets(history, std::move(request), turn, counts);
+    sheets_[group] = std::move(sheets);
+    marked_until_[group] = {history.committed->end.position, history.committed->open.base.mark.position};
   }
   for (const Timeline& timeline : history.pinned) {
-    SheetsRequest request{.timeline = timeline, .sheets = sheets, .seed = seed_};
-    co_await ask(history, std::move(request), turn, counts);
+    const auto holds = [&](const SheetRef& sheet) { return sheet.holds_for(timeline); };
+    if (history.committed && std::ranges::all_of(sheets_.at(group), holds)) {
+      co_await ask(history, {.timeline = timeline, .sheets = sheets_.at(group), .seed = seed_}, turn, counts);
+      continue;
+    }
+    const GroupId own{checksum(encode(std::pair(group, timeline)))};
+    SheetsRequest request{.timeline = timeline, .upkeep = settings_.upkeep};
+    request.sheets = known.contains(own)
+                         ? known.at(own)
+                         : std::vector(before.begin(), std::ranges::find_if_not(before, holds));
+    std::vector<SheetRef> sheets = co_await mark_with_sheets(history, std::move(request), turn, counts);
+    sheets_[own] = std::move(sheets);
   }
-  if (history.committed)
-    marked_until_[group] = {history.committed->end.position, history.committed->open.base.mark.position};
-  sheets_[group] = std::move(sheets);
   co_await add_counts(history.name, std::move(counts));
 }
 

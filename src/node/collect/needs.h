@@ -15,7 +15,7 @@ namespace varve {
 class Needs {
  public:
   struct Settings {
-    Upkeep upkeep = Upkeep::kLazy;  // Of the sheets of groups without pins.
+    Upkeep upkeep = Upkeep::kLazy;
     double scrub_share = 0;
     bool looks_inside_packs = true;  // Fetches frames, to follow their copies byte by byte.
     bool records_damage = true;
@@ -61,6 +61,8 @@ class Needs {
 
   std::map<GroupId, History> unmarked_histories(const Roots& roots);
   Task<> for_each_history(const Roots& roots, bool is_first);
+  Task<std::vector<SheetRef>> mark_with_sheets(const History& history, SheetsRequest request, size_t turn,
+                                               Counts& counts);
   Task<> mark_history(GroupId group, const History& history, size_t turn);
   Task<> mark_news(GroupId group, const History& history, size_t turn);
   Task<Sheeted> ask(const History& history, SheetsRequest request, size_t turn, Counts& counts);

@@ -93,14 +93,7 @@ class SheetKeeper {
       co_await cover_until(old[next].until, scrubs);
     }
     if (request_.upkeep == Upkeep::kNone || request_.upkeep == Upkeep::kPretend) co_return;
-    if (request_.upkeep != Upkeep::kAppend || is_all_retained_after(covered()))
-      co_await cover_until(kEnd, false);
-  }
-
-  bool is_all_retained_after(Position position) const {
-    const auto span = first_span_after(Position{position.value + 1});
-    return span != closed_.end() && span->base.mark.position <= position &&
-           span->base.mark.time >= kept_.all_since;
+    co_await cover_until(kEnd, false);
   }
 
   // A sheet can end only where a moment is retained, so this may go further, or stop short for want of one.
@@ -127,7 +120,7 @@ class SheetKeeper {
 
   // Sheets merge as the digits of a counter carry, so each span is walked a few times, and sheets stay few.
   bool absorbs_last(size_t spans, bool thinned) const {
-    if (sheets_.empty() || request_.upkeep == Upkeep::kAppend) return false;
+    if (sheets_.empty()) return false;
     const SheetRef& last = sheets_.back();
     return last.spans <= spans && last.spans + spans <= kMostSpans && last.pieces <= kMostPiecesToMerge &&
            (last.to <= kept_.all_since) == thinned;
@@ -143,7 +136,8 @@ class SheetKeeper {
         .first_change = first->segments.empty() ? first->base.mark.time : first->segments.front().last.time,
         .to = std::prev(end)->end.time,
         .all_since = kept_.all_since,
-        .spans = spans};
+        .spans = spans,
+        .list_of_points = request_.timeline.points};
     sheet.points = points_between(sheet.from, sheet.to);
     Marks marks(kMarksInSheet, request_.seed);
     std::vector<Span> walked(first, end);

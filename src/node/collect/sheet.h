@@ -19,7 +19,7 @@ struct SheetRef {
   Position until;
   Reach packs;
 
-  // The rest only says when to make it again.
+  // The rest says when to make it again, and which pins it holds for.
   Timestamp from;  // Of the spans that were walked,
   Timestamp first_change;
   Timestamp to;
@@ -27,6 +27,13 @@ struct SheetRef {
   uint64_t points = 0;
   uint64_t spans = 0;
   uint64_t pieces = 0;
+  std::optional<ObjectId> list_of_points;  // Of the timeline that it was made from.
+
+  // Whether it was made from a timeline that retained all that this one does.
+  bool holds_for(const Timeline& timeline) const {
+    return all_since < timeline.all_since ||
+           (all_since == timeline.all_since && list_of_points == timeline.points);
+  }
 
   std::string cells_key() const { return key + "-cells"; }
 };
@@ -41,8 +48,7 @@ SheetSummary summarise(const Marks& marks);
 
 enum class Upkeep : uint8_t {
   kNone,
-  kAppend,   // Only sheets of spans that are not thinned, which also hold for an earlier timeline.
-  kLazy,     // Also those that retention has changed, but old history only now and then.
+  kLazy,     // Sheets of new spans, and those that retention has changed, but old history only now and then.
   kExact,    // All those.
   kPretend,  // As kExact, but what would be stored goes into the reply.
 };

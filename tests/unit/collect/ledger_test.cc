@@ -2,6 +2,7 @@
 #include "node/collect/ledger.h"
 
 #include "node/catalogue/condemned.h"
+#include "node/collect/checker.h"
 #include "node/collect/hollow.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
@@ -173,7 +174,28 @@ TEST(Ledger, APinHoldsWhatASheetWouldForget) {
   });
 }
 
-// Under a pin the sheets are not made again, so they must not name what has been swept.
+TEST(Ledger, APinKeepsItsOwnHistoryAndNothingThatIsWrittenLater) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", {.keep_all = 1h, .keep = {}});
+    for (uint64_t seed = 1; seed <= 5; ++seed) co_await site.fill("g", seed);
+    co_await site.collect();
+    const Catalogue pinned = co_await site.admin.call_any(CatalogueRequest{"g", PinId{1}}, kPatience);
+    for (uint64_t seed = 6; seed <= 24; ++seed) co_await site.fill("g", seed);
+    co_await site.collect();
+    co_await site.admin.call_any(SetPolicyRequest{pinned.group, kShort}, kPatience);
+    co_await sleep_for(3s);
+    for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+    EXPECT_LT(bytes_under(store, "packs/"), 8 * kVolumeSize);
+    const auto direct = store.attach();
+    std::string doing;
+    Checker checker({*direct, site.key}, 8 * kMiB, doing);
+    co_await checker.run({pinned}, true);
+    EXPECT_TRUE(checker.report().damage.empty());
+    EXPECT_EQ(checker.report().read_bytes, 5 * kVolumeSize);
+  });
+}
+
+// A sheet that is not due is not made again, so it must not name what has been swept.
 TEST(Ledger, ACollectorThatDiesAfterItsSweepLeavesNoSheetThatNamesWhatItSwept) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
@@ -220,7 +242,7 @@ TEST(Ledger, ASheetIsNotKeptAfterAHole) {
     co_await site.create("g");
     const auto direct = store.attach();
     const Bucket bucket{*direct, site.key};
-    SheetsRequest request{.upkeep = Upkeep::kAppend, .batch = "0"};
+    SheetsRequest request{.upkeep = Upkeep::kExact, .batch = "0"};
     for (uint64_t seed = 1; seed <= 16; ++seed) {
       co_await site.fill("g", seed);
       request.timeline = (co_await find_catalogue(bucket, "g")).timeline;
