@@ -9,6 +9,7 @@
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
 #include "base/util/units.h"
+#include "clients/s3/object_refused.h"
 #include "clients/s3/s3_store.h"
 #include "clients/s3/signature.h"
 #include "clients/servers.h"
@@ -276,6 +277,40 @@ TEST_F(S3QuirksTest, ALockThatIsLongerServesAndOneOfTheOtherModeIsRenewedInThat)
     for (const Answer& second : {present("COMPLIANCE", "2029"), refusal}) {
       script({refusal, second});
       EXPECT_EQ(co_await lock(), ErrorCode::kDenied);
+    }
+  });
+}
+
+TEST_F(S3QuirksTest, ALockRuleThatMayNotBeReadIsUnknownIfTheBucketKeepsVersions) {
+  run([&](S3Store& store) -> Task<> {
+    const Answer deleted = answer(200, "<DeleteResult/>");
+    script({error(403, "AccessDenied"), answer(200, ""), deleted});
+    EXPECT_EQ(co_await store.lock_rule(), std::nullopt);
+    script({error(403, "AccessDenied"), answer(200, "", {{"x-amz-version-id", "v"}}), deleted});
+    EXPECT_EQ(co_await failure_of(store.lock_rule()), ErrorCode::kDenied);
+  });
+}
+
+TEST_F(S3QuirksTest, TellsAnObjectThatIsRefusedFromAnOutage) {
+  options_.patience = 0s;
+  run([&](S3Store& store) -> Task<> {
+    const auto is_refused = [&]() -> Task<bool> {
+      try {
+        co_await store.get("k", kData);
+      } catch (const ObjectRefused&) {
+        co_return true;
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an outage.
+      }
+      co_return false;
+    };
+    script({error(403, "InvalidObjectState")});
+    EXPECT_TRUE(co_await is_refused());
+    for (const int good_rounds : {0, 5, 100}) {
+      std::deque<Answer> answers = {error(503, "SlowDownRead")};
+      for (int round = 0; round < good_rounds; ++round)
+        answers.insert(answers.end(), {error(404, "NoSuchKey"), error(503, "SlowDownRead")});
+      script(answers);
+      EXPECT_EQ(co_await is_refused(), good_rounds == 100);
     }
   });
 }

@@ -165,3 +165,42 @@ def test_a_hidden_base_keeps_its_lock_though_the_ledger_is_hidden_too(locking_mi
 
     wait_until(lambda: locked_until() > wanted, "its lock to be renewed", timeout=120, pause=1)
     wait_until(lambda: lab.json("status")["attention"], "the damage to need attention", timeout=120, pause=1)
+
+
+def test_a_lock_that_is_turned_on_node_by_node_misses_nothing_and_an_adopter_is_told(
+    locking_minio, make_lab, bucket_of
+):
+    lab = make_lab(**locking_minio)
+    bucket = bucket_of(lab)
+    lab.create_group("g")
+    host = lab.protect("g/v", size=4 * MiB)
+
+    def is_alarmed(cluster):
+        return "locks-not-renewed" in [entry["cause"] for entry in cluster.json("status")["attention"]]
+
+    def restart_locking(name):
+        lab.kill(name)
+        lab.start(name, env=os.environ | {"VARVE_STORE_LOCK": "14d"})
+
+    lab.wait("g", "protected")
+    first, *others = sorted(lab.names("node"), key=lambda name: name in lab.group("g")["journal_nodes"])
+    restart_locking(first)
+    wait_until(lambda: (lab.json("status")["object_lock"] or {}).get("renewed_at"), "a pass", pause=0.5)
+    lab.load(host, bytes="1MiB").wait()
+    lab.wait("g", "shipped")
+    wait_until(lambda: is_alarmed(lab), "the nodes without a lock to need attention", pause=1)
+    for name in others:
+        restart_locking(name)
+
+    def is_all_locked():
+        packs = bucket.objects.filter(Prefix="packs/")
+        return all(bucket.Object(each.key).object_lock_retain_until_date for each in packs)
+
+    wait_until(is_all_locked, "every pack to be locked", pause=1)
+    wait_until(lambda: not is_alarmed(lab), "the alarm to end", pause=1)
+
+    host.kill()
+    lab.kill(*lab.names("node"), *lab.names("etcd"))
+    new = make_lab(kit=lab.kit)
+    new.varve("adopt", "--yes")
+    wait_until(lambda: is_alarmed(new), "the adopter to notice the locks", pause=1)

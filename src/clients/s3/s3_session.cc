@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "clients/s3/object_refused.h"
 #include "clients/s3/signature.h"
 
 namespace varve {
@@ -14,6 +15,9 @@ namespace {
 constexpr uint64_t kAskBeforeSending = 256 * kKiB;
 constexpr uint64_t kMostInSocketBuffers = 8 * kMiB;
 constexpr double kSlowestDrain = 256 * kKiB;  // Bytes a second.
+
+constexpr int kRoundsOfProof = 12;
+constexpr size_t kMostRefusedKeys = 1000;
 
 struct S3Problem {
   std::string code;
@@ -162,6 +166,7 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
     throw Error(ErrorCode::kDenied, "{}: {}; check store.ca", what, response.problem);
   }
   if (response.outcome != HttpOutcome::kAnswered) {
+    if (response.status == 0) last_silence_ = now();
     throw Error(ErrorCode::kUnavailable, "{}: {}", what, response.problem);
   }
   const S3Problem problem = problem_in(response.body);
@@ -189,8 +194,10 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
     wants_md5_ = true;
     kind = ErrorCode::kUnavailable;
   }
-  throw Error(kind, "{}: the store answered {} {} ({:.200}){}", what, response.status, problem.code,
-              problem.message, advice_on(problem, response, options_.region));
+  const Error error(kind, "{}: the store answered {} {} ({:.200}){}", what, response.status, problem.code,
+                    problem.message, advice_on(problem, response, options_.region));
+  if (problem.code == "InvalidObjectState") throw ObjectRefused(error);
+  throw Error(error);
 }
 
 Task<> S3Store::Session::call(S3Call call) {
@@ -221,6 +228,54 @@ Task<> S3Store::Session::call(S3Call call) {
     if (!deadline) deadline = now() + options_.patience;
     if (!co_await budget_.wait_for_turn(failures, *deadline)) std::rethrow_exception(failure);
   }
+}
+
+Task<std::optional<Error>> S3Store::Session::try_once(S3Call call) {
+  const auto slot = co_await lanes_.at(static_cast<size_t>(call.urgency)).acquire();
+  call.headers["x-amz-content-sha256"] = co_await sha256_of(call.body);
+  ++requests_;
+  const HttpResponse response = co_await http_.send(prepare(call, 0));
+  try {
+    judge(call, response);
+  } catch (const Error& error) {
+    co_return error;
+  }
+  co_return std::nullopt;
+}
+
+// It asks in turn for a key beside the object, which a throttle would hit too, and for the object. Whatever
+// share of its calls a store fails, it alternates like that by chance less than once in 4^kRoundsOfProof.
+Task<bool> S3Store::Session::is_refused_alone(const S3Call& call) {
+  const S3Call beside{.key = call.key + "-probe", .urgency = call.urgency, .expected_errors = {"NoSuchKey"}};
+  const Instant began = now();
+  for (int round = 0; round < kRoundsOfProof; ++round) {
+    if (co_await try_once(beside)) co_return false;
+    if (!co_await try_once(call) || last_silence_ >= began) co_return false;
+  }
+  co_return true;
+}
+
+Task<> S3Store::Session::read(S3Call call) {
+  std::optional<Error> failure;
+  if (refused_.contains(call.key)) {
+    failure = co_await try_once(call);
+    if (!failure) {
+      refused_.erase(call.key);
+      co_return;
+    }
+    if (co_await is_refused_alone(call)) throw ObjectRefused(*failure);
+  }
+  const Instant began = now();
+  try {
+    co_return co_await this->call(call);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable || last_silence_ >= began) throw;
+    failure = error;
+  }
+  if (!co_await is_refused_alone(call)) throw Error(*failure);
+  if (refused_.size() >= kMostRefusedKeys) refused_.clear();
+  refused_.insert(call.key);
+  throw ObjectRefused(*failure);
 }
 
 StoreTraffic S3Store::Session::traffic() const {

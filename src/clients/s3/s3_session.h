@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <pugixml.hpp>
+#include <set>
 
 #include "base/util/error.h"
 #include "clients/net/http.h"
@@ -42,6 +43,9 @@ class S3Store::Session {
   explicit Session(S3Options options);
 
   Task<> call(S3Call call);
+  // As call(), for an object's content. Throws ObjectRefused for a failure that is that object's own.
+  Task<> read(S3Call call);
+
   bool take_keys(const S3Options& fresh);
 
   const std::string& prefix() const { return prefix_; }  // Empty, or ends with a slash.
@@ -53,6 +57,8 @@ class S3Store::Session {
   StoreTraffic traffic() const;
 
  private:
+  Task<std::optional<Error>> try_once(S3Call call);
+  Task<bool> is_refused_alone(const S3Call& call);
   HttpRequest prepare(const S3Call& call, unsigned stalls) const;
   void judge(const S3Call& call, const HttpResponse& response);
 
@@ -67,6 +73,8 @@ class S3Store::Session {
   bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.
   bool may_ask_before_sending_ = true;  // Some proxies refuse "Expect: 100-continue".
   uint64_t requests_ = 0;
+  Instant last_silence_ = Instant::min();  // When a request last got no answer at all.
+  std::set<std::string> refused_;          // Keys that are not worth a call's whole patience.
 
   // Requests in flight, by urgency. 120 MB of small reads fill 400 MB/s at 300 ms.
   std::array<Semaphore, 3> lanes_{Semaphore(480), Semaphore(480), Semaphore(32)};

@@ -87,7 +87,7 @@ Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, U
     if (error.empty()) content = requested_part(response, part.offset, part.length);
     if (error == "InvalidRange") content = Bytes();
   };
-  co_await session_->call(std::move(call));
+  co_await session_->read(std::move(call));
   co_return content;
 }
 

@@ -56,6 +56,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<std::vector<VersionName>> erase(std::vector<VersionName> versions) override;
   // Once it has found one, remove() only hides. Otherwise that deletes a key's versions too.
   Task<std::optional<LockRule>> lock_rule() override;
+  Task<bool> is_locked(std::string key) override;
   Task<> lock(VersionName version, Timestamp until, bool is_governance) override;
   Timestamp time() const override;
 
@@ -101,6 +102,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   std::unique_ptr<Session> session_;
   uint64_t queued_bytes_ = 0;
   bool is_locked_ = false;
+  bool keeps_versions_ = false;     // It has been seen to.
   Instant quiet_until_;             // About versions that cannot be deleted.
   bool deletes_in_batches_ = true;  // Until the store says that it lacks DeleteObjects.
 };

@@ -87,7 +87,9 @@ Task<> S3Store::repeat_version(VersionName version) {
 
 Task<std::optional<LockRule>> S3Store::lock_rule() {
   std::optional<LockRule> rule;
+  bool is_denied = false;
   const auto accept = [&](const HttpResponse& response, const std::string& error) {
+    is_denied = error == "AccessDenied";
     if (!error.empty()) return;
     // A store that does not know the call lists the bucket.
     pugi::xml_document document;
@@ -106,8 +108,26 @@ Task<std::optional<LockRule>> S3Store::lock_rule() {
                                                  "AccessDenied", "InvalidRequest", "MethodNotAllowed"},
                              .accept = accept});
   }
+  // Only a bucket that keeps versions can have a lock.
+  if (is_denied && !keeps_versions_) keeps_versions_ = co_await keeps_versions();
+  if (is_denied && keeps_versions_) {
+    throw Error(ErrorCode::kDenied,
+                "the keys may not ask whether the bucket has Object Lock: allow "
+                "s3:GetBucketObjectLockConfiguration, or set store.lock");
+  }
   is_locked_ = rule.has_value();
   co_return rule;
+}
+
+Task<bool> S3Store::is_locked(std::string key) {
+  std::string until;
+  co_await session_->call({.key = session_->prefix() + key,
+                           .expected_errors = {"NoSuchKey"},
+                           .answer = S3Call::Answer::kObject,
+                           .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+                             until = response.header("x-amz-object-lock-retain-until-date");
+                           }});
+  co_return !until.empty() && parse_time(until) > time();
 }
 
 Task<> S3Store::set_retention(VersionName version, Timestamp until, bool is_governance) {

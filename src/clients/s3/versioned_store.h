@@ -71,9 +71,11 @@ class VersionedStore {
   // For good. Returns those that the store keeps, because of a lock or for want of a right.
   virtual Task<std::vector<VersionName>> erase(std::vector<VersionName> versions) = 0;
 
-  // Nothing if new versions are not locked, or the keys may not ask.
+  // Nothing if new versions are not locked. Throws kDenied if they may be, and the keys may not ask.
   virtual Task<std::optional<LockRule>> lock_rule() = 0;
 
+  // Whether the key shows a version whose lock has not ended, as far as the keys may know.
+  virtual Task<bool> is_locked(std::string key) = 0;
   // Returns once it is locked until then at least, or is gone.
   virtual Task<> lock(VersionName version, Timestamp until, bool is_governance) = 0;
 

@@ -58,9 +58,13 @@ void require_same(const FrameEntry& entry, const Frame& old, const Frame& made, 
 
 // Versions only rise, and each is stored before the one below is deleted, so asking in order misses none.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
-  for (uint32_t version = 0; version <= kMaxPackVersion; ++version) {
-    if (co_await bucket.store.get_tail(pack_key(pack, version), 1, Urgency::kBackground)) co_return false;
-    if (version == 0 && !co_await bucket.store.get(hollow_note_key(pack), Urgency::kBackground)) break;
+  try {
+    for (uint32_t version = 0; version <= kMaxPackVersion; ++version) {
+      if (co_await bucket.store.get_tail(pack_key(pack, version), 1, Urgency::kBackground)) co_return false;
+      if (version == 0 && !co_await bucket.store.get(hollow_note_key(pack), Urgency::kBackground)) break;
+    }
+  } catch (const PackError&) {
+    co_return false;
   }
   co_return true;
 }

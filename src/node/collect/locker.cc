@@ -7,17 +7,39 @@
 #include "node/collect/needs.h"
 #include "node/collect/turn.h"
 #include "node/lock/lock_schedule.h"
+#include "stored/catalogue/layout.h"
 
 namespace varve {
 namespace {
 
 constexpr const char* kStatusKey = "locks/status";
+constexpr const char* kNodesPrefix = "locks/nodes/";
 constexpr const char* kTurnKey = "locks/turn";
 
 constexpr Duration kAskRuleEvery = 10min;
+constexpr Duration kAskAgainInTrouble = 1min;
+constexpr const char* kLocksNothing =
+    "the bucket's objects are locked, but it has no default retention and this node has no store.lock, so "
+    "what the "
+    "node writes is not";
 constexpr Duration kLongestBetweenLooks = 10s;
 constexpr Duration kLongestRetryPause = 5min;
 constexpr Duration kLeastMarkPatience = 10s;
+
+// How a node locks what it writes. A cluster that has nothing to do with Object Lock has none of these.
+// Stored: fields may only be appended.
+struct NodeLocking {
+  Duration period{};
+  std::string trouble;
+
+  bool operator==(const NodeLocking&) const = default;
+};
+
+Task<uint64_t> last_change_of_nodes(Kv& kv) {
+  Revision last;
+  for (const KvEntry& entry : (co_await kv.list(kNodesPrefix)).entries) last = std::max(last, entry.revision);
+  co_return last.value;
+}
 
 // What the roots needed, and which versions of packs and catalogues had replaced others.
 class Garbage {
@@ -53,8 +75,14 @@ Task<> save_status(Kv& kv, const LockStatus& status) {
 }  // namespace
 
 Task<std::optional<LockStatus>> load_lock_status(Kv& kv) {
-  const auto status = co_await load<LockStatus>(kv, kStatusKey);
-  co_return status.exists() ? std::optional(status.value) : std::nullopt;
+  auto status = co_await load<LockStatus>(kv, kStatusKey);
+  for (const KvEntry& entry : (co_await kv.list(kNodesPrefix)).entries) {
+    const std::string node = entry.key.substr(std::string_view(kNodesPrefix).size());
+    const std::string trouble = decode<NodeLocking>(entry.value).trouble;
+    if (status.value.trouble.empty() && !trouble.empty() && co_await kv.get(node_key(node)))
+      status.value.trouble = fmt::format("{}: {}", node, trouble);
+  }
+  co_return status.exists() || !status.value.trouble.empty() ? std::optional(status.value) : std::nullopt;
 }
 
 Locker::Locker(const Collector::Parts& parts, VersionedStore& store, BetweenCollections between_collections)
@@ -62,18 +90,43 @@ Locker::Locker(const Collector::Parts& parts, VersionedStore& store, BetweenColl
   tasks_.spawn(repeat("renewing locks", 250ms, [this] { return pass_when_due(); }));
 }
 
+Task<> Locker::ask_rule() {
+  std::string trouble;
+  try {
+    rule_ = co_await store_.lock_rule();
+    if (!rule_ && co_await store_.is_locked(label_key(0))) trouble = kLocksNothing;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDenied) throw;
+    trouble = error.what();
+  }
+  // This throws for keys that are refused altogether, which is another cause.
+  if (!trouble.empty()) co_await parts_.bucket.store.get(label_key(0), Urgency::kMetadata);
+  trouble_ = std::move(trouble);
+  ask_rule_at_ = now() + (trouble_.empty() ? kAskRuleEvery : kAskAgainInTrouble);
+}
+
+Task<> Locker::note_own_locking(bool others_lock) {
+  NodeLocking own{rule_.value_or(LockRule{}).period, trouble_};
+  if (!rule_ && own.trouble.empty() && others_lock) own.trouble = kLocksNothing;
+  const std::string key = kNodesPrefix + parts_.self;
+  if ((co_await load<NodeLocking>(parts_.kv, key)).value == own) co_return;
+  co_await parts_.kv.commit(
+      {.changes = {{key, own == NodeLocking{} ? std::nullopt : std::optional(encode(own))}}});
+}
+
 Task<> Locker::pass_when_due() {
   if (now() < look_at_) co_return;
   look_at_ = now() + kLongestBetweenLooks;
-  if (now() >= ask_rule_at_) {
-    rule_ = co_await store_.lock_rule();
-    ask_rule_at_ = now() + kAskRuleEvery;
-  }
+  const auto status = co_await load<LockStatus>(parts_.kv, kStatusKey);
+  // Another node may have seen the bucket's new rule first.
+  const bool is_news = status.exists() && !rule_ && trouble_.empty();
+  if (now() >= ask_rule_at_ || (is_news && std::exchange(asked_for_, status.revision) != status.revision))
+    co_await ask_rule();
+  co_await note_own_locking(status.exists());
   if (!rule_) {
-    look_at_ = ask_rule_at_;
     // Until the last lock has ended, the status shows that they are no longer renewed.
-    const auto status = co_await load_lock_status(parts_.kv);
-    if (status && store_.time() > status->renewed_at.value_or(Timestamp{}) + status->period)
+    if (status.exists() &&
+        store_.time() > status.value.renewed_at.value_or(Timestamp{}) + status.value.period)
       co_await parts_.kv.commit({.changes = {{kStatusKey, std::nullopt}}});
     co_return;
   }
@@ -88,17 +141,20 @@ Task<> Locker::pass_when_due() {
 // A cluster whose bucket looks emptied goes on, since that is what a thief leaves.
 Task<bool> Locker::is_due(LockRule rule) {
   const Duration pause = rule.period / kPassesInPeriod;
-  if (const auto status = co_await load_lock_status(parts_.kv); status && status->period == rule.period) {
-    const Duration since = abs(store_.time() - status->tried_at);
-    if (since < (status->trouble.empty() ? pause : std::min(pause / 4, kLongestRetryPause))) co_return false;
+  const LockStatus status = (co_await load<LockStatus>(parts_.kv, kStatusKey)).value;
+  // A node that has just begun to lock may have written objects without a lock.
+  if (status.period == rule.period && co_await last_change_of_nodes(parts_.kv) <= status.nodes_as_of) {
+    const Duration since = abs(store_.time() - status.tried_at);
+    if (since < (status.trouble.empty() ? pause : std::min(pause / 4, kLongestRetryPause))) co_return false;
   }
   const Owner owner = (co_await load_owner(parts_.kv)).value;
   co_return (owner.labelled || owner.era > 0) && !owner.is_fenced;
 }
 
 Task<> Locker::pass(LockRule rule) {
-  LockStatus status = (co_await load_lock_status(parts_.kv)).value_or(LockStatus{});
+  LockStatus status = (co_await load<LockStatus>(parts_.kv, kStatusKey)).value;
   if (status.period != rule.period) status = {.period = rule.period};
+  status.nodes_as_of = co_await last_change_of_nodes(parts_.kv);
   try {
     // The store accepts no call from a clock that is far wrong, and this one must not be.
     co_await parts_.bucket.store.get("doctor/clock", Urgency::kMetadata);
@@ -106,7 +162,8 @@ Task<> Locker::pass(LockRule rule) {
     LockPass pass{rule, status.tried_at, status.renewed_at};
     co_await find_garbage(pass);
     const LockTally tally = co_await run_lock_pass(store_, parts_.bucket.key, std::move(pass));
-    status = {rule.period, status.tried_at, status.tried_at, tally.locked_garbage_bytes};
+    status = {rule.period, status.tried_at,   status.tried_at, tally.locked_garbage_bytes, {},
+              {},          status.nodes_as_of};
     spdlog::info("renewed {}, and deleted {} that had come out of lock", format_count(tally.renewed, "lock"),
                  format_size(tally.deleted_bytes));
   } catch (const Error& error) {

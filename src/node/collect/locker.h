@@ -15,6 +15,8 @@ class Locker {
   Locker(const Collector::Parts& parts, VersionedStore& store, BetweenCollections between_collections);
 
  private:
+  Task<> ask_rule();
+  Task<> note_own_locking(bool others_lock);
   Task<> pass_when_due();
   Task<bool> is_due(LockRule rule);
   Task<> pass(LockRule rule);
@@ -24,12 +26,14 @@ class Locker {
   VersionedStore& store_;
   BetweenCollections between_collections_;
   std::optional<LockRule> rule_;
+  std::string trouble_;  // Why this node may write without a lock that it should have.
+  Revision asked_for_;   // Of the status.
   Instant ask_rule_at_;
   Instant look_at_;
   Scope tasks_;
 };
 
-// Nothing for a bucket without Object Lock.
+// Nothing for a bucket without Object Lock. Its trouble may be that of a node that does not lock.
 Task<std::optional<LockStatus>> load_lock_status(Kv& kv);
 
 }  // namespace varve

@@ -112,6 +112,7 @@ struct LockStatus {
   uint64_t locked_garbage_bytes = 0;    // and what it had to leave.
   std::string trouble;                  // Why the last one failed, if it did.
   std::optional<Timestamp> failing_since;
+  uint64_t nodes_as_of = 0;  // The revision of the last change in how a node locks, when the last pass began.
 };
 
 // What the last collection did, and the damage that checks and scrubs have found and that is still needed.
@@ -128,6 +129,7 @@ struct CollectorStatus {
   bool has_more = false;                   // The last collection left work for want of memory.
   std::set<PackId> suspects;               // The scrub has found them damaged, and no check has looked yet.
   std::optional<LockStatus> locks;
+  uint64_t routines = 0;  // Rises with each routine collection, and while one heals.
 
   static constexpr size_t kMostSuspects = 1000;
 };

@@ -150,8 +150,11 @@ class Rebuild {
     ObjectStore& store = parts_.bucket.store;
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
     co_await store.put(pack_key(pack, 1), object, Urgency::kData);
-    if (co_await store.get_tail(pack_key(pack), 1, Urgency::kMetadata))
-      co_await store.remove(std::vector(1, pack_key(pack)));
+    try {
+      if (!co_await store.get_tail(pack_key(pack), 1, Urgency::kMetadata)) co_return true;
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
+    }
+    co_await store.remove(std::vector(1, pack_key(pack)));
     co_return true;
   }
 

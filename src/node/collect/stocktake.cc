@@ -110,14 +110,15 @@ ObjectSet Stocktake::unneeded(ObjectSet known, const std::vector<OpenObjects>& o
 }
 
 Task<std::optional<StoredObject>> Stocktake::probe(PackId id) const {
-  if (const auto object = co_await bucket_.store.get(timeline_key(id), Urgency::kBackground))
-    co_return StoredObject{id, false, object->size()};
   try {
+    if (const auto object = co_await bucket_.store.get(timeline_key(id), Urgency::kBackground))
+      co_return StoredObject{id, false, object->size()};
     if (!co_await is_pack_absent(bucket_, id)) {
       const PackTail tail = co_await fetch_tail(bucket_, id, Urgency::kBackground);
       co_return StoredObject{id, true, tail.directory.stored_size, tail.version};
     }
-  } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): a later listing will show it.
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;  // A later listing will show it.
   }
   co_return std::nullopt;
 }
@@ -143,12 +144,15 @@ Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report)
   Semaphore memory{64 * kMiB};
   co_await parallel_for(std::min(superseded_.size(), kMaxProbes), 32, [&](size_t index) -> Task<> {
     const auto& [lower, higher] = superseded_[index];
-    if (!co_await bucket_.store.get_tail(lower.key(), 1, Urgency::kBackground)) co_return;
-    const auto room = co_await memory.acquire(higher.size);
-    const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
-    if (!object) co_return;
-    report.downloaded_bytes += object->size();
     try {
+      if (!co_await bucket_.store.get_tail(lower.key(), 1, Urgency::kBackground)) co_return;
+    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there.
+    }
+    const auto room = co_await memory.acquire(higher.size);
+    try {
+      const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
+      if (!object) co_return;
+      report.downloaded_bytes += object->size();
       co_await verify_pack(bucket_.key, higher.id, *object);
       if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory)) {
         report.problems.push_back(fmt::format("{} lacks the end of {}, so both are kept: delete the first",

@@ -9,6 +9,7 @@ namespace varve {
 namespace {
 
 constexpr size_t kRenewalsAtOnce = 128;
+constexpr Duration kClockError = 15min;  // Against the store's, which refuses a call from a worse one.
 
 // So many refusals, and no renewal, are a right that is missing.
 constexpr size_t kHopeless = 1000;
@@ -28,9 +29,8 @@ class Pass {
       } else if (!is_hint) {
         // Nothing but a read would tell which version is ours, and which has been written over it.
         for (const ObjectVersion& version : history.versions) {
-          const Timestamp wanted = until(version, pass_.began);
-          if (!version.is_marker && (!pass_.last_began || wanted > until(version, *pass_.last_began)))
-            due.push_back({{history.key, version.id}, wanted});
+          if (!version.is_marker && is_due(version))
+            due.push_back({{history.key, version.id}, until(version, pass_.began)});
         }
       }
     }
@@ -53,6 +53,14 @@ class Pass {
 
   Timestamp until(const ObjectVersion& version, Timestamp time) const {
     return locked_until(version.written, pass_.rule.period, time);
+  }
+
+  // A version that is new to the passes may have been written without a lock.
+  bool is_due(const ObjectVersion& version) const {
+    if (!pass_.last_began) return true;
+    const Duration slack = std::min(kClockError, pass_.rule.period / kPassesInPeriod / 2);
+    return version.written + slack >= *pass_.last_began ||
+           until(version, pass_.began) > until(version, *pass_.last_began);
   }
 
   bool is_out_of_lock(const KeyHistory& history) const {

@@ -82,6 +82,7 @@ TEST_F(LockTest, WhatIsNeededAlwaysHasHalfAPeriodLeftAndGarbageGoesAfterOne) {
       for (const auto& [key, time] : deleted)
         EXPECT_TRUE(bucket_.time() <= time + kPeriod || !bucket_.keys.contains(key)) << key;
     }
+    co_await pass_for(kPeriod / kPassesInPeriod);  // Until no version is new.
     const size_t calls = bucket_.lock_calls;
     co_await pass_for(kPeriod);
     EXPECT_EQ(bucket_.lock_calls - calls, kRenewalsInPeriod * needed_.size());
@@ -100,6 +101,18 @@ TEST_F(LockTest, WhatAThiefHidesOrOverwritesUnnoticedStaysLocked) {
     for (const std::string& key : needed_)
       EXPECT_EQ((co_await past.get(key, Urgency::kData)).value_or(Bytes()).text(), "ours");
     EXPECT_EQ((co_await past.list("packs/")).size(), needed_.size());
+  });
+}
+
+TEST_F(LockTest, WhatWasWrittenWithoutALockGetsOneInTheNextPass) {
+  run([&]() -> Task<> {
+    co_await pass();
+    co_await sleep_for(1min);
+    bucket_.put(*needed_.insert(pack(0)).first, "ours");
+    bucket_.keys.at(pack(0)).front().locked_until = {};
+    co_await sleep_for(1min);
+    co_await pass();
+    EXPECT_GT(bucket_.keys.at(pack(0)).front().locked_until, bucket_.time() + kPeriod / 2);
   });
 }
 

@@ -66,6 +66,10 @@ class LockedBucket : public VersionedStore {
 
   Task<std::optional<LockRule>> lock_rule() override { co_return LockRule{period_}; }
 
+  Task<bool> is_locked(std::string key) override {
+    co_return keys.contains(key) && keys.at(key).front().locked_until > time();
+  }
+
   Task<> lock(VersionName name, Timestamp until, bool /*is_governance*/) override {
     ++lock_calls;
     if (name.key == refused) throw Error(ErrorCode::kDenied, "not that one");
