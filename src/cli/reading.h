@@ -11,9 +11,10 @@ struct ReadingOptions {
   std::string kit;
   std::string scratch;
   uint64_t cache = kGiB;
-  bool is_hurried = false;    // The first read matters more than finding out what the store holds.
-  bool uses_uploads = false;  // It asks the nodes for what they have uploaded lately, as a hurried one does.
-  bool reads_all = false;     // As in Moment::open().
+  bool is_hurried = false;     // The first read matters more than finding out what the store holds.
+  bool uses_uploads = false;   // It asks the nodes for what they have uploaded lately, as a hurried one does.
+  bool reads_all = false;      // As in Moment::open().
+  std::optional<Begun> begun;  // Of the work that the command goes on with, if its point names that.
   std::vector<std::string> given_up;  // Hosts.
   std::vector<std::string> volumes;   // The only ones that will be read, if any.
 };
@@ -31,7 +32,11 @@ Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
 Task<> with_history(Invocation& invocation, const ReadingOptions& options, std::string group,
                     std::function<Task<>(Source&)> use);
 
-// The same for one moment of it.
+// How every command opens a moment: it is judged, its warnings are logged, and it is held. Call
+// Moment::confirm_at_end() before the command succeeds.
+Task<std::unique_ptr<Moment>> open_moment(Source& source, Point point, const ReadingOptions& options);
+
+// As with_history(), for one moment of it.
 Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::string group_at_point,
                    std::function<Task<>(Moment&)> use);
 

@@ -39,13 +39,13 @@ Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Op
   try {
     const uint64_t bytes =
         co_await copy(moment, volumes, target, target.scratch(), options, co_await target.open());
-    co_await target.sync();
+    co_await target.finish();
     target.publish();
     co_await target.sync_names();
     for (const auto& [id, volume] : volumes) paths[volume.name] = target.path_of(volume);
     co_return bytes;
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) target.abandon();
+    if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target.abandon();
     throw;
   }
 }
@@ -89,6 +89,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   const Instant began = now();
   ReadingOptions reading = options.reading;
   if (reading.scratch.empty() && !options.folder.empty()) reading.scratch = nearest_folder(options.folder);
+  if (!options.folder.empty()) reading.begun = FolderTarget::find_begun(options.folder);
   reading.reads_all = options.volumes.empty();
   reading.volumes = paths.empty() ? options.volumes : names_in(paths);
   co_await with_moment(invocation, reading, point, [&](Moment& moment) -> Task<> {

@@ -11,6 +11,9 @@
 namespace varve::cli {
 namespace {
 
+// For a client that takes no replies, or a read that waits for the store.
+constexpr Duration kDrainLimit = 10s;
+
 struct Options {
   std::string point;
   nbd::ServerOptions server;
@@ -25,9 +28,9 @@ struct Options {
 Task<> fill_in_background(Filling& filling, std::optional<Error>& unfinished) {
   try {
     std::optional<Progress> progress(std::in_place, "Filling");
-    co_await filling.run([&](uint64_t done, uint64_t total) { progress->update(done, total); });
+    unfinished = co_await filling.run([&](uint64_t done, uint64_t total) { progress->update(done, total); });
     progress.reset();
-    unfinished.reset();
+    if (unfinished) spdlog::error("{}", unfinished->what());
     spdlog::info("filled: to hand over, stop the clients, stop this server, and protect the filled volumes");
   } catch (const Error& error) {
     spdlog::error("the fill has failed: {}", error.what());
@@ -35,27 +38,43 @@ Task<> fill_in_background(Filling& filling, std::optional<Error>& unfinished) {
   }
 }
 
+// No flag answers this, since a service that is started again would carry it.
+void confirm_same_target(const std::filesystem::path& path) {
+  const std::string doubt =
+      fmt::format("{} does not look like the target that was being filled", path.string());
+  if (!can_ask()) {
+    throw Error(
+        ErrorCode::kExists,
+        "{}, and stays as it is. Put that target at this path, or choose another folder to fill this one. "
+        "If it is the same, run this at a terminal and say so",
+        doubt);
+  }
+  confirm(doubt + ". If it is another, going on overwrites it, and loses what the clients wrote.", false);
+}
+
 Task<> serve(Invocation& invocation, const Options& options, Moment& moment, const VolumePaths& paths) {
   std::optional<Filling> filling;
   std::optional<Error> unfinished;
   if (!paths.empty()) {
     choose_volumes(moment, names_in(paths));
-    co_await filling.emplace(moment, options.state, paths).open([&] {
-      return confirm_overwriting(paths, moment, options.point, options.yes);
-    });
+    const auto may_overwrite = [&](VolumePaths targets) -> Task<> {
+      co_await confirm_overwriting(targets, moment, options.point, options.yes);
+    };
+    Filling::Questions ask{may_overwrite, confirm_same_target};
+    co_await filling.emplace(moment, options.state, paths).open(std::move(ask));
     unfinished =
         Error(ErrorCode::kFailed, "the fill has not ended: serve {}@{} with the same options to go on",
               moment.source().group(), format_time(moment.mark().time));
   }
   std::optional<ScratchFolder> scratch;
   if (options.writable) scratch.emplace(options.reading.scratch);
-  const nbd::Served served(
-      moment, moment.volumes(), options.reading.cache / 4,
-      [&](const VolumeShape& volume) {
-        auto overlay = filling ? filling->make_overlay(volume) : nullptr;
-        return overlay || !scratch ? std::move(overlay) : nbd::scratch_overlays(scratch->path())(volume);
-      },
-      options.writable && !filling);
+  const nbd::Served served(moment, moment.volumes(), options.reading.cache / 4,
+                           [&](const VolumeShape& volume) {
+                             auto overlay = filling ? filling->make_overlay(volume) : nullptr;
+                             return overlay || !scratch ? std::move(overlay)
+                                                        : nbd::scratch_overlays(scratch->path())(volume);
+                           },
+                           {.warms_up = options.writable && !filling, .outlasts_outages = true});
   nbd::Server server(options.server, served.exports());
   std::vector<std::string> names;
   for (const auto& [name, volume] : served.exports()) names.push_back(name);
@@ -72,7 +91,7 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
   if (filling) background.spawn(fill_in_background(*filling, unfinished));
   co_await invocation.wait_for_stop();
   background.cancel();
-  co_await server.drain();
+  co_await race(server.drain(), sleep_for(kDrainLimit));
   if (filling) co_await filling->flush();
   if (unfinished) throw Error(*unfinished);
 }
@@ -80,7 +99,9 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
 Task<> run(Invocation& invocation, const Options& options) {
   nbd::Server::check(options.server);
   const VolumePaths paths = parse_volume_paths(options.fill, "--fill");
-  co_await with_moment(invocation, options.reading, options.point,
+  ReadingOptions reading = options.reading;
+  if (!paths.empty()) reading.begun = Filling::find_begun(options.state);
+  co_await with_moment(invocation, reading, options.point,
                        [&](Moment& moment) { return serve(invocation, options, moment, paths); });
 }
 

@@ -3,72 +3,183 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "base/util/sealed.h"
+#include "base/io/identity.h"
+#include "base/runtime/offload.h"
 #include "base/util/units.h"
+#include "protocol/ship_messages.h"
 
 namespace varve {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr SealedKind kPlanKind{"varve fill", 1};
-
-struct FillPlan {
-  GroupId group;
-  Timestamp time;
-  std::map<std::string, std::string> paths;
-  bool operator==(const FillPlan&) const = default;
-};
+constexpr const char* kPlan = "plan";
+constexpr Duration kPatience = 15s;
+constexpr Duration kSampleEvery = 1s;
+constexpr size_t kSamplesOfMoment = 32;
 
 std::string log_name(const std::string& volume) { return volume + ".changed"; }
 
 }  // namespace
 
-Task<> Filling::open(std::function<Task<>()> confirm) {
-  FillPlan plan{.group = (co_await moment_.source().catalogue())->group.id, .time = moment_.mark().time};
-  for (const auto& [name, path] : paths_) plan.paths[name] = fs::absolute(path).lexically_normal();
-  if (const auto stored = co_await state_.load("plan")) {
-    const auto earlier = decode<FillPlan>(kPlanKind.open(*stored));
-    if (earlier != plan) {
+std::optional<Begun> Filling::find_begun(const fs::path& state) {
+  if (std::error_code ignored; !fs::exists(state / kPlan, ignored)) return std::nullopt;
+  const Descriptor file(state / kPlan, O_RDONLY);
+  const FillPlan plan = open_plan(file.read(0, file.size()));
+  return Begun{plan.group, plan.time, plan.position};
+}
+
+Filling::Filling(Moment& moment, fs::path state, Paths paths)
+    : moment_(moment), folder_(std::move(state)), state_(folder_), paths_(std::move(paths)) {}
+
+Task<> Filling::open(Questions ask) {
+  plan_ = {.group = (co_await moment_.source().catalogue())->group.id, .time = moment_.mark().time};
+  for (const auto& [name, path] : paths_) plan_.paths[name] = fs::absolute(path).lexically_normal();
+  if (const auto stored = co_await state_.load(kPlan)) {
+    FillPlan earlier = open_plan(*stored);
+    if (std::tie(earlier.group, earlier.time, earlier.paths) !=
+        std::tie(plan_.group, plan_.time, plan_.paths)) {
       throw Error(
           ErrorCode::kExists,
           "{} belongs to another fill, of the point {}: give that point and the same --fill paths to go "
           "on with it, or choose another folder",
           folder_.string(), format_time(earlier.time));
     }
-    for (const auto& [name, path] : paths_) {
-      if (!fs::exists(path) || !fs::exists(folder_ / log_name(name)))
-        throw Error(ErrorCode::kNotFound, "a file of the fill of {} is gone: begin again with another folder",
-                    name);
-    }
-    co_return;
+    plan_ = std::move(earlier);
+    co_await go_on(ask);
+  } else {
+    co_await begin(paths_, ask);
   }
-  co_await confirm();
-  for (const auto& [name, path] : paths_) {
-    if (!fs::exists(path)) {
-      Descriptor(path, O_RDWR | O_CREAT | O_EXCL).sync();
-      Descriptor(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
-    }
+  plan_.position = moment_.position();
+  if (plan_.token == 0) plan_.token = runtime().random() | 1;
+  for (const auto& [name, path] : paths_) plan_.targets[name].identity = identity_of(path);
+  co_await save_plan();
+  moment_.source().outlast_gaps();
+}
+
+// A file has its size before the plan names it, so one of another size has been changed by someone else.
+Task<> Filling::begin(const Paths& paths, const Questions& ask) {
+  co_await ask.may_overwrite(paths);
+  for (const auto& [name, path] : paths) {
+    Image(path, size_of(name)).file().sync();
+    Descriptor(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
     co_await state_.save(log_name(name), {});
   }
-  co_await state_.save("plan", kPlanKind.seal(encode(plan)));
+}
+
+Task<> Filling::go_on(const Questions& ask) {
+  Paths unknown;
+  for (const auto& [name, path] : paths_) {
+    if (!fs::exists(path) || !fs::exists(folder_ / log_name(name)))
+      throw Error(ErrorCode::kNotFound, "a file of the fill of {} is gone: begin again with another folder",
+                  name);
+    const bool has_changes = fs::file_size(folder_ / log_name(name)) > 0;
+    if (fs::is_regular_file(path) && fs::file_size(path) != size_of(name)) {
+      if (has_changes) {
+        throw Error(ErrorCode::kExists,
+                    "{} has been resized or replaced since it was filled, and stays as it is. If it has been "
+                    "handed over, protect it. To overwrite it, choose another folder",
+                    path.string());
+      }
+      unknown[name] = path;
+    } else if (plan_.targets.contains(name)) {
+      const Recognition found = recognise(path, plan_.targets.at(name), has_changes, plan_.has_ended);
+      if (found == Recognition::kUnknown) unknown[name] = path;
+      if (found == Recognition::kOther) ask.is_the_same_target(path);
+    }
+  }
+  if (!unknown.empty()) co_await begin(unknown, ask);
+}
+
+uint64_t Filling::size_of(const std::string& volume) const {
+  const auto is_named = [&](const auto& entry) { return entry.second.name == volume; };
+  return std::ranges::find_if(moment_.volumes(), is_named)->second.size;
 }
 
 std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   if (!paths_.contains(volume.name)) return nullptr;
   auto overlay =
       std::make_unique<Overlay>(paths_.at(volume.name), volume.size, folder_ / log_name(volume.name));
+  overlay->on_written = std::bind_front(&Filling::note_written, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
     if (shape.name == volume.name) overlays_[id] = overlay.get();
   }
   return overlay;
 }
 
-Task<> Filling::run(std::function<void(uint64_t done, uint64_t total)> progress) {
+Task<> Filling::note_written(std::string volume, uint64_t offset, Bytes content) {
+  const auto next = next_sample_.find(volume);
+  if (next != next_sample_.end() && now() < next->second) co_return;
+  const auto sample = ContentSample::of(offset, content);
+  if (!sample) co_return;
+  next_sample_[volume] = now() + kSampleEvery;
+  plan_.targets.at(volume).add_written(*sample);
+  co_await save_plan();
+}
+
+Task<> Filling::note_end() {
+  for (const auto& [id, overlay] : overlays_) {
+    const VolumeShape& volume = moment_.volumes().at(id);
+    const Extents extents = (co_await moment_.scan(range_of(id, 0, volume.size))).extents;
+    std::vector<ContentSample> samples;
+    for (size_t i = 0; i < extents.size(); i += (extents.size() / kSamplesOfMoment) + 1) {
+      const Bytes content =
+          co_await overlay->read({extents[i].offset, std::min(extents[i].length, 4 * kKiB)});
+      if (const auto sample = ContentSample::of(extents[i].offset, content)) samples.push_back(*sample);
+    }
+    plan_.targets.at(volume.name).copied = std::move(samples);
+  }
+  plan_.has_ended = true;
+  co_await save_plan();
+}
+
+Task<> Filling::save_plan() {
+  const auto turn = co_await saving_.acquire();
+  co_await state_.save(kPlan, seal_plan(plan_));
+}
+
+// A command's own hold ends minutes after a crash, and the fill may be taken up days later.
+Task<> Filling::pin() {
+  Source& source = moment_.source();
+  const CreateBookmarkRequest request{
+      .name = bookmark(), .pinned = true, .token = plan_.token, .time = plan_.time};
+  while (true) {
+    try {
+      co_await source.cluster().call_leader(source.group(), request, kPatience);
+      spdlog::info("the moment is pinned as {}@{} until the fill ends", source.group(), request.name);
+      co_return;
+    } catch (const Error& error) {
+      spdlog::warn("the moment could not be pinned: {}", error.what());
+      if (error.code() != ErrorCode::kUnavailable) co_return;
+    }
+    co_await sleep_for(kPatience);
+  }
+}
+
+Task<> Filling::unpin() {
+  Source& source = moment_.source();
+  const PinBookmarkRequest release{.name = bookmark(), .pinned = false};
+  const DeleteBookmarkRequest removal{.name = bookmark(), .token = plan_.token};
+  try {
+    co_await source.cluster().call_leader(source.group(), release, kPatience);
+    co_await source.cluster().call_leader(source.group(), removal, kPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound)
+      spdlog::warn("run `varve bookmark unpin {} {}`, which this command could not: {}", source.group(),
+                   bookmark(), error.what());
+  }
+}
+
+Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64_t total)> progress) {
+  Source& source = moment_.source();
+  Scope pinning;
+  if (source.has_cluster() && !plan_.has_ended) pinning.spawn(pin());
   const auto extents = co_await state_.open("extents");
   for (bool is_done = false; !is_done;) {
     try {
       co_await fill_overlays(moment_, overlays_, *extents, progress);
+      if (!plan_.has_ended) co_await note_end();
+      co_await source.look_once_more();
       is_done = true;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
@@ -76,6 +187,15 @@ Task<> Filling::run(std::function<void(uint64_t done, uint64_t total)> progress)
     }
   }
   co_await state_.remove("extents");
+  co_await race(pinning.join(), sleep_for(kPatience));  // Or its request might arrive after the next ones.
+  pinning.cancel();
+  if (source.has_cluster()) co_await unpin();
+  if (find_outage(source.newest_state().gaps, plan_.time) == nullptr) co_return std::nullopt;
+  co_return Error(
+      ErrorCode::kInGap,
+      "the fill has ended, with all that its clients wrote. But a gap has been found around {}@{}, so "
+      "the volumes may lack writes that were made before that moment",
+      source.group(), format_time(plan_.time));
 }
 
 Task<> Filling::flush() {

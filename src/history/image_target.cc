@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/io/identity.h"
+#include "base/io/in_use.h"
 #include "base/runtime/offload.h"
 #include "base/util/sealed.h"
 #include "base/util/units.h"
@@ -20,6 +21,12 @@ constexpr const char* kProgress = "progress";
 constexpr SealedKind kProgressKind{"varve restore", 1};
 
 std::string partial_name(const VolumeShape& volume) { return volume.name + ".partial"; }
+
+std::string fingerprint(const fs::path& image) {
+  std::error_code ignored;
+  return fmt::format("{} {}", identity_of(image),
+                     fs::last_write_time(image, ignored).time_since_epoch().count());
+}
 
 }  // namespace
 
@@ -92,7 +99,7 @@ Task<> ImageTarget::sync() {
 FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)
     : folder_(std::move(folder)), saved_{group, time, std::move(volumes)} {
   are_new_files_ = true;
-  check_names_are_free();
+  if (!is_begun(folder_)) check_names_are_free();
   std::error_code error;
   made_folder_ = fs::create_directories(folder_, error);
   if (error)
@@ -116,13 +123,14 @@ Task<std::optional<Piece>> FolderTarget::open() {
   try {
     const auto stored = co_await staging_->load(kProgress);
     const Saved earlier = stored ? decode<Saved>(kProgressKind.open(*stored)) : Saved{};
-    if (earlier.group == saved_.group && earlier.time == saved_.time && earlier.volumes == saved_.volumes &&
-        std::ranges::all_of(saved_.volumes, is_there)) {
-      done = earlier.done;
+    if (earlier.group == saved_.group && earlier.time == saved_.time && earlier.volumes == saved_.volumes) {
+      take_names_back(earlier);
+      if (std::ranges::all_of(saved_.volumes, is_there)) done = earlier.done;
     }
   } catch (const Error& error) {
     spdlog::warn("starting from the beginning, as the progress file cannot be used: {}", error.what());
   }
+  check_names_are_free();
   is_blank_ = !done;
   if (!done) {
     co_await staging_->remove(kProgress);
@@ -149,6 +157,39 @@ std::map<VolumeId, std::string> FolderTarget::identities() const {
   std::map<VolumeId, std::string> found;
   for (const auto& [id, volume] : saved_.volumes) found[id] = identity_of(staged(partial_name(volume)));
   return found;
+}
+
+std::optional<Begun> FolderTarget::find_begun(const fs::path& folder) {
+  try {
+    const Descriptor file(folder / kStaging / kProgress, O_RDONLY);
+    const auto saved = decode<Saved>(kProgressKind.open(file.read(0, file.size())));
+    return Begun{saved.group, saved.time};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+Task<> FolderTarget::finish() {
+  co_await sync();
+  for (const auto& [id, volume] : saved_.volumes)
+    saved_.finished[id] = fingerprint(staged(partial_name(volume)));
+  saved_.done = {.pack = {UINT64_MAX, UINT32_MAX}};
+  co_await staging_->save(kProgress, kProgressKind.seal(encode(saved_)));
+}
+
+// Only if some had none yet, and nobody has touched or opened the others.
+void FolderTarget::take_names_back(const Saved& earlier) const {
+  std::vector<VolumeShape> named;
+  for (const auto& [id, finished] : earlier.finished) {
+    const VolumeShape& volume = earlier.volumes.at(id);
+    if (fs::exists(staged(partial_name(volume)))) continue;
+    if (fingerprint(path_of(volume)) != finished) return;
+    named.push_back(volume);
+  }
+  if (named.size() == earlier.volumes.size()) return;
+  UseCheck check;
+  for (const VolumeShape& volume : named) check.require_unused(path_of(volume), Others::kKeepOut);
+  for (const VolumeShape& volume : named) fs::rename(path_of(volume), staged(partial_name(volume)));
 }
 
 void FolderTarget::publish() {

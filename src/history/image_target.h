@@ -3,6 +3,7 @@
 
 #include "base/io/local_disk.h"
 #include "history/image.h"
+#include "history/point.h"
 #include "history/restore.h"
 
 namespace varve {
@@ -37,7 +38,7 @@ std::filesystem::path image_path(const std::filesystem::path& folder, const Volu
 // whole. An interrupted restore leaves that folder, and the next one of the same moment goes on from it.
 class FolderTarget : public ImageTarget {
  public:
-  // Throws kExists if one of the images exists, or another restore is using the folder.
+  // Throws kExists, here or in open(), if one of the images exists, or another restore is using the folder.
   FolderTarget(std::filesystem::path folder, GroupId group, Timestamp time, Shapes volumes);
   ~FolderTarget() override;
 
@@ -52,7 +53,13 @@ class FolderTarget : public ImageTarget {
   // Of the images, before they are published.
   std::map<VolumeId, std::string> identities() const;
 
-  // After sync(): gives the images their names, and then makes those durable.
+  // The moment of those images.
+  static std::optional<Begun> find_begun(const std::filesystem::path& folder);
+
+  // Syncs the images, and notes which they are, in case the process dies while only some have their names.
+  Task<> finish();
+
+  // After finish(): gives the images their names, and then makes those durable.
   void publish();
   Task<> sync_names() const;
 
@@ -68,8 +75,11 @@ class FolderTarget : public ImageTarget {
     Timestamp time;
     Shapes volumes;
     Piece done;
+    std::map<VolumeId, std::string>
+        finished;  // The identity and the time of each image, as finish() left it.
   };
 
+  void take_names_back(const Saved& earlier) const;
   void check_names_are_free() const;
   std::filesystem::path staged(const std::string& name) const;
 

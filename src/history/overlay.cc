@@ -68,6 +68,7 @@ Task<> Overlay::write(uint64_t offset, Bytes content) {
     claim({offset, content.size()});
   });
   co_await flush();
+  if (on_written) co_await on_written(offset, content);
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {

@@ -188,7 +188,7 @@ Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Tim
   co_return point_at_or_before(time, state, kept).value_or(time);
 }
 
-Task<Timestamp> resolve_in_store(Source& source, const Point& point) {
+Task<Timestamp> resolve_in_store(Source& source, Point point) {
   const auto catalogue = co_await source.catalogue();
   Timestamp time = point_at_or_before(Timestamp::max(), catalogue->state, {}).value_or(catalogue->state.time);
   const Timestamp newest = time;
@@ -252,8 +252,10 @@ GroupPoint parse_group_point(std::string_view text) {
 Task<Timestamp> resolve_point(Source& source, Point point) {
   for (int attempt = 1;; ++attempt) {
     try {
-      const Timestamp time = co_await (source.has_cluster() ? resolve_in_cluster(source, point)
-                                                            : resolve_in_store(source, point));
+      const bool is_stored = std::holds_alternative<LatestStored>(point);
+      const Timestamp time = co_await (source.has_cluster() && !is_stored
+                                           ? resolve_in_cluster(source, point)
+                                           : resolve_in_store(source, is_stored ? Latest{} : point));
       for (const std::string& warning : caveats_of(source, point, time).warnings) spdlog::warn("{}", warning);
       co_return time;
     } catch (const Error& error) {
@@ -262,6 +264,14 @@ Task<Timestamp> resolve_point(Source& source, Point point) {
     }
     co_await source.reload();
   }
+}
+
+Task<bool> names_begun(Source& source, Point point, Begun begun) {
+  const auto catalogue = co_await source.catalogue();
+  const auto* name = std::get_if<std::string>(&point);
+  if (catalogue->group.id != begun.group || (name != nullptr && catalogue->find_bookmark(*name) == nullptr))
+    co_return false;
+  co_return fixed_time(point, *catalogue) == begun.time;
 }
 
 Task<Timestamp> time_ago(Source& source, Duration ago) {
@@ -275,10 +285,12 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   const GroupState& state = source.newest_state();
   Caveats caveats;
   // In the store, a splitter that runs is always a little behind with its vouches.
-  const Timestamp present = source.has_cluster()   ? source.present()
-                            : state.is_protected() ? state.time - kWaitForVouch
-                                                   : state.time;
-  if (std::holds_alternative<Latest>(point) && (time < present || state.outage_at(time + 1ns) != nullptr)) {
+  const bool is_stored = std::holds_alternative<LatestStored>(point);
+  const bool is_latest = is_stored || std::holds_alternative<Latest>(point);
+  const Timestamp present = source.has_cluster() && !is_stored ? source.present()
+                            : state.is_protected()             ? state.time - kWaitForVouch
+                                                               : state.time;
+  if (is_latest && (time < present || state.outage_at(time + 1ns) != nullptr)) {
     caveats.is_held_back = true;
     caveats.warnings.push_back(
         fmt::format("{}@latest is {}, the last proven moment. Any later one is refused: {}", source.group(),
@@ -315,12 +327,20 @@ void check_point(std::string_view group, Timestamp time, const GroupState& state
 }
 
 Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp time) {
+  if (source.outlasts_gaps()) {
+    if (time >= catalogue.timeline.all_since ||
+        (co_await load_retention(source.archive().bucket, catalogue.timeline)).keeps(time))
+      co_return;
+    throw Error(ErrorCode::kNotRetained, "{}@{} cannot be read: retention has thinned it away",
+                source.group(), format_time(time));
+  }
   const Outage* gap = find_outage(catalogue.state.gaps, time);
   if (time < catalogue.timeline.all_since || (gap != nullptr && time <= catalogue.state.time))
     co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 
 Task<> check_no_gap_is_known(Source& source, Timestamp time) {
+  if (source.outlasts_gaps()) co_return;
   if (time > source.newest_state().time || find_outage(source.newest_state().gaps, time) == nullptr)
     co_return;
   const GroupState state = source.newest_state();

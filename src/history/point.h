@@ -15,8 +15,18 @@ struct Resolved {
   Timestamp time;
 };
 
-// The newest point, a bookmark's name, a time, a while ago, or one of those as it was.
-using Point = std::variant<Latest, std::string, Timestamp, Duration, Resolved>;
+// What `latest` would be if only the store were left.
+struct LatestStored {};
+
+// The newest point, a bookmark's name, a time, a while ago, or one of the two above.
+using Point = std::variant<Latest, std::string, Timestamp, Duration, Resolved, LatestStored>;
+
+// The moment of unfinished work.
+struct Begun {
+  GroupId group;
+  Timestamp time;
+  std::optional<Position> position;  // Set if the work must be finished even though a gap has been found.
+};
 
 struct GroupPoint {
   std::string group;
@@ -31,6 +41,9 @@ GroupPoint parse_group_point(std::string_view text);  // GROUP@POINT
 // that work, and kNotFound for an unknown group or bookmark. `latest` is the present if that is a point, and
 // otherwise the last one before it, unless a first copy hides saved writes from it. Logs the warnings.
 Task<Timestamp> resolve_point(Source& source, Point point);
+
+// Whether `point` is the time of that work, or a bookmark of it.
+Task<bool> names_begun(Source& source, Point point, Begun begun);
 
 // The time that lies so long ago, by the clock that resolve_point() would use. It need not be a point.
 Task<Timestamp> time_ago(Source& source, Duration ago);

@@ -203,7 +203,7 @@ class ManyRestore {
       for (const auto& [id, volume] : note.volumes) how.volumes.insert(id);
       const auto extents = co_await target->scratch().open("extents");
       note.bytes = co_await restore(moment, *target, *extents, std::move(how));
-      co_await target->sync();
+      co_await target->finish();
       co_await moment.confirm_at_end();
       note.is_whole = true;
       note.images = target->identities();
@@ -213,7 +213,7 @@ class ManyRestore {
       naming_.pass(place);
       co_await target->sync_names();
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) target->abandon();
+      if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target->abandon();
       throw;
     }
   }

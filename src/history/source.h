@@ -23,11 +23,15 @@ class Source {
   // Before the first load: only these volumes will be read, so the first copies of others refuse no moment.
   void judge_only(std::vector<std::string> volumes) { only_ = std::move(volumes); }
 
+  // From now on a gap refuses no moment that is open, or is opened by its position.
+  void outlast_gaps() { outlasts_gaps_ = true; }
+  bool outlasts_gaps() const { return outlasts_gaps_; }
+
   // From now on the cluster keeps what each catalogue names, until unpin() or some minutes after the process.
   void pin();
   Task<> unpin();
 
-  // While the pin lives, retention keeps this moment too, even if it is not shipped yet. Once for a source.
+  // While the pin lives, retention keeps this moment too, even if it is not shipped yet.
   Task<> hold(Timestamp moment);
 
   // The one that was loaded last, or the newest if there is none yet.
@@ -58,6 +62,7 @@ class Source {
   void set_present(Timestamp time) { present_ = time; }
 
   // The rest need a cluster, and reach the group's leader.
+  ClusterClient& cluster() const { return *cluster_; }
   Task<LogStatus> status();
   Task<std::vector<Record>> read_log(Position from, uint64_t max_bytes, bool without_writes);
 
@@ -78,6 +83,7 @@ class Source {
   std::shared_ptr<const Catalogue> catalogue_;
   std::vector<std::string> given_up_;
   std::vector<std::string> only_;  // Empty for all.
+  bool outlasts_gaps_ = false;
   std::optional<GroupState> live_;
   Timestamp present_;
   Instant next_look_;

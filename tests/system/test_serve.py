@@ -4,10 +4,12 @@ import filecmp
 import json
 import os
 import random
+import select
 import shutil
 import time
 from pathlib import Path
 
+import nbd
 import pytest
 
 from lab.harness.load import AWKWARD
@@ -230,3 +232,13 @@ def test_a_primary_that_a_splitter_holds_is_never_overwritten(shared_lab, folder
     ):
         assert "is in use" in lab.varve(*command, "--yes", expect=1, timeout=60).stderr
     assert primary.read_bytes() == content
+
+
+def test_it_stops_although_a_client_takes_no_replies(shared_lab):
+    protect_random(shared_lab, "paused", 16 * MiB)
+    server = shared_lab.serve("paused@full")
+    client = server.client("paused/v")
+    for offset in range(0, 16 * MiB, MiB):
+        client.aio_pread(nbd.Buffer(MiB), offset)
+    assert select.select([client.aio_get_fd()], [], [], 60)[0]
+    assert server.stop() == 0

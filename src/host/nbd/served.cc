@@ -1,5 +1,7 @@
 #include "host/nbd/served.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/util/units.h"
 
 namespace varve::nbd {
@@ -27,14 +29,14 @@ class Served::Volume : public Export {
     // One read of the moment covers all that it shows through the changes.
     if (!original.empty()) {
       const uint64_t first = original.front().offset;
-      const Bytes below =
-          co_await noting_failure(served_.reader_.read(id_, first, original.back().end() - first));
+      const Bytes below = co_await from_history(
+          [&] { return served_.reader_.read(id_, first, original.back().end() - first); });
       for (const Range& range : original)
         parts[range.offset] = below.slice(range.offset - first, range.length);
     }
     if (!changed.empty()) {
       const uint64_t first = changed.front().offset;
-      const Bytes above = co_await overlay_->read({first, changed.back().end() - first});
+      const Bytes above = co_await noting_failure(overlay_->read({first, changed.back().end() - first}));
       for (const Range& range : changed)
         parts[range.offset] = above.slice(range.offset - first, range.length);
     }
@@ -44,18 +46,18 @@ class Served::Volume : public Export {
   }
 
   Task<> write(uint64_t offset, Bytes content) override {
-    return overlay_->write(offset, std::move(content));
+    return noting_failure(overlay_->write(offset, std::move(content)));
   }
   Task<> zero(uint64_t offset, uint64_t length, bool /*keep_allocated*/) override {
-    return overlay_->zero(offset, length);
+    return noting_failure(overlay_->zero(offset, length));
   }
   Task<> flush() override {
     if (overlay_) co_await overlay_->flush();
   }
 
   Task<std::vector<Extent>> extents(uint64_t offset, uint64_t length) override {
-    const Scan scan =
-        co_await noting_failure(served_.reader_.moment().scan(range_of(id_, offset, offset + length)));
+    const Scan scan = co_await from_history(
+        [&] { return served_.reader_.moment().scan(range_of(id_, offset, offset + length)); });
     const Range known{offset, scan.end.offset - offset};
     std::vector<Range> data;
     for (const varve::Extent& extent : scan.extents) data.push_back({extent.offset, extent.length});
@@ -84,6 +86,19 @@ class Served::Volume : public Export {
     }
   }
 
+  template <class Read>
+  std::invoke_result_t<Read> from_history(Read read) {
+    for (bool has_waited = false;; has_waited = true) {
+      try {
+        co_return co_await noting_failure(read());
+      } catch (const Error& error) {
+        if (error.code() != ErrorCode::kUnavailable || !served_.options_.outlasts_outages) throw;
+        if (!has_waited) spdlog::warn("a read waits: {}", error.what());
+      }
+      co_await sleep_for(1s);
+    }
+  }
+
   Served& served_;
   VolumeId id_;
   uint64_t size_;
@@ -91,8 +106,8 @@ class Served::Volume : public Export {
 };
 
 Served::Served(Moment& moment, const Shapes& volumes, size_t memory, const MakeOverlay& make_overlay,
-               bool warms_up)
-    : reader_(moment, memory, warms_up ? volumes : Shapes()) {
+               ServedOptions options)
+    : options_(options), reader_(moment, memory, options.warms_up ? volumes : Shapes()) {
   for (const auto& [id, shape] : volumes) {
     volumes_.push_back(std::make_unique<Volume>(*this, id, shape.size, make_overlay(shape)));
     exports_[fmt::format("{}/{}", moment.source().group(), shape.name)] = volumes_.back().get();

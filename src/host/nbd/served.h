@@ -7,24 +7,29 @@
 
 namespace varve::nbd {
 
+struct ServedOptions {
+  bool warms_up = false;          // Many scattered reads make it fetch the whole moment.
+  bool outlasts_outages = false;  // A read waits for the store and the cluster, for as long as it takes.
+};
+
 class Served {
  public:
   // Gives a volume the overlay that makes it writable, or nothing.
   using MakeOverlay = std::function<std::unique_ptr<Overlay>(const VolumeShape&)>;
 
-  // If it `warms_up`, many scattered reads make it fetch the whole moment.
   Served(Moment& moment, const Shapes& volumes, size_t memory, const MakeOverlay& make_overlay,
-         bool warms_up = false);
+         ServedOptions options = {});
   ~Served();
 
   const Exports& exports() const { return exports_; }
 
-  // The first error that a client's read has met.
+  // The first error that a client's request has met, in the moment or in its overlay.
   const std::optional<Error>& read_failure() const { return read_failure_; }
 
  private:
   class Volume;
 
+  ServedOptions options_;
   ReadAhead reader_;
   std::optional<Error> read_failure_;
   std::vector<std::unique_ptr<Volume>> volumes_;

@@ -185,6 +185,10 @@ TEST(Point, ATimeThatTheClocksSteppedOverIsRefusedButLatestIsNot) {
       EXPECT_EQ(co_await failure_of(reader.open(before + 15s)), ErrorCode::kNotRetained);
       EXPECT_EQ(co_await failure_of(reader.open(Duration(2s))), ErrorCode::kNotRetained);
       EXPECT_EQ(co_await failure_of(reader.open(before)), std::nullopt);
+      const Begun begun{(co_await reader.source.catalogue())->group.id, before + 15s};
+      EXPECT_TRUE(co_await names_begun(reader.source, before + 15s, begun));
+      EXPECT_FALSE(co_await names_begun(reader.source, before + 16s, begun));
+      EXPECT_EQ(co_await failure_of(reader.open(Resolved{begun.time})), std::nullopt);
       EXPECT_EQ(co_await failure_of(reader.open(Latest{})), std::nullopt);
     }
   });

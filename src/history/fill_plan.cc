@@ -1,0 +1,60 @@
+#include "history/fill_plan.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/io/descriptor.h"
+#include "base/io/identity.h"
+#include "base/util/codec.h"
+#include "base/util/sealed.h"
+
+namespace varve {
+namespace {
+
+constexpr SealedKind kPlanKind{"varve fill", 1};
+constexpr size_t kSampleLength = 512;
+constexpr size_t kMostSamples = 256;
+
+}  // namespace
+
+std::optional<ContentSample> ContentSample::of(uint64_t offset, const Bytes& content) {
+  const Bytes start = content.slice(0, std::min(content.size(), kSampleLength));
+  if (is_all_zero(start.view())) return std::nullopt;
+  return ContentSample{{offset, start.size()}, varve::checksum(start)};
+}
+
+// The first half stays, and the second holds the newest.
+void FilledTarget::add_written(ContentSample sample) {
+  if (written.size() >= kMostSamples) written.erase(written.begin() + (kMostSamples / 2));
+  written.push_back(sample);
+}
+
+Bytes seal_plan(const FillPlan& plan) { return kPlanKind.seal(encode(plan)); }
+
+FillPlan open_plan(const Bytes& sealed) { return decode<FillPlan>(kPlanKind.open(sealed)); }
+
+Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, bool has_changes,
+                      bool has_ended) {
+  const Descriptor file(path, O_RDONLY);
+  const auto is_there = [&](const ContentSample& sample) {
+    return checksum(file.read(sample.range.offset, sample.range.length)) == sample.checksum;
+  };
+  const auto is_blank = [&](const ContentSample& sample) {
+    return is_all_zero(file.read(sample.range.offset, sample.range.length).view());
+  };
+  if (!target.identity.empty() && identity_of(path) == target.identity) {
+    const bool was_wiped = has_ended && !target.copied.empty() &&
+                           std::ranges::all_of(target.copied, is_blank) &&
+                           std::ranges::all_of(target.written, is_blank);
+    return was_wiped ? Recognition::kOther : Recognition::kSame;
+  }
+  if (!has_changes) return Recognition::kUnknown;
+  // The volume's old disk has the moment's bytes too, so those prove nothing once clients have written.
+  const bool has_samples_of_clients = !target.written.empty();
+  return std::ranges::any_of(has_samples_of_clients ? target.written : target.copied, is_there)
+             ? Recognition::kSame
+             : Recognition::kOther;
+}
+
+}  // namespace varve

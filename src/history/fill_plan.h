@@ -1,0 +1,55 @@
+// What a fill notes about its moment and its targets, and how a target proves that it is still the same.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "base/util/bytes.h"
+#include "base/util/ids.h"
+#include "base/util/range.h"
+#include "base/util/time.h"
+
+namespace varve {
+
+// These structs are stored: fields may only be appended.
+struct ContentSample {
+  Range range;
+  uint64_t checksum = 0;
+
+  // Of the start of `content`. Nothing if that is zeros, which any blank disk has.
+  static std::optional<ContentSample> of(uint64_t offset, const Bytes& content);
+};
+
+struct FilledTarget {
+  std::string identity;
+  std::vector<ContentSample> written;  // By clients. Later writes may have covered any of them.
+  std::vector<ContentSample> copied;   // From the moment, once the fill has ended.
+
+  void add_written(ContentSample sample);
+};
+
+struct FillPlan {
+  GroupId group;
+  Timestamp time;
+  std::map<std::string, std::string> paths;  // By volume, as the next.
+  std::optional<Position> position;          // Releases up to 0.2.0 noted none of these.
+  std::map<std::string, FilledTarget> targets;
+  uint64_t token = 0;  // Names the bookmark that pins the moment.
+  bool has_ended = false;
+};
+
+Bytes seal_plan(const FillPlan& plan);
+FillPlan open_plan(const Bytes& sealed);
+
+enum class Recognition : uint8_t {
+  kSame,
+  kUnknown,  // Nothing is lost by filling it anew, if it may be overwritten.
+  kOther,    // It does not show what was written to the target.
+};
+
+// Blocks. `has_changes` says that the fill would leave some ranges of it as they are.
+Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, bool has_changes,
+                      bool has_ended);
+
+}  // namespace varve

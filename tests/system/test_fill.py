@@ -1,0 +1,129 @@
+"""A fill can always be finished, and only onto the target that it began with."""
+
+import os
+import shutil
+import struct
+
+import pytest
+
+from lab.harness.programs import BIN, MiB, wait_until
+
+SIZE = 24 * MiB
+
+
+class Fill:
+    """Of the volume g/v, whose store is slow until `finish`."""
+
+    def __init__(self, lab, folder, **policy):
+        self.lab, self.folder, self.target = lab, folder, folder / "v.img"
+        self.options = ("--fill", f"v={self.target}", "--state", folder / "state")
+        lab.create_group("g", **policy)
+        self.content = os.urandom(SIZE)
+        lab.primary("g/v").write_bytes(self.content)
+        self.host = lab.protect("g/v")
+
+    def begin(self, *source):
+        self.time = self.lab.json("bookmark", "create", "g", "b")["time"]
+        self.lab.wait("g", "shipped")
+        self.lab.set_store(bandwidth="200KB/s")
+        self.options += source
+        self.server = self.lab.serve(f"g@{self.time}", *self.options)
+        self.server.client("g/v").pwrite(b"mine", 5000)
+        self.content = self.content[:5000] + b"mine" + self.content[5004:]
+
+    def finish(self):
+        self.lab.set_store(bandwidth="400MB/s")
+        self.server = self.lab.serve(f"g@{self.time}", *self.options)
+        wait_until(lambda: "filled:" in self.server.log.read_text(), "the fill", 180)
+        code = self.server.stop()
+        assert self.target.read_bytes() == self.content
+        return code
+
+    def refusal(self):
+        before = self.target.read_bytes()
+        listen = ("--listen", f"unix:{self.folder}/s")
+        said = self.lab.varve(
+            "serve", f"g@{self.time}", *listen, *self.options, "--yes", expect=1, timeout=120
+        ).stderr
+        assert self.target.read_bytes() == before
+        return said
+
+
+@pytest.fixture
+def uncached_lab(make_lab):
+    return make_lab(set="node.upload_cache=0")
+
+
+def test_it_is_finished_through_a_gap_and_says_so(uncached_lab, folder):
+    lab, fill = uncached_lab, Fill(uncached_lab, folder)
+    fill.host.stop()
+    with lab.primary("g/v").open("r+b") as primary:
+        primary.write(b"fsck")
+    fill.begin()
+    fill.host.start()
+    wait_until(lambda: lab.group("g")["gaps"], "the gap")
+    lab.set_store(bandwidth="8MB/s")
+    assert fill.server.client("g/v").pread(4096, SIZE - MiB) == fill.content[-MiB:][:4096]
+    fill.server.kill()
+    assert fill.finish() == 4
+    assert "a gap has been found" in fill.server.log.read_text()
+
+
+def test_its_moment_stays_pinned_until_it_ends(uncached_lab, folder):
+    lab, fill = uncached_lab, Fill(uncached_lab, folder)
+    fill.begin()
+
+    def pinned():
+        return [each["time"] for each in lab.json("bookmark", "list", "g") if each["pinned"]]
+
+    assert wait_until(pinned, "the pin") == [fill.time]
+    assert fill.server.stop() == 1 and pinned() == [fill.time]
+    assert fill.finish() == 0 and pinned() == []
+
+
+def test_it_goes_on_only_with_its_own_target(lab, folder):
+    fill = Fill(lab, folder)
+    fill.begin("--from-store", lab.kit)
+    fill.server.kill()
+    lab.set_store(bandwidth="400MB/s")
+    fill.target.rename(folder / "moved")
+    shutil.copy(lab.primary("g/v"), fill.target)  # It has all of the moment, but not the client's write.
+    assert "does not look like the target" in fill.refusal()
+
+    fill.target.unlink()
+    shutil.copy(folder / "moved", fill.target)
+    assert fill.finish() == 0
+
+    os.truncate(fill.target, 2 * SIZE)
+    assert "has been resized" in fill.refusal()
+    for size in (0, SIZE):
+        os.truncate(fill.target, size)
+    assert "does not look like the target" in fill.refusal()
+
+
+def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_lab, folder):
+    lab, step = uncached_lab, folder / "step"
+    step.write_bytes(struct.pack("q", 600))
+    nodes = lab.names("node")
+    lab.kill(*nodes)
+    for node in nodes:
+        lab.start(
+            node, env=lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
+        )
+    fill = Fill(lab, folder)
+    fill.begin()
+    fill.server.kill()
+    with step.open("r+b") as file:
+        file.write(struct.pack("q", 0))
+
+    def is_refused_by_its_time():
+        lab.group("g")
+        return (
+            "stepped"
+            in lab.varve(
+                "restore", f"g@{fill.time}", "--volume=none", "--to", folder / "x", expect=None
+            ).stderr
+        )
+
+    wait_until(is_refused_by_its_time, "the step", 120, 0.5)
+    assert fill.finish() == 0
