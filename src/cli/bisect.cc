@@ -23,7 +23,7 @@ struct Options {
 };
 
 Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {
-  const auto moment = co_await Moment::open(source, {time});
+  const auto moment = co_await Moment::open(source, {co_await resolve_point(source, Resolved{time})});
   const int code = co_await run_trial(*moment, options.trial, options.reading);
   if (code > kCannotTell)
     throw Error(ErrorCode::kFailed, "the command exited with {} at {}, which ends the search", code,
@@ -37,9 +37,11 @@ Task<Verdict> judge(Source& source, Timestamp time, const Options& options) {
 
 Task<> search(Invocation& invocation, const Options& options, Source& source, Timestamp good, Timestamp bad) {
   if (good >= bad) throw Error(ErrorCode::kUsage, "--good must be earlier than --bad");
-  if (co_await judge(source, good, options) == Verdict::kBad)
+  const Verdict at_good = co_await judge(source, good, options);
+  if (at_good == Verdict::kBad)
     throw Error(ErrorCode::kFailed, "the command fails at --good as well: choose an earlier point");
-  if (co_await judge(source, bad, options) == Verdict::kGood)
+  const Verdict at_bad = co_await judge(source, bad, options);
+  if (at_bad == Verdict::kGood)
     throw Error(ErrorCode::kFailed, "the command passes at --bad as well: choose a later point");
   size_t runs = 2;
   const Bisection found = co_await bisect(source, good, bad, [&](Timestamp time, size_t left) {
@@ -47,6 +49,15 @@ Task<> search(Invocation& invocation, const Options& options, Source& source, Ti
     spdlog::info("at least {} moments are left, or about {} runs", left, std::bit_width(left));
     return judge(source, time, options);
   });
+  if (found.good == good && at_good == Verdict::kSkip)
+    throw Error(ErrorCode::kFailed,
+                "the command cannot tell at --good, and passes at no later moment: choose an earlier point");
+  if (found.bad == bad && at_bad == Verdict::kSkip)
+    throw Error(ErrorCode::kFailed,
+                "the command cannot tell at --bad, and fails at no earlier moment: choose a later point");
+  Caveats caveats = caveats_of(source, found.good, found.good);
+  const Caveats of_bad = caveats_of(source, found.bad, found.bad);
+  std::ranges::copy(of_bad.warnings, std::back_inserter(caveats.warnings));
   std::string text = fmt::format("The last moment that passes is {0}@{1}\nThe first that fails is {0}@{2}",
                                  options.group, format_time(found.good), format_time(found.bad));
   if (found.skipped > 0) text += fmt::format("\n{} moments between them were skipped.", found.skipped);
@@ -54,7 +65,9 @@ Task<> search(Invocation& invocation, const Options& options, Source& source, Ti
                     {"last_good", format_time(found.good)},
                     {"first_bad", format_time(found.bad)},
                     {"skipped", found.skipped},
-                    {"runs", runs}},
+                    {"runs", runs},
+                    {"unproven", caveats.is_unproven || of_bad.is_unproven},
+                    {"warnings", caveats.warnings}},
                    text);
 }
 

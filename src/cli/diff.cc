@@ -77,8 +77,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   if (parse_group_point(options.from).group != other.group)
     throw Error(ErrorCode::kUsage, "both points must be of one group");
   co_await with_moment(invocation, options.reading, options.from, [&](Moment& from) -> Task<> {
-    const auto to =
-        co_await Moment::open(from.source(), {co_await resolve_point(from.source(), other.point)});
+    const auto to = co_await open_moment(from.source(), other.point, options.reading);
     co_await compare(invocation, options, from, *to);
   });
 }

@@ -5,6 +5,7 @@
 #include "cli/reading.h"
 #include "cli/scratch_copy.h"
 #include "node/history/drills.h"
+#include "protocol/ship_messages.h"
 
 namespace varve::cli {
 namespace {
@@ -17,26 +18,57 @@ struct Options {
   ReadingOptions reading{.reads_all = true};
 };
 
+// What the cluster says that its store has. A kit that shows less is of another bucket.
+struct Expected {
+  GroupId group;
+  std::optional<Timestamp> shipped_until;
+};
+
+// With a kit there need be no cluster.
+Task<std::optional<Expected>> ask_cluster(Invocation& invocation, const std::string& group) {
+  try {
+    ClusterClient& cluster = invocation.cluster();
+    const GroupId id = (co_await cluster.locate(group, kPatience)).group.id;
+    co_return Expected{id,
+                       (co_await cluster.call_leader(group, ShipStatusRequest{}, kPatience)).shipped_until};
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUsage && error.code() != ErrorCode::kUnavailable) throw;
+    spdlog::warn("no cluster will show this drill's result: {}", error.what());
+  }
+  co_return std::nullopt;
+}
+
 // It tries the newest point of the store, which is what would be left if the site were lost.
-Task<> try_newest(Source& source, const Options& options, Drill& drill) {
+Task<Caveats> try_newest(Source& source, const Options& options, std::optional<Expected> expected,
+                         Drill& drill) {
   const auto catalogue = co_await source.catalogue();
-  const GroupState& state = catalogue->state;
-  const Timestamp newest = point_at_or_before(state.time, state, {}).value_or(state.time);
-  check_point(source.group(), newest, state, {}, true);
-  drill.point = newest;
-  for (const std::string& warning : caveats_of(source, newest, newest).warnings) spdlog::warn("{}", warning);
-  const auto moment = co_await Moment::open(source, {*drill.point});
+  if (expected && catalogue->group.id != expected->group)
+    throw Error(ErrorCode::kFailed, "the kit's {} is another group than this cluster's", source.group());
+  const GroupState& stored = catalogue->state;
+  const auto moment = co_await open_moment(source, LatestStored{}, options.reading);
+  drill.point = moment->mark().time;
+  if (expected && expected->shipped_until > stored.time) {
+    throw Error(ErrorCode::kFailed, "the kit's bucket ends at {}, but the cluster has shipped until {}",
+                format_time(stored.time), format_time(*expected->shipped_until));
+  }
+  const Caveats caveats = caveats_of(source, LatestStored{}, moment->mark().time);
   const int code = co_await run_trial(*moment, options.trial, options.reading);
   if (code != 0) throw Error(ErrorCode::kFailed, "the command exited with {}", code);
+  co_return caveats;
 }
 
 Task<> drill_once(Invocation& invocation, const Options& options) {
+  const bool has_kit = !options.reading.kit.empty();
+  std::optional<Expected> expected;
+  if (has_kit) expected = co_await ask_cluster(invocation, options.group);
   const Instant began = now();
   Drill drill{.every = options.every};
+  Caveats caveats;
   std::optional<Error> failure;
   try {
-    co_await with_history(invocation, options.reading, options.group, [&](Source& source) {
-      return with_timeout(options.timeout, "the drill", try_newest(source, options, drill));
+    co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
+      caveats =
+          co_await with_timeout(options.timeout, "the drill", try_newest(source, options, expected, drill));
     });
   } catch (const Error& error) {
     failure = error;
@@ -44,19 +76,24 @@ Task<> drill_once(Invocation& invocation, const Options& options) {
   }
   drill.passed = !failure;
   drill.took = now() - began;
-  co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill}, kPatience);
+  if (!has_kit || expected)
+    co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill}, kPatience);
   if (failure) throw Error(failure->code(), "the drill of {} failed: {}", options.group, failure->what());
   const std::string time = format_time(drill.point.value_or(Timestamp()));
-  invocation.print(
-      {{"group", options.group}, {"time", time}, {"passed", true}, {"seconds", to_seconds(drill.took)}},
-      fmt::format("The drill of {}@{} passed in {}.", options.group, time,
-                  format_rough_duration(drill.took)));
+  invocation.print({{"group", options.group},
+                    {"time", time},
+                    {"passed", true},
+                    {"seconds", to_seconds(drill.took)},
+                    {"unproven", caveats.is_unproven},
+                    {"warnings", caveats.warnings}},
+                   fmt::format("The drill of {}@{} passed in {}.", options.group, time,
+                               format_rough_duration(drill.took)));
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
   check_name("group", options.group);
   if (options.every == 0s) co_return co_await drill_once(invocation, options);
-  co_await invocation.cluster().locate(options.group, kPatience);
+  if (options.reading.kit.empty()) co_await invocation.cluster().locate(options.group, kPatience);
   Scope schedule;
   schedule.spawn(
       repeat("drilling " + options.group, options.every, [&] { return drill_once(invocation, options); }));

@@ -90,7 +90,8 @@ void Invocation::print(const Json& result, std::string_view text) {
   } else if (!text.empty()) {
     std::cout << text << '\n';
   }
-  if (!std::cout.flush()) throw Error(ErrorCode::kFailed, "cannot write to standard output");
+  if (!std::cout.flush() || std::ferror(stdout) != 0)
+    throw Error(ErrorCode::kFailed, "cannot write to standard output");
 }
 
 }  // namespace varve::cli

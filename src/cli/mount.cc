@@ -141,17 +141,20 @@ Task<> mount_all(Invocation& invocation, const Options& options, Moment& moment,
     table.push_back({place, type});
   }
   const std::string time = format_time(moment.mark().time);
-  invocation.print({{"group", moment.source().group()},
-                    {"time", time},
-                    {"mounts", places},
-                    {"left_out", mounts.left_out()}},
+  invocation.print(with_caveats({{"group", moment.source().group()},
+                                 {"time", time},
+                                 {"mounts", places},
+                                 {"left_out", mounts.left_out()}},
+                                moment, options.point),
                    format_table(table));
   spdlog::info("mounted as of {}: stop this command to unmount", time);
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
   if (geteuid() != 0) throw Error(ErrorCode::kDenied, "mounting needs root; `varve serve` does not");
-  co_await with_moment(invocation, options.reading, options.point, [&](Moment& moment) -> Task<> {
+  ReadingOptions reading = options.reading;
+  reading.volumes = options.volumes;
+  co_await with_moment(invocation, reading, options.point, [&](Moment& moment) -> Task<> {
     const Shapes volumes = choose_volumes(moment, options.volumes);
     for (const auto& [id, volume] : volumes) {
       const fs::path place = fs::path(options.folder) / volume.name;

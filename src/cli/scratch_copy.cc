@@ -61,7 +61,9 @@ Task<> ScratchCopy::show_as_files() {
     const std::string uri =
         fmt::format("nbd+unix:///{}/{}?socket={}", group_, volume.name, socket().string());
     Child& fuse =
-        files_.try_emplace(file, std::vector<std::string>{"nbdfuse", "-P", ready, file, uri}).first->second;
+        files_
+            .try_emplace(file, std::vector<std::string>{"nbdfuse", "--connections=1", "-P", ready, file, uri})
+            .first->second;
     while (!fs::exists(ready)) {
       if (fuse.poll()) throw Error(ErrorCode::kFailed, "nbdfuse could not show {} as a file", volume.name);
       co_await sleep_for(5ms);
@@ -90,7 +92,8 @@ Task<int> run_trial(Moment& moment, const TrialOptions& options, const ReadingOp
     child.environment["VARVE_IMAGES"] = copy.images();
   }
   const int code = co_await Child(options.command, child).wait();
-  // A command that was refused a read has said nothing about the moment.
+  co_await moment.confirm_at_end();
+  // A command that was refused a read or a write has said nothing about the moment.
   if (const auto& failure = copy.read_failure()) throw Error(*failure);
   co_return code;
 }

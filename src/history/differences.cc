@@ -78,7 +78,22 @@ Task<CellPairs> Differences::next() {
   co_return cells;
 }
 
+// Thinned history need not say that a volume was retired.
 Task<Scan> Differences::find_candidates() {
+  Scan scan = co_await find_written();
+  const size_t written = scan.extents.size();
+  for (const auto& [id, shape] : older_.volumes()) {
+    const Extent whole{.volume = id, .length = kMaxVolumeSize};
+    const SpotRange range{rest_.from, scan.end};
+    if (!newer_.volumes().contains(id) && whole.range().overlaps(range))
+      scan.extents.push_back(whole.cut_to(range));
+  }
+  if (scan.extents.size() > written)
+    scan.extents = co_await offload(Pool::kCompute, [&] { return flatten_extents(scan.extents); });
+  co_return scan;
+}
+
+Task<Scan> Differences::find_written() {
   const Position since = older_.position();
   if (!find_touched_) are_few_ = false;
   if (!are_few_) {

@@ -29,6 +29,7 @@ class Differences {
 
  private:
   Task<Scan> find_candidates();
+  Task<Scan> find_written();
 
   Moment& older_;
   Moment& newer_;

@@ -81,3 +81,16 @@ def test_a_btrfs_on_two_devices_is_refused(shared_lab, folder, make_device):
     refusal = lab.varve("mount", "mirror@latest", folder / "past", "--json", expect=1, timeout=120)
     assert "spans several devices" in refusal.stderr and "varve serve" in refusal.stderr
     assert "error" in json.loads(refusal.stdout) and not (folder / "past").exists()
+
+
+def test_a_damaged_volume_is_not_taken_for_one_without_a_file_system(lab, folder):
+    lab.create_group("g")
+    for name in ("sound", "damaged"):
+        before = set(lab.root.glob("data/store/objects/varve/packs/**/*+object"))
+        run("mkfs.ext4", "-q", lab.primary(f"g/{name}"), "16M")
+        lab.protect(f"g/{name}")
+        lab.wait("g", "shipped")
+    lab.kill(*lab.names("node"))
+    for pack in set(lab.root.glob("data/store/objects/varve/packs/**/*+object")) - before:
+        pack.unlink()
+    lab.varve("mount", "g@latest", folder / "past", "--from-store", lab.kit, expect=6, timeout=120)

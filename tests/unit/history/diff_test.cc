@@ -1,6 +1,7 @@
 #include "history/diff.h"
 
 #include "history/differences.h"
+#include "node/collect/jobs.h"
 #include "reader.h"
 
 namespace varve {
@@ -43,6 +44,38 @@ Task<uint64_t> patch_by_layers(Moment& older, Moment& newer, std::vector<uint8_t
       copy_bytes(part.content, &image.at(part.spot.offset));
   }
   co_return patched;
+}
+
+TEST(Diff, ListsARetiredVolumeAfterThinning) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, 64 * kKiB);
+    host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, 64 * kKiB);
+    host.second_primary->tamper(make_write(0, unique_bytes(estate.world, 64 * kKiB)));
+    co_await host.protect();
+    const auto pin_after = [&](int commits, std::string name) -> Task<> {
+      for (; commits > 0; --commits) {
+        co_await host.make(make_write(0, estate.noise(512)));
+        co_await estate.ship();
+      }
+      const CreateBookmarkRequest request{.name = std::move(name), .pinned = true};
+      co_await estate.admin.call_leader("g", request, 5s);
+    };
+    co_await pin_after(0, "first");
+    co_await pin_after(3, "spare");
+    co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "w"}, 5s);
+    co_await estate.admin.call_leader("g", PinBookmarkRequest{.name = "spare", .pinned = false}, 5s);
+    co_await pin_after(200, "second");
+    co_await await_job(estate.admin, CollectRequest{}, 15s);
+    TestReader reader(estate);
+    const auto first = co_await reader.open(std::string("first"));
+    const auto second = co_await reader.open(std::string("second"));
+    uint64_t retired_bytes = 0;
+    co_await diff(*first, *second, {}, [&](VolumeId volume, Range range) {
+      if (!second->volumes().contains(volume)) retired_bytes += range.length;
+    });
+    EXPECT_EQ(retired_bytes, 64 * kKiB);
+  };
+  simulate(body, {.keep_all = 1s, .keep = {}}, 1);
 }
 
 TEST(Diff, CoversAResizeAndSkipsWhatWasWrittenAgain) {
