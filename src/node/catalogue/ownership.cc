@@ -1,9 +1,8 @@
 #include "node/catalogue/ownership.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
 
+#include "node/catalogue/continuity.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
@@ -12,8 +11,6 @@ namespace {
 constexpr std::string_view kOutdated =
     "etcd is an old copy or another cluster has taken over; nothing is written, collected or restored here: "
     "restore with `--from-store KIT`, or start a new cluster and run `varve adopt`";
-
-constexpr Duration kDeletionPatience = 3s;
 
 // Others may write the record too, so it is tried until etcd has the verdict.
 Task<Owner> record_verdict(Kv& kv, std::function<void(Owner&)> verdict) {
@@ -142,33 +139,20 @@ Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucke
   co_return record;
 }
 
-Task<> delete_copies(const Bucket& bucket, std::vector<std::string> keys) {
-  if (keys.empty()) co_return;
-  try {
-    co_await with_timeout(kDeletionPatience, "deleting", bucket.store.remove(std::move(keys)));
-  } catch (const Error& error) {
-    spdlog::debug("superseded copies are left to a collection: {}", error.what());
-  }
-}
-
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names) {
   const Series series = roster_series(bucket);
   const uint64_t expected = (co_await load<Roster>(kv, std::string(kRosterKey))).value.sequence;
   const auto stored = co_await series.survey_from(expected);
-  std::vector<std::string> spent;
   while (true) {
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
     co_await require_current(kv, stored, roster.sequence, "list of groups");
     if (roster.sequence > 0 && !stored.has(roster.sequence)) {
       co_await series.publish(roster.sequence, encode(roster));
-      if (roster.sequence > 1) spent.push_back(series.copy_key_of(roster.sequence - 1));
+      co_await series.supersede(roster.sequence);
     }
     const Roster next{next_sequence(roster.sequence, era), joined(roster.names, names),
                       joined(roster.begun, names)};
-    if (next.begun == roster.begun) {
-      co_await delete_copies(bucket, std::move(spent));
-      co_return roster;
-    }
+    if (next.begun == roster.begun) co_return roster;
     co_await replace(kv, std::string(kRosterKey), revision, next);
   }
 }
@@ -178,8 +162,10 @@ Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string gr
   const auto record = co_await load_checked_record(kv, bucket, group, &stored);
   const Catalogue& catalogue = record.value.catalogue;
   if (catalogue.sequence == 0 || stored.has(catalogue.sequence)) co_return stored;
+  if (!stored.readable) co_await require_objects(kv, bucket, record.value);
   const Series series = catalogue_series(bucket, group);
   stored = co_await series.survey();
+  if (stored.highest + 1 < catalogue.sequence) co_await series.bridge(catalogue.sequence, encode(catalogue));
   co_await publish(bucket, catalogue);
   co_return stored;
 }

@@ -52,15 +52,12 @@ Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucke
                                                      Series::Survey* survey = nullptr);
 
 // Checks as that does, and publishes the committed catalogue unless the store has it whole. Returns what the
-// store had.
+// store had. Throws kFailed if the bucket has lost that commit's objects too.
 Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string group);
 
 // Returns once the bucket's roster is whole and has all of `names`, with that roster. The bucket must have a
 // whole catalogue of each.
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);
-
-// Deletes copies that later versions have superseded, or leaves them to a collection if the store objects.
-Task<> delete_copies(const Bucket& bucket, std::vector<std::string> keys);
 
 // Copies a committed catalogue to the bucket. Safe to repeat, by anyone. Returns the bytes that it took.
 Task<size_t> publish(const Bucket& bucket, const Catalogue& catalogue);

@@ -15,12 +15,22 @@ struct BookmarkChanges {
   std::set<std::string> removed;
 };
 
+// Some of the objects that a commit stored. They show whether a bucket is the one that it went to.
+struct NewObjects {
+  std::set<PackId> packs;
+  std::set<ObjectId> timelines;
+  uint64_t sequence = 0;  // Of that commit.
+
+  bool empty() const { return packs.empty() && timelines.empty(); }
+};
+
 // A catalogue is committed by replacing this record, and is published afterwards. The record stays when
 // its group is deleted, so that the name's sequence numbers go on rising.
 struct CatalogueRecord {
   Epoch term;  // Of the leader that may commit.
   Catalogue catalogue;
   std::optional<BookmarkChanges> bookmarks;  // If set, etcd holds these in place of the catalogue's own.
+  NewObjects objects;                        // Of the last commit that stored any.
 };
 
 inline std::string catalogue_key(std::string_view group) { return fmt::format("catalogues/{}", group); }

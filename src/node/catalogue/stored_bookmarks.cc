@@ -111,7 +111,8 @@ void erase_bookmarks(GroupId group, KvTransaction& transaction) {
 Task<Versioned<CatalogueRecord>> load_record(Kv& kv, std::string group) {
   while (true) {
     auto record = co_await load<CatalogueRecord>(kv, catalogue_key(group));
-    auto& [term, catalogue, changes] = record.value;
+    Catalogue& catalogue = record.value.catalogue;
+    std::optional<BookmarkChanges>& changes = record.value.bookmarks;
     if (catalogue.deleted) changes.reset();
     if (!changes) co_return record;
     auto base =

@@ -10,6 +10,7 @@
 #include "node/collect/jobs.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/locker.h"
+#include "node/collect/lost_commits.h"
 #include "node/collect/mark.h"
 #include "node/collect/pace.h"
 #include "node/collect/pack_queue.h"
@@ -66,12 +67,12 @@ class NodeCollector : public Collector {
       return collections_.follow(request.token,
                                  [this, request](std::string& doing) { return collect_now(request, doing); });
     });
-    server.handle<CheckRequest>(
-        {Role::kAdmin, Role::kOperator, Role::kNode}, [this](const Identity&, const CheckRequest& request) {
-          return checks_.follow(request.token, [this, request](std::string& doing) {
-            return check_and_heal(parts_, cluster_, request.group, request.read_data, request.suspects, doing);
-          });
-        });
+    server.handle<CheckRequest>({Role::kAdmin, Role::kOperator, Role::kNode},
+                                [this](const Identity& caller, const CheckRequest& request) {
+                                  return checks_.follow(
+                                      request.token,
+                                      std::bind_front(&NodeCollector::check, this, request, caller.role));
+                                });
     server.handle<AdoptRequest>({Role::kAdmin}, [this](const Identity&, AdoptRequest request) {
       return adoptions_.follow(request.token, [this, request](std::string& doing) {
         return adopt_bucket(parts_, request, doing);
@@ -132,6 +133,15 @@ class NodeCollector : public Collector {
   Task<> in_turn(std::function<Task<>()> work) {
     const auto alone = co_await collecting_.acquire();
     co_await with_turn(parts_.kv, "collection/turn", parts_.self, std::move(work));
+  }
+
+  Task<CheckReport> check(CheckRequest request, Role asked_by, std::string& doing) {
+    if (asked_by != Role::kNode) {
+      co_await confirm_ownership(parts_.kv, parts_.bucket);
+      co_await give_up_lost_commits(parts_, request.group);
+    }
+    co_return co_await check_and_heal(parts_, cluster_, request.group, request.read_data, request.suspects,
+                                      doing);
   }
 
   Task<CollectReport> collect_now(CollectRequest request, std::string& doing) {

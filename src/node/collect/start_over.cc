@@ -6,6 +6,7 @@
 #include "node/collect/damage.h"
 #include "node/collect/hold.h"
 #include "node/collect/ledger.h"
+#include "node/collect/lost_commits.h"
 #include "node/collect/roots.h"
 #include "protocol/cluster_client.h"
 #include "protocol/ship_messages.h"
@@ -163,6 +164,7 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, bool 
     });
   }
   doing = "publishing the catalogues";
+  co_await give_up_lost_commits(parts);
   co_await publish_all(kv, bucket, owner.era, catalogues);
   co_await label(bucket, owner);
   co_await save_owner(kv, [&](Owner& saved) {

@@ -222,6 +222,7 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   batch->needs = std::move(reduced.leans_on);
   uint64_t pack_bytes = 0;
   for (NewPack& pack : reduced.packs) {
+    batch->packs.insert(pack.id);
     batch->needs.insert(pack.id);
     ++shared_.counters.packs;
     pack_bytes += size_of(pack.content);

@@ -3,6 +3,20 @@
 #include "node/log/placement.h"
 
 namespace varve {
+namespace {
+
+// Of each kind, in a record.
+constexpr size_t kMostObjects = 8;
+
+NewObjects newest_of(NewObjects objects, uint64_t sequence) {
+  for (std::set<ObjectId>* ids : {&objects.packs, &objects.timelines}) {
+    while (ids->size() > kMostObjects) ids->erase(ids->begin());
+  }
+  objects.sequence = sequence;
+  return objects;
+}
+
+}  // namespace
 
 Task<Versioned<GroupInfo>> CatalogueWriter::load_group() {
   auto group = co_await load<GroupInfo>(parts_.kv, group_key(log_.group().name));
@@ -21,13 +35,31 @@ Task<StoredBookmarks> CatalogueWriter::load_list(GroupInfo group) {
   }
 }
 
-Task<> CatalogueWriter::publish(Catalogue catalogue) {
-  if (published_ && published_->sequence == catalogue.sequence) co_return;
+Task<> CatalogueWriter::publish(const Catalogue& catalogue) {
   const Instant began = now();
   published_size_ = co_await varve::publish(parts_.bucket, catalogue);
   parts_.uplink.answered(published_size_, now() - began);
-  co_await parts_.tenancy.vouch_for(catalogue);
-  published_ = std::move(catalogue);
+}
+
+Task<> CatalogueWriter::take_over(CatalogueRecord record, Series::Survey stored) {
+  using enum BucketProof::Age;
+  try {
+    const bool is_stored = stored.has(record.catalogue.sequence);
+    if (!is_stored) {
+      if (!stored.readable) co_await parts_.proof.require_objects(record);
+      co_await publish(record.catalogue);
+    }
+    // Whoever released it had confirmed it.
+    const Position end = record.catalogue.state.position;
+    const bool is_released = end > Position{} && log_.released().position >= end;
+    if (!is_stored || !is_released)
+      co_await parts_.proof.confirm(record, is_released ? kReleased : kUnreleased);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kFailed) published_.reset();
+    throw;
+  }
+  objects_ = std::move(record.objects);
+  published_ = std::move(record.catalogue);
 }
 
 Task<std::optional<GroupState>> CatalogueWriter::peek() const {
@@ -37,7 +69,7 @@ Task<std::optional<GroupState>> CatalogueWriter::peek() const {
   co_return std::move(catalogue.state);
 }
 
-Task<> CatalogueWriter::fence() {
+Task<> CatalogueWriter::fence(std::function<Task<>(const Catalogue&)> meanwhile) {
   const std::string name = log_.group().name;
   era_ = co_await parts_.tenancy.confirm();
   // A list from before an adoption condemns all the adopted packs, so no write would lean on them.
@@ -50,13 +82,22 @@ Task<> CatalogueWriter::fence() {
     auto [record, revision] = co_await load_checked_record(parts_.kv, parts_.bucket, name, &stored);
     co_await enrolled.get();
     const auto group = co_await load_group();
-    KvTransaction fence{.expect = {{catalogue_key(name), revision}, {group_key(name), group.revision}}};
+    const auto owner = co_await load_owner(parts_.kv);
+    if (owner.value.adopting || owner.value.era != era_) {
+      parts_.proof.doubt();
+      co_await parts_.tenancy.confirm_now();
+      throw Error(ErrorCode::kUnavailable, "the cluster has begun another era");
+    }
+    KvTransaction fence{.expect = {{catalogue_key(name), revision},
+                                   {group_key(name), group.revision},
+                                   {std::string(kOwnerKey), owner.revision}}};
     std::optional<GroupId> replaced;
     if (record.catalogue.group.id != group.value.id) {
       replaced = record.catalogue.group.id;
       if (record.catalogue.sequence > 0) co_await varve::publish(parts_.bucket, record.catalogue);
       const Timestamp time = parts_.logs.cluster_time();
       record.bookmarks.reset();
+      record.objects = {};
       record.catalogue = {.sequence = next_sequence(record.catalogue.sequence, era_),
                           .group = group.value,
                           .clock = {time, time, {}, time}};
@@ -76,10 +117,9 @@ Task<> CatalogueWriter::fence() {
       clock_read_ =
           now() - parts_.witness.passed_since(std::max(clock.read_at, record.catalogue.state.time), time);
     }
-    if (!stored.has(record.catalogue.sequence)) co_return co_await publish(std::move(record.catalogue));
-    co_await parts_.tenancy.vouch_for(record.catalogue);
-    published_ = std::move(record.catalogue);
-    co_return;
+    co_return co_await parallel_for(2, 2, [&](size_t part) {
+      return part == 0 ? take_over(record, stored) : meanwhile(record.catalogue);
+    });
   }
 }
 
@@ -91,11 +131,14 @@ RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
   return clock;
 }
 
-Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs,
+Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents,
                                    std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right) {
   co_await parts_.tenancy.confirm();
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);
+  if (!referents.stored.empty() || next.state.position == published_->state.position)
+    co_await parts_.proof.examine(*published_, referents);
+  const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
   while (true) {
     const auto group = co_await load_group();
     next.group = group.value;
@@ -104,23 +147,26 @@ Task<bool> CatalogueWriter::commit(Catalogue next, const std::set<PackId>& packs
     if (still_right && !still_right(next.group.policy, list.value)) co_return false;
     const CondemnedObjects& condemned = parts_.condemned.objects();
     const auto is_refused = [&] {
-      return std::ranges::any_of(packs, [&](PackId pack) { return condemned.contains(pack); });
+      return std::ranges::any_of(referents.all, [&](PackId pack) { return condemned.contains(pack); });
     };
     if (is_refused()) co_await parts_.condemned.refresh();  // Its writer may have enrolled just now.
     if (is_refused()) co_return false;
 
     next.clock = clock(next.group.policy);
     const auto clock_read_before = std::exchange(clock_read_, now());
-    const auto committed =
-        co_await parts_.kv.commit({.expect = {{key, revision_},
-                                              {group_key(next.group.name), group.revision},
-                                              {bookmarks_key(next.group.id), list.revision},
-                                              parts_.condemned.expectation()},
-                                   .changes = {{key, encode_record({log_.term(), next, list.changes})},
-                                               {shipped_key(next.group.id), encode(next.state.time)}}});
+    CatalogueRecord record{log_.term(), next, list.changes, objects};
+    const auto committed = co_await parts_.kv.commit(
+        {.expect = {{key, revision_},
+                    {group_key(next.group.name), group.revision},
+                    {bookmarks_key(next.group.id), list.revision},
+                    parts_.condemned.expectation()},
+         .changes = {{key, encode_record(record)}, {shipped_key(next.group.id), encode(next.state.time)}}});
     if (committed) {
       revision_ = *committed;
-      co_await publish(std::move(next));
+      co_await publish(next);
+      co_await parts_.proof.confirm(record, BucketProof::Age::kNew);
+      objects_ = objects;
+      published_ = std::move(next);
       published_bookmarks_ = list.revision;
       co_return true;
     }

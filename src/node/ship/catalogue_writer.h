@@ -5,7 +5,7 @@
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/link/uplink.h"
 #include "node/log/group_log.h"
-#include "node/ship/tenancy.h"
+#include "node/ship/bucket_proof.h"
 
 namespace varve {
 
@@ -15,6 +15,7 @@ class CatalogueWriter {
     Kv& kv;
     Bucket bucket;
     Tenancy& tenancy;
+    BucketProof& proof;
     Condemned& condemned;
     const LedLogs& logs;
     ClockWitness& witness;
@@ -29,14 +30,17 @@ class CatalogueWriter {
 
   // Fences earlier leaders, and settles whether a commit that threw took effect. Call it first, and again
   // after any error. Throws kFenced if a later leader has fenced the group, or it is deleted.
-  Task<> fence();
+  // `meanwhile` gets the committed catalogue, and runs while that is confirmed in the bucket.
+  Task<> fence(std::function<Task<>(const Catalogue&)> meanwhile);
 
   // Commits and publishes `next`, with today's policy and bookmarks. Returns false, having done nothing,
-  // if one of `packs` is condemned, or if `still_right` rejects that policy or those bookmarks.
-  Task<bool> commit(Catalogue next, const std::set<PackId>& packs,
+  // if one of `referents` is condemned or missing, or if `still_right` rejects that policy or those
+  // bookmarks.
+  Task<bool> commit(Catalogue next, Referents referents,
                     std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right = {});
 
-  // The newest that is known to be in the bucket. After fence() or commit() returns, it is the committed one.
+  // The newest that is known to be in the bucket, and none while that has lost it. After fence() or commit()
+  // returns, it is the committed one.
   const std::optional<Catalogue>& published() const { return published_; }
   size_t published_size() const { return published_size_; }
 
@@ -49,13 +53,15 @@ class CatalogueWriter {
  private:
   Task<Versioned<GroupInfo>> load_group();
   Task<StoredBookmarks> load_list(GroupInfo group);
-  Task<> publish(Catalogue catalogue);
+  Task<> publish(const Catalogue& catalogue);
+  Task<> take_over(CatalogueRecord record, Series::Survey stored);
 
   Parts parts_;
   const GroupLog& log_;
   uint32_t era_ = 0;
   Revision revision_;
   std::optional<Catalogue> published_;
+  NewObjects objects_;  // Of its record.
   size_t published_size_ = 0;
   Revision published_bookmarks_;
   BookmarkBase bookmark_base_;

@@ -25,7 +25,7 @@ Task<Mended> GroupShipper::mend() {
 }
 
 Task<Mended> GroupShipper::mend_now() {
-  const Bucket bucket = shared_.catalogue.bucket;
+  const Bucket bucket = timeline_.bucket();
   while (true) {
     Catalogue next = catalogue_.published().value();
     timeline_.begin();
@@ -44,7 +44,7 @@ Task<Mended> GroupShipper::mend_now() {
     for (const auto& [volume, ranges] : mending.unknown)
       mended.unknown[next.state.volumes.at(volume).name] = ranges;
     if (mending.timeline) next.timeline = *mending.timeline;
-    if ((!relists && !mending.timeline) || co_await catalogue_.commit(next, timeline_.drawn()))
+    if ((!relists && !mending.timeline) || co_await catalogue_.commit(next, timeline_.referents()))
       co_return mended;
     co_await after_refusal();
   }

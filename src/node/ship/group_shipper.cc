@@ -10,6 +10,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kRetryPause = 500ms;
+constexpr Duration kLongestPauseForOperator = 5s;
 constexpr uint64_t kMaxQueueMemory = 64 * kMiB;
 constexpr uint64_t kWindowWithoutWrites = 16 * kMiB;
 constexpr Duration kNewsWithoutWritesWaits = 2s;
@@ -105,6 +106,7 @@ Task<> GroupShipper::take_committed(uint64_t max_bytes) {
 
 Task<> GroupShipper::run() {
   for (bool is_first = true;; is_first = false) {
+    Duration pause = kRetryPause;
     try {
       if (is_first) co_await start_ahead();
       co_await ship();
@@ -113,8 +115,10 @@ Task<> GroupShipper::run() {
         spdlog::warn("shipping {}: {}", log_->group().name, error.what());
       has_fenced_ = is_ahead_ = false;
       if (error.code() == ErrorCode::kFenced) co_return;
+      if (error.code() == ErrorCode::kFailed)
+        pause = std::clamp((now() - last_commit_) / 100, kRetryPause, kLongestPauseForOperator);
     }
-    co_await sleep_for(kRetryPause);
+    co_await sleep_for(pause);
   }
 }
 
@@ -131,6 +135,12 @@ Task<> GroupShipper::start_ahead() {
   if (queue_.untaken_bytes() > 0) hurry();
 }
 
+Task<> GroupShipper::draft_ahead(const Catalogue& last) {
+  const size_t count = is_ahead_ ? windows_to_draft() : 0;
+  if (count > 0 && queue_.windows().front()->after == last.state.position)
+    draft_ = co_await draft(last, count);
+}
+
 Task<> GroupShipper::ship() {
   while (true) {
     {
@@ -138,7 +148,7 @@ Task<> GroupShipper::ship() {
       if (!has_fenced_) {
         draft_.reset();
         co_await shared_.uploader.ids().stay_enrolled();
-        co_await catalogue_.fence();
+        co_await catalogue_.fence(std::bind_front(&GroupShipper::draft_ahead, this));
         co_await after_publishing();
         co_await queue_.date_untaken();
         has_fenced_ = true;
@@ -152,7 +162,8 @@ Task<> GroupShipper::ship() {
         if (queue_.untaken_bytes() == 0) co_await take_committed(kWindowWithoutWrites);
       }
       if (!draft_ && is_commit_due()) {
-        if (const size_t count = windows_to_draft(); count > 0) draft_ = co_await draft(count);
+        if (const size_t count = windows_to_draft(); count > 0)
+          draft_ = co_await draft(catalogue_.published().value(), count);
       }
       if (draft_ && ready_windows() >= draft_->windows) {
         co_await commit(*std::exchange(draft_, std::nullopt));
@@ -188,10 +199,9 @@ bool GroupShipper::is_commit_due() const {
          catalogue_.published().value().state.position < hurry_until_;
 }
 
-Task<GroupShipper::Draft> GroupShipper::draft(size_t count) {
+Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, size_t count) {
   const std::vector windows(queue_.windows().begin(),
                             queue_.windows().begin() + static_cast<ptrdiff_t>(count));
-  const Catalogue last = catalogue_.published().value();
   Draft draft{count, last};
   Catalogue& next = draft.catalogue;
   next.state = windows.back()->state;
@@ -201,13 +211,19 @@ Task<GroupShipper::Draft> GroupShipper::draft(size_t count) {
     for (const auto& window : windows) {
       records.insert(records.end(), window->records.begin(), window->records.end());
       recipes.insert(recipes.end(), window->recipes.begin(), window->recipes.end());
-      if (window->batch) draft.objects.insert(window->batch->needs.begin(), window->batch->needs.end());
       if (!next.first_change) next.first_change = window->first_change;
       if (window->last_change) next.last_change = window->last_change;
     }
   });
   next.timeline = co_await timeline_.begin().extend(last.timeline, last.state, records, recipes);
-  draft.objects.merge(timeline_.drawn());
+  Referents& referents = draft.referents = timeline_.referents();
+  for (const auto& window : windows) {
+    if (!window->batch) continue;
+    for (const PackId pack : window->batch->needs) {
+      referents.all.insert(pack);
+      (window->batch->packs.contains(pack) ? referents.stored.packs : referents.bases).insert(pack);
+    }
+  }
   // Freeing many small parts would hold up the loop.
   co_await offload(Pool::kCompute, [&] {
     std::exchange(records, {});
@@ -219,11 +235,11 @@ Task<GroupShipper::Draft> GroupShipper::draft(size_t count) {
 Task<> GroupShipper::commit(Draft draft) {
   const std::vector windows(queue_.windows().begin(),
                             queue_.windows().begin() + static_cast<ptrdiff_t>(draft.windows));
-  if (!co_await catalogue_.commit(std::move(draft.catalogue), draft.objects)) {
-    spdlog::info("shipping {}: a pack that it leaned on was condemned; storing the data again",
+  if (!co_await catalogue_.commit(std::move(draft.catalogue), draft.referents)) {
+    spdlog::info("shipping {}: an object that it needs is condemned or missing; storing the data again",
                  log_->group().name);
     ++shared_.counters.retries;
-    for (const PackId pack : draft.objects) {
+    for (const PackId pack : draft.referents.all) {
       if (shared_.catalogue.condemned.objects().contains(pack)) shared_.reducer.forget(pack);
     }
     co_await after_refusal();
@@ -250,7 +266,7 @@ Task<> GroupShipper::after_refusal() {
 Task<> GroupShipper::after_publishing() {
   const GroupState shipped = catalogue_.published().value().state;
   queue_.continue_from(shipped);
-  timeline_.begin();
+  if (!draft_) timeline_.begin();
   last_commit_ = now();
   trouble_.clear();
   changed_.notify();
@@ -295,7 +311,8 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     const auto same_rules = [&](const GroupPolicy& policy, const BookmarkList& list) {
       return policy == group.policy && pinned_times(list) == pinned;
     };
-    if (dry_run || co_await catalogue_.commit(next, timeline_.drawn(), same_rules)) co_return next.timeline;
+    if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules))
+      co_return next.timeline;
     co_await after_refusal();
   }
 }

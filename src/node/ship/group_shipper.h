@@ -68,7 +68,7 @@ class GroupShipper {
   struct Draft {
     size_t windows = 0;  // How many of the queue's it covers.
     Catalogue catalogue;
-    std::set<PackId> objects;  // The new ones that it names or leans on.
+    Referents referents;
   };
 
   Task<> run();
@@ -80,7 +80,8 @@ class GroupShipper {
   size_t ready_windows() const;
   size_t windows_to_draft() const;
   bool is_commit_due() const;
-  Task<Draft> draft(size_t count);
+  Task<> draft_ahead(const Catalogue& last);
+  Task<Draft> draft(Catalogue last, size_t count);
   Task<> commit(Draft draft);
   Task<> after_refusal();
   Task<> after_publishing();

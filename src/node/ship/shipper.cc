@@ -40,6 +40,7 @@ class NodeShipper : public Shipper, Sender {
       : parts_(std::move(parts)),
         tenancy_(parts_.kv, parts_.directory, parts_.bucket),
         condemned_(parts_.kv, [this](const ObjectSet& packs) { forget(packs); }),
+        proof_(parts_.kv, parts_.bucket, tenancy_, condemned_, {parts_.self, parts_.directory, parts_.rpc}),
         ids_(parts_.bucket.key, condemned_),
         uploader_(parts_.bucket, tenancy_, parts_.link.uplink(), ids_, parts_.options.upload_bytes,
                   [this](PackId) { wake_all(); }),
@@ -54,7 +55,8 @@ class NodeShipper : public Shipper, Sender {
                   .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server}}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
-            {parts_.kv, parts_.bucket, tenancy_, condemned_, parts_.logs, witness_, parts_.link.uplink()},
+            {parts_.kv, parts_.bucket, tenancy_, proof_, condemned_, parts_.logs, witness_,
+             parts_.link.uplink()},
             parts_.directory,
             uploader_,
             reducer_,
@@ -75,7 +77,9 @@ class NodeShipper : public Shipper, Sender {
       counters.backlog_bytes += group->backlog_bytes();
       counters.drain_rate += group->drain_rate();
     }
-    counters.trouble = tenancy_.refusal().empty() ? uploader_.trouble() : tenancy_.refusal();
+    for (const std::string& trouble : {uploader_.trouble(), proof_.refusal(), tenancy_.refusal()}) {
+      if (!trouble.empty()) counters.trouble = trouble;
+    }
     counters.uplink_is_full = uploader_.is_full();
     return counters;
   }
@@ -166,6 +170,11 @@ class NodeShipper : public Shipper, Sender {
         co_return Thinned{.trouble = error.what()};
       }
     });
+    server.handle<HasObjectRequest>({Role::kNode}, [this](Identity, HasObjectRequest request) -> Task<bool> {
+      const bool has_it = co_await has_object(parts_.bucket, std::move(request.key));
+      if (!has_it) proof_.doubt();
+      co_return has_it;
+    });
     server.handle<MendRequest>({Role::kNode}, [this](Identity, MendRequest request) -> Task<Mended> {
       co_return co_await find(request.group)->mend();
     });
@@ -223,6 +232,7 @@ class NodeShipper : public Shipper, Sender {
   ClockWitness witness_;
   Tenancy tenancy_;
   Condemned condemned_;
+  BucketProof proof_;
   ObjectIds ids_;
   Uploader uploader_;
   Reducer reducer_;

@@ -3,7 +3,7 @@
 namespace varve {
 namespace {
 
-// A cluster whose bucket has been emptied or swapped commits for this long at most.
+// Each commit has its own proof of the bucket, so this bounds only how late `varve status` hears of trouble.
 constexpr Duration kConfirmationLasts = 20s;
 constexpr Duration kKeepUpEvery = 5s;
 constexpr Duration kRenewAfter = kConfirmationLasts - kKeepUpEvery - 1s;
@@ -19,7 +19,6 @@ Tenancy::Tenancy(Kv& kv, Directory& directory, Bucket bucket)
 
 // So that a node that takes over a group need not ask first. A cluster without groups may be about to adopt.
 Task<> Tenancy::keep_up() {
-  co_await delete_spent_copies();
   if (!directory_.groups().all().empty()) co_await confirm_since(now() - kRenewAfter);
 }
 
@@ -45,20 +44,11 @@ Task<uint32_t> Tenancy::confirm_since(Instant since) {
 
 // An adopter writes its label, and only then reads the catalogues.
 Task<> Tenancy::vouch_for(const Catalogue& catalogue) {
-  const std::string spent =
-      catalogue_series(bucket_, catalogue.group.name).copy_key_of(catalogue.sequence - 1);
-  const bool has_predecessor = catalogue.sequence % kEraLength > 0 && catalogue.sequence > 1;
   co_await enrol(catalogue.group.name);
   if (co_await read_label(bucket_, era_ + 1)) co_await confirm_since(now());
-  if (has_predecessor) spent_copies_.push_back(spent);
 }
 
-Task<> Tenancy::confirm_now() {
-  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
-    if (part == 0) co_await confirm_since(now());
-    if (part == 1) co_await delete_spent_copies();
-  });
-}
+Task<uint32_t> Tenancy::confirm_now() { return confirm_since(now()); }
 
 Task<> Tenancy::refuse_if_superseded() {
   try {
@@ -66,11 +56,6 @@ Task<> Tenancy::refuse_if_superseded() {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a verdict is in etcd.
   }
   require_not_superseded((co_await load_owner(kv_)).value);
-}
-
-Task<> Tenancy::delete_spent_copies() {
-  const auto alone = co_await deleting_.acquire();
-  co_await delete_copies(bucket_, std::exchange(spent_copies_, {}));
 }
 
 Task<> Tenancy::check_roster() {
@@ -84,7 +69,7 @@ Task<> Tenancy::check_roster() {
 // One version of the roster takes all the names that have waited for it.
 Task<> Tenancy::enrol(std::string group) {
   if (std::ranges::binary_search(enrolled_, group)) co_return;
-  const uint32_t era = co_await confirm();
+  const uint32_t era = co_await confirm_now();  // A roster would make an empty bucket pass for ours.
   to_enrol_.push_back(group);
   const auto alone = co_await enrolling_.acquire();
   if (std::ranges::binary_search(enrolled_, group)) co_return;

@@ -16,9 +16,8 @@ class Tenancy {
   // When it returns, whoever adopts the bucket will find that catalogue. Otherwise it throws as confirm().
   Task<> vouch_for(const Catalogue& catalogue);
 
-  // For an answer that someone will act on: as confirm(), from what the bucket says after the call. It also
-  // deletes the copies that this node's catalogues have superseded.
-  Task<> confirm_now();
+  // For an answer that someone will act on: as confirm(), from what the bucket says after the call.
+  Task<uint32_t> confirm_now();
 
   // Throws kFailed if the bucket has been adopted or is ahead of etcd. A store that is down is no obstacle.
   Task<> refuse_if_superseded();
@@ -31,7 +30,6 @@ class Tenancy {
 
  private:
   Task<uint32_t> confirm_since(Instant since);
-  Task<> delete_spent_copies();
   Task<> keep_up();
   Task<> enrol(std::string group);
 
@@ -44,10 +42,8 @@ class Tenancy {
   bool has_checked_roster_ = false;
   std::vector<std::string> enrolled_;
   std::vector<std::string> to_enrol_;
-  std::vector<std::string> spent_copies_;
   Semaphore confirming_{1};
   Semaphore enrolling_{1};
-  Semaphore deleting_{1};
   Scope tasks_;
 };
 

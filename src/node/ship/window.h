@@ -9,7 +9,8 @@ namespace varve {
 // The windows of several groups that were reduced together.
 struct Shipment {
   Uploader::Hold hold;
-  std::set<PackId> needs;  // Its own packs, and all that they lean on.
+  std::set<PackId> packs;
+  std::set<PackId> needs;  // Those, and all that they lean on.
 };
 
 // Consecutive records of one log.

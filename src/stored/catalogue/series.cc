@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
@@ -20,6 +21,7 @@ constexpr std::array<uint64_t, 6> kWeights = {1, 32, 1024, 32768, 1 << 20, kEraL
 
 constexpr uint64_t kStepsInRound = 16;
 constexpr Duration kListingPatience = 3s;
+constexpr Duration kDeletionPatience = 3s;
 
 // Versions outlive their use by this many commits, so that they do not vanish under a search.
 constexpr uint64_t kGrace = 16;
@@ -79,6 +81,7 @@ class Series::Search {
     co_await parallel_for(round.size(), round.size(), [&](size_t index) -> Task<> {
       auto stored = co_await series_.bucket_.store.get(round[index], Urgency::kMetadata);
       if (stored) highest_ = std::max(highest_, series_.sequence_of(round[index]).value_or(0));
+      if (stored && stored->empty()) stored.reset();
       answers_[round[index]] = std::move(stored);
     });
     co_return !round.empty();
@@ -148,6 +151,41 @@ Task<size_t> Series::publish(uint64_t sequence, Bytes content) const {
     for (uint64_t start = sequence - kEraLength; start > 0; start -= kEraLength) co_await put(key_of(start));
   }
   co_return size;
+}
+
+// A deletion is free of charge, but a bucket's policy may forbid it, and shipping must go on.
+Task<> Series::supersede(uint64_t sequence) const {
+  if (!has_predecessor(sequence)) co_return;
+  const std::string copy = copy_key_of(sequence - 1);
+  try {
+    co_return co_await with_timeout(kDeletionPatience, "deleting", bucket_.store.remove({copy}));
+  } catch (const Error& error) {
+    spdlog::debug("{} is emptied, and left to a collection: {}", copy, error.what());
+  }
+  co_await bucket_.store.put(copy, {}, Urgency::kMetadata);
+}
+
+Task<> Series::bridge(uint64_t sequence, Bytes content) const {
+  const uint64_t first = std::max<uint64_t>(sequence - (sequence % kEraLength), 1);
+  const uint64_t passed = std::max(sequence - std::min(sequence, kGrace), first);
+  std::set<uint64_t> needed;
+  for (uint64_t version = passed; version < sequence; ++version) needed.insert(version);
+  for (const uint64_t weight : kWeights) {
+    for (uint64_t version = passed / weight * weight;
+         version >= first && !is_superseded(key_of(version), sequence); version -= weight)
+      needed.insert(version);
+  }
+  // The last one goes last, since it is what shows that there is nothing to do.
+  const auto fill = [&](uint64_t version) -> Task<> {
+    const std::string key = key_of(version);
+    if (!co_await bucket_.store.get_tail(key, 1, Urgency::kMetadata))
+      co_await bucket_.store.put(key, {wrap(bucket_.key, key, content)}, Urgency::kMetadata);
+  };
+  const std::vector versions(needed.begin(), needed.end());
+  if (versions.empty()) co_return;
+  co_await parallel_for(versions.size() - 1, kStepsInRound,
+                        [&](size_t index) { return fill(versions[index]); });
+  co_await fill(versions.back());
 }
 
 // A listing can only shorten the search or raise an alarm, so one that fails says nothing.

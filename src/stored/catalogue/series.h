@@ -5,8 +5,9 @@
 //  - a number is published before the next is decided, so there are no holes;
 //  - the versions that lead from any older number to the newest are never deleted.
 //
-// Each version has a copy, which stands in for it if it is lost. The copy is deleted once the next version
-// is whole, so that a version without one shows that a later one is lost. See docs/design/shipping.md.
+// Each version has a copy, which stands in for it if it is lost. The copy is deleted, or emptied, once the
+// next version is whole, so that a version without one shows that a later one is lost. See
+// docs/design/shipping.md.
 #pragma once
 
 #include <functional>
@@ -21,6 +22,8 @@ namespace varve {
 constexpr uint64_t kEraLength = uint64_t{1} << 40;
 
 inline uint64_t next_sequence(uint64_t last, uint32_t era) { return std::max(last + 1, era * kEraLength); }
+
+inline bool has_predecessor(uint64_t sequence) { return sequence % kEraLength > 0 && sequence > 1; }
 
 class Series {
  public:
@@ -52,9 +55,16 @@ class Series {
   std::string key_of(uint64_t sequence) const;
   std::string copy_key_of(uint64_t sequence) const { return key_of(sequence) + "-copy"; }
 
-  // Safe to repeat, by anyone, at any later time. Returns the bytes that it took. Once it has returned, the
-  // copy of the version before should be deleted.
+  // Safe to repeat, by anyone, at any later time. Returns the bytes that it took.
   Task<size_t> publish(uint64_t sequence, Bytes content) const;
+
+  // Call it once that version is published, and before anyone relies on it. From then on the version before
+  // cannot pass for the newest, even if both objects of this one are lost.
+  Task<> supersede(uint64_t sequence) const;
+
+  // For a bucket that has lost versions before this one: stores its content in place of those that a search
+  // needs to reach it.
+  Task<> bridge(uint64_t sequence, Bytes content) const;
 
   // Gets a version, at most once, a round trip before it is known whether that is the newest.
   using OnLikely = std::function<void(const Version&)>;

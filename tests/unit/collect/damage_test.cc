@@ -79,7 +79,7 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
     co_await site.admin.call_leader("late", MoveLogRequest{.copies = log.copies}, kPatience);
     const auto etcd = site.kv.attach();
     for (const auto& [key, content] : co_await added_by(site.fill("g", 1), store, "packs/")) {
-      store.objects().erase(key);
+      store.objects()[key] = Bytes(std::string(content.size(), 'x'));    // Nothing leans on one that is gone.
       co_await allot_first_version(*etcd, parse_pack_key(key).value());  // So the journals cannot cure it.
     }
     site.hook = gate.before("commit collection/generation");

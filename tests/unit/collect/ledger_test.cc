@@ -104,7 +104,9 @@ TEST(Ledger, NoCollectionThatBeganBeforeASweepSavesItsSheets) {
 
     co_await site.fill("g", 2);
     co_await sleep_for(3s);
-    site.hook = gate.before("remove ");
+    site.hook = gate.hook([](const Request& request) {
+      return request.what.starts_with("remove ") && !request.what.ends_with("-copy");  // A commit does that.
+    });
     Scope collecting;
     collecting.spawn([&]() -> Task<> { co_await site.collect(); });
     co_await gate.reached();

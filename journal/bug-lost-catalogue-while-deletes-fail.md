@@ -1,0 +1,20 @@
+# A lost catalogue went unseen while deletions failed
+
+Noted by the developers of 0.2.0, who wrote it into the manual as "usually 5 s".
+
+A reader knows that a newer catalogue existed because the `-copy` of the one that it finds is gone. That deletion was batched, and given up in silence if the store refused it. So with both objects of the
+newest catalogue lost, `latest` from the store was an older moment, with exit code 0.
+
+| Option | |
+| --- | --- |
+| A third object for each commit | A third more PUTs, and losing all that the commit wrote is silent again |
+| Always write an empty object over the old copy | The same price, but it destroys something, so any loss shows |
+| Ship nothing until the deletion works | A bucket's policy would stop the applications |
+| **Delete before the commit is called shipped, and empty the copy if that fails** | A deletion is free, and runs beside the read of the next label |
+
+The list of groups had the same mistake, and uses the same function.
+
+`Bucket.LosingBothObjectsOfTheNewestCatalogueShowsAsSoonAsItIsCalledShipped` tries it with and without deletions. Both failed before.
+
+It costs one request for each commit, where there was one for each node in 5 s. While deletions fail it costs a PUT, and while they hang, 3 s. A first PUT of the old copy that lands after its deletion
+still brings it back until the next collection; hiding a loss then takes that and both objects.

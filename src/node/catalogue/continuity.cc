@@ -1,0 +1,84 @@
+#include "node/catalogue/continuity.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/catalogue/condemned.h"
+#include "stored/pack/pack_file.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kObjectsAtOnce = 64;
+constexpr Duration kPeerPatience = 3s;
+
+}  // namespace
+
+Task<bool> has_object(Bucket bucket, std::string key) {
+  co_return (co_await bucket.store.get_tail(std::move(key), 1, Urgency::kMetadata)).has_value();
+}
+
+Task<KeysById> find_missing(NewObjects objects, std::function<Task<bool>(std::string key)> has) {
+  std::vector<std::pair<ObjectId, std::string>> all;
+  for (const PackId pack : objects.packs) all.emplace_back(pack, pack_key(pack));
+  for (const ObjectId object : objects.timelines) all.emplace_back(object, timeline_key(object));
+  KeysById missing;
+  co_await parallel_for(all.size(), kObjectsAtOnce, [&](size_t index) -> Task<> {
+    if (!co_await has(all[index].second)) missing.insert(all[index]);
+  });
+  co_return missing;
+}
+
+// An object is condemned before it is deleted or hollowed, so the list is read second.
+Task<KeysById> find_lost(Kv& kv, Bucket bucket, CatalogueRecord record) {
+  if (record.catalogue.deleted) co_return KeysById();
+  KeysById missing = co_await find_missing(std::move(record.objects), std::bind_front(has_object, bucket));
+  if (missing.empty()) co_return missing;
+  Condemned condemned(kv);
+  co_await condemned.refresh();
+  std::erase_if(missing, [&](const auto& entry) { return condemned.objects().contains(entry.first); });
+  co_return missing;
+}
+
+Task<> require_objects(Kv& kv, Bucket bucket, CatalogueRecord record) {
+  const KeysById lost = co_await find_lost(kv, bucket, record);
+  if (lost.empty()) co_return;
+  throw Error(ErrorCode::kFailed,
+              "the bucket lacks the last commit of {}, such as {}: it has gone back to an earlier state, or "
+              "`store.url` names an old copy of it; put the objects back or correct the address, or else run "
+              "`varve check`, which gives them up and heals what it can",
+              record.catalogue.group.name, lost.begin()->second);
+}
+
+Task<OtherNodes::Votes> OtherNodes::compare(std::string key, bool is_present) const {
+  std::vector<Address> others;
+  for (const auto& [name, node] : directory.nodes().all()) {
+    if (name != self) others.push_back(node.address);
+  }
+  Votes votes;
+  size_t waiting = others.size();
+  Signal answered;
+  Scope asking;
+  for (const Address& node : others) {
+    asking.spawn([&]() -> Task<> {
+      try {
+        const bool has_it = co_await rpc.call(node, HasObjectRequest{key}, kPeerPatience);
+        ++(has_it == is_present ? votes.same : votes.other);
+      } catch (const Error& error) {
+        spdlog::debug("asking {} about {}: {}", node, key, error.what());
+      }
+      --waiting;
+      answered.notify();
+    });
+  }
+  while (waiting > 0 && votes.same < votes.other + waiting) co_await answered.wait();
+  co_return votes;
+}
+
+Error OtherNodes::disagreement() const {
+  return {ErrorCode::kFailed,
+          "{} does not see the same bucket as most other nodes: give all nodes the same `store.url`, in "
+          "cluster.toml too, and restart those that had another",
+          self};
+}
+
+}  // namespace varve
