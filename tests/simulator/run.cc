@@ -58,6 +58,7 @@ class Run {
     co_await calm_down();
     judge();
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
+    if (estate_.plan.short_memory && world_.chance(0.7)) co_await collect_while_packs_are_away();
     if (estate_.plan.short_memory || world_.chance(0.2)) co_await collect_and_check();
     for (Machine& host : hosts_) host.kill();
     if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
@@ -146,6 +147,29 @@ class Run {
     const CheckReport report = co_await await_job(estate_.admin, CheckRequest{.read_data = true}, 15s);
     for (const Damage& damage : report.damage)
       require(false, "a check finds damage in {}: {}", damage.key, damage.what);
+  }
+
+  // Whatever the cluster makes of it, nothing may be lost once they are back.
+  Task<> collect_while_packs_are_away() {
+    if (world_.chance(0.5)) co_await collect();
+    const double share = world_.chance(0.5) ? 0.1 : 0.5;
+    const bool loses_ledger = world_.chance(0.5);
+    std::map<std::string, Bytes> away;
+    std::erase_if(estate_.store.objects(), [&](const auto& object) {
+      const std::string& key = object.first;
+      const bool is_base = key.find('.') != std::string::npos;  // A hollowed pack often is one, and no more.
+      if (key.starts_with("packs/") && world_.chance(is_base ? 0.5 : share))
+        return away.insert(object).second;
+      return loses_ledger && key.starts_with("ledger/");
+    });
+    spdlog::info("FAULT: {} packs are away{}", away.size(), loses_ledger ? ", and the ledger is lost" : "");
+    ++estate_.tally.faults;
+    for (uint64_t rounds = 1 + world_.below(3); rounds > 0; --rounds) {
+      co_await estate_.attempt(await_job(estate_.admin, CollectRequest{}, 15s));
+      co_await sleep_for(spread(world_, 10ms, 4s));
+    }
+    spdlog::info("FAULT ENDS: the packs are back");
+    estate_.store.objects().merge(away);
   }
 
   // Groups share packs, and lean on each other's data.
