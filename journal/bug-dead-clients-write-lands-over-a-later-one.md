@@ -44,4 +44,4 @@ late arrival is made with `SO_MAX_PACING_RATE` on a closed socket. Two more test
 ## Cost
 
 Nothing for an export with one client. With several, one `poll` for a change that follows another client's. Over TCP, an older connection drains and waits for one
-acknowledgement (up to 40 ms if delayed) after each newcomer, and after each wait of 0.1 s for memory while others write. Two fields are added to a replacement's message.
+acknowledgement (up to 40 ms if delayed) after each newcomer, and in [one more case](bug-dead-tcp-clients-write-lands-over-a-standbys.md), which the first fix missed. Two fields are added to a replacement's message.

@@ -17,4 +17,4 @@ clients that wait for a volume to start.
 
 ## Cost
 
-The list is read at a start or a replacement, which also disconnects every TLS client. One that is past its `nextUpdate` refuses all clients, as OpenSSL has it.
+The list is read at a start or a replacement, which also disconnects every TLS client. The first version also [refused everyone once the list was old](bug-old-revocation-list-shuts-every-client-out.md).

@@ -2,6 +2,7 @@
 
 import socket
 import struct
+import time
 from contextlib import suppress
 
 import nbd
@@ -78,21 +79,24 @@ def test_writes_left_unread_in_a_stall(lab, over_tcp, is_standby):
     assert_holds(lab, host, "g", NEW)
 
 
-def test_writes_that_are_still_on_their_way(shared_lab):
+@pytest.mark.parametrize("group", ["restarted", "standby"])
+def test_writes_that_are_still_on_their_way(shared_lab, group):
     """A closed TCP socket goes on sending. This one is slow, as after a partition."""
-    host = protect(shared_lab, "slow", over_tcp=True)
+    host = protect(shared_lab, group, over_tcp=True)
+    second = host.client(f"{group}/v") if group == "standby" else None
     first = socket.socket()
     first.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1000)
     first.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200 * KiB)
     first.connect(("127.0.0.1", host.address))
-    open_export(first, "slow/v").setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 20 * KiB)
+    open_export(first, f"{group}/v").setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 20 * KiB)
     first.sendall(request(WRITE, 0, OLD) + request(WRITE, PIECE, OLD))
     first.close()
-    second = host.client("slow/v")
+    time.sleep(0.2)
+    second = second or host.client(f"{group}/v")
     second.pwrite(NEW[: 2 * PIECE], 0)
     second.shutdown()
-    wait_until_no_client(shared_lab, "slow")
-    assert_holds(shared_lab, host, "slow", NEW[: 2 * PIECE])
+    wait_until_no_client(shared_lab, group)
+    assert_holds(shared_lab, host, group, NEW[: 2 * PIECE])
 
 
 def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab):

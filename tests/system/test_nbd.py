@@ -250,11 +250,20 @@ def make_certificates(folder):
 
 
 def revoke_client(folder):
+    """With a list that is long out of date."""
     (folder / "index").touch()
     (folder / "ca.cnf").write_text("[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=sha256\n")
     authority = ("openssl", "ca", "-config", "ca.cnf", "-cert", "ca-cert.pem", "-keyfile", "ca-key.pem")
     run(*authority, "-revoke", "client-cert.pem", cwd=folder)
-    run(*authority, "-gencrl", "-crldays", "30", "-out", "ca-crl.pem", cwd=folder)
+    run(
+        *authority,
+        "-gencrl",
+        "-crl_lastupdate=20200101000000Z",
+        "-crl_nextupdate=20200201000000Z",
+        "-out",
+        "ca-crl.pem",
+        cwd=folder,
+    )
 
 
 def test_tls_refuses_a_revoked_client_and_silent_ones_keep_nobody_out(shared_lab, folder):

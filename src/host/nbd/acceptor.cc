@@ -147,6 +147,13 @@ std::unique_ptr<TlsContext> load_tls(const ServerOptions& options) {
                              X509_FILETYPE_PEM) <= 0)
         throw Error(ErrorCode::kUsage, "{} is not a revocation list in PEM", list.string());
       X509_STORE_set_flags(trusted, X509_V_FLAG_CRL_CHECK);
+      // As for QEMU, a list only revokes. One that has grown old, or is of another authority, shuts nobody
+      // out.
+      tls->set_verify_callback([](bool is_sound, asio::ssl::verify_context& context) {
+        const int fault = X509_STORE_CTX_get_error(context.native_handle());
+        return is_sound || fault == X509_V_ERR_CRL_HAS_EXPIRED || fault == X509_V_ERR_CRL_NOT_YET_VALID ||
+               fault == X509_V_ERR_UNABLE_TO_GET_CRL;
+      });
     }
     return tls;
   } catch (const boost::system::system_error& error) {

@@ -5,6 +5,10 @@
 namespace varve::nbd {
 namespace {
 
+// No application is found dead and followed by another within this. So the busy connections of one client
+// need no proof beyond what their replies give.
+constexpr Duration kQuickestTakeover = 100ms;
+
 // Neither an acknowledgement nor another client's reply wakes the loop, so it looks, less and less often.
 Task<> poll_until(std::function<bool()> is_so) {
   constexpr Duration kLongestPause = 20ms;
@@ -15,11 +19,7 @@ Task<> poll_until(std::function<bool()> is_so) {
 }  // namespace
 
 Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted)
-    : roster_(roster),
-      wire_(wire),
-      replies_(replies),
-      changes_seen_(roster.changes_),
-      has_successor_(is_doubted) {
+    : roster_(roster), wire_(wire), replies_(replies), has_successor_(is_doubted) {
   for (Seat* older : roster.seats_) older->has_successor_ = true;
   place_ = roster.seats_.insert(roster.seats_.end(), this);
 }
@@ -41,9 +41,26 @@ Wire::Peer Roster::Seat::require_peer() const {
 bool Roster::Seat::may_change() {
   if (!is_doubted()) return true;
   const bool is_open = require_peer() == Wire::Peer::kOpen;
-  if (wire_.is_tcp()) return is_open && !has_successor_ && !has_backlog_;
+  if (wire_.is_tcp()) {
+    hear_acknowledgements();
+    return is_open && !has_successor_ && overtaken_at_ <= alive_at_ + kQuickestTakeover;
+  }
   has_successor_ = false;
+  alive_at_ = now();
   return true;
+}
+
+void Roster::Seat::hear_acknowledgements() {
+  const Wire::Delivery delivery = wire_.delivery();
+  if (delivery.acknowledged <= marked_) return;
+  alive_at_ = std::max(alive_at_, std::exchange(marked_at_, now()));
+  marked_ = delivery.sent;
+}
+
+void Roster::Seat::note_change() {
+  for (Seat* other : roster_.seats_) {
+    if (other != this) other->overtaken_at_ = now();
+  }
 }
 
 Task<> Roster::Seat::confirm() {
@@ -51,7 +68,8 @@ Task<> Roster::Seat::confirm() {
   replies_.begin_next_early();
   co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
   require_peer();
-  has_successor_ = has_backlog_ = false;
+  has_successor_ = false;
+  alive_at_ = now();
 }
 
 }  // namespace varve::nbd

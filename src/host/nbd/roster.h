@@ -29,29 +29,28 @@ class Roster {
     // Before each change. If this is false, await confirm(). Both throw kUnavailable if the client has gone.
     bool may_change();
     Task<> confirm();
-    void note_change() { changes_seen_ = ++roster_.changes_; }
-
-    // Its requests have lain unread, for long enough that its application may have died meanwhile.
-    void note_backlog() { has_backlog_ = true; }
+    void note_change();
 
     // Whether another client has come or written since this one was last known to be there.
-    bool is_doubted() const { return has_successor_ || changes_seen_ != roster_.changes_; }
+    bool is_doubted() const { return has_successor_ || overtaken_at_ > alive_at_; }
 
    private:
     Wire::Peer require_peer() const;
+    void hear_acknowledgements();
 
     Roster& roster_;
     Wire& wire_;
     Replies& replies_;
     std::list<Seat*>::iterator place_;
-    uint64_t changes_seen_;
     bool has_successor_;
-    bool has_backlog_ = false;
+    Instant alive_at_ = now();
+    Instant overtaken_at_;  // By another client's last change.
+    uint64_t marked_ = 0;   // Over TCP, so many bytes had been sent at `marked_at_`.
+    Instant marked_at_ = alive_at_;
   };
 
  private:
   std::list<Seat*> seats_;
-  uint64_t changes_ = 0;
 };
 
 }  // namespace varve::nbd

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/defer.h"
-
 namespace varve::nbd {
 namespace {
 
@@ -14,9 +12,6 @@ constexpr size_t kMaxStatusSize = sizeof kAllocationContext + (kMaxExtents * 8);
 
 // A client that has left this many replies unread must read some before more of its requests are taken.
 constexpr size_t kMaxUnsentReplies = 4096;
-
-// No application dies and is followed by another within this.
-constexpr Duration kLongUnread = 100ms;
 
 bool changes_content(Command command) {
   return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
@@ -117,10 +112,6 @@ Task<> Transmission::receive_requests() {
       std::optional<Buffer> memory = share_.try_take(size, is_write);
       if (!memory) {
         pass_on();
-        const Instant since = now();
-        const Defer note_backlog([&] {
-          if (now() - since > kLongUnread) seat_.note_backlog();
-        });
         memory = co_await share_.take(size, is_write);
       }
       stream_.take(kRequestSize);

@@ -1,6 +1,8 @@
 #include "host/nbd/wire.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -199,9 +201,20 @@ bool Wire::is_tcp() const {
   return family != AF_UNIX;
 }
 
-bool Wire::is_all_delivered() const {
+Wire::Delivery Wire::delivery() const {
   int unacknowledged = 0;
-  return unsent_ == 0 && ::ioctl(socket_, SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  if (::ioctl(socket_, SIOCOUTQ, &unacknowledged) != 0 ||
+      ::getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &state, &size) != 0)
+    throw_errno("a bad socket");
+  return {state.tcpi_bytes_acked, state.tcpi_bytes_acked + unacknowledged};
+}
+
+bool Wire::is_all_delivered() const {
+  if (unsent_ > 0) return false;
+  const auto [acknowledged, sent] = delivery();
+  return acknowledged == sent;
 }
 
 Task<> Wire::wait_until_full() {

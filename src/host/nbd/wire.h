@@ -56,7 +56,13 @@ class Wire : public std::enable_shared_from_this<Wire> {
   Peer peer() const;
   bool is_tcp() const;
 
-  // Whether the client's machine has acknowledged every reply. For TCP.
+  // For TCP: the bytes that the client's machine has acknowledged, at least all that have been sent, and
+  // whether it has acknowledged every reply.
+  struct Delivery {
+    uint64_t acknowledged = 0;
+    uint64_t sent = 0;
+  };
+  Delivery delivery() const;
   bool is_all_delivered() const;
 
   // Nothing is sent while the socket is full, until resume().
