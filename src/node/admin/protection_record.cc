@@ -65,13 +65,14 @@ void mark_deleted_groups(ProtectionDay& day, const ClusterReport& cluster) {
   }
 }
 
-void observe(ProtectionDay& day, const ClusterReport& cluster) {
+// A group counts as exposed only if it was in the last survey too, and so not for a splitter's restart.
+void observe(ProtectionDay& day, const ClusterReport& cluster, const std::set<std::string>& was_exposed) {
   mark_minute(day.watched, cluster.time);
   for (const GroupReport& group : cluster.groups) {
     if (group.log && group.state().volumes.empty() && !group.state().first_point) continue;
     GroupDay& record = day.groups[group.group.name];
     if (is_exposed(group)) {
-      mark_minute(record.exposed, cluster.time);
+      if (was_exposed.contains(group.group.name)) mark_minute(record.exposed, cluster.time);
     } else if (group.splitters && group.state().first_point) {
       mark_minute(record.covered, cluster.time);
     }
@@ -130,10 +131,10 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
     });
     for_each_hour(group.lag_unknown,
                   [&](Timestamp, uint64_t bits) { sum().unknown_minutes += std::popcount(bits); });
-    MinutesOfDay unprotected = group.exposed;
-    for (const auto& [hour, bits] : group.covered) unprotected[hour] &= ~bits;
-    for_each_minute(unprotected, [&](Timestamp) { ++sum().unprotected_minutes; });
-    for_each_minute(group.covered,
+    MinutesOfDay whole = group.covered;
+    for (const auto& [hour, bits] : group.exposed) whole[hour] &= ~bits;
+    for_each_minute(group.exposed, [&](Timestamp) { ++sum().unprotected_minutes; });
+    for_each_minute(whole,
                     [&](Timestamp minute) { sum().first_covered = sum().first_covered.value_or(minute); });
     for_each_hour(group.drills_passed, [&](Timestamp, uint32_t count) { sum().drills_passed += count; });
     for_each_hour(group.drills_failed, [&](Timestamp, uint32_t count) { sum().drills_failed += count; });
@@ -148,8 +149,8 @@ void add_day(PeriodProtection& period, Timestamp start, const ProtectionDay& day
 
 void PeriodProtection::add_present(const ClusterReport& cluster) {
   ProtectionDay today;
-  observe(today, cluster);
-  for (auto& [name, group] : today.groups) group.lag_unknown = group.exposed = {};
+  observe(today, cluster, {});
+  for (auto& [name, group] : today.groups) group.lag_unknown.clear();
   add_day(*this, floor<days>(cluster.time), today);
   // The keepers may not have seen a whole minute of it yet.
   for (auto& [name, sum] : groups) {
@@ -198,7 +199,11 @@ Task<> ProtectionRecord::drop_oldest() {
 
 Task<> ProtectionRecord::add(const ClusterReport& cluster) {
   const Day today = floor<days>(cluster.time);
-  observe(seen_[today], cluster);
+  observe(seen_[today], cluster, exposed_);
+  exposed_.clear();
+  for (const GroupReport& group : cluster.groups) {
+    if (is_exposed(group)) exposed_.insert(group.group.name);
+  }
   if (!cluster.etcd_answered || (seen_.size() == 1 && seen_[today] == saved_)) co_return;
   for (const auto& [day, seen] : seen_) {
     co_await with_timeout(kSavePatience, "saving the record of protection",

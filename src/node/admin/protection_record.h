@@ -2,6 +2,8 @@
 // the same thing twice changes nothing, so two of them need not agree on anything.
 #pragma once
 
+#include <set>
+
 #include "clients/etcd/kv.h"
 #include "node/admin/report.h"
 
@@ -36,8 +38,8 @@ struct GroupProtection {
   std::map<Timestamp, Timestamp> gaps;  // Disjoint, and cut to the period.
   uint64_t drills_passed = 0;
   uint64_t drills_failed = 0;
-  uint64_t unprotected_minutes = 0;        // That were exposed, and never covered.
-  std::optional<Timestamp> first_covered;  // The start of that minute.
+  uint64_t unprotected_minutes = 0;        // In which it was exposed.
+  std::optional<Timestamp> first_covered;  // The start of the first minute in which it was only covered.
 };
 
 struct PeriodProtection {
@@ -76,6 +78,7 @@ class ProtectionRecord {
   Kv& kv_;
   std::map<Day, ProtectionDay> seen_;  // Today, and earlier days until they are saved.
   ProtectionDay saved_;
+  std::set<std::string> exposed_;  // The groups that were, in the last survey.
 };
 
 }  // namespace varve

@@ -71,6 +71,17 @@ TEST_F(Record, CountsTheMinutesInWhichAGroupHadNoProtection) {
   }
 }
 
+TEST_F(Record, CountsALapseThatFillsNoMinuteButNotASingleSample) {
+  const auto dead_between = [](Timestamp from, Timestamp to) {
+    return [=](ClusterReport& cluster) {
+      if (from <= cluster.time && cluster.time < to)
+        cluster.groups[0].splitters = {{"v", "db", Presence::kSilent}};
+    };
+  };
+  EXPECT_EQ(sum(5, 25, dead_between(at(11) + 20s, at(12) + 45s)).unprotected_minutes, 2U);
+  EXPECT_EQ(sum(5, 25, dead_between(at(11) + 20s, at(11) + 25s)).unprotected_minutes, 0U);
+}
+
 TEST_F(Record, HistoryThatWasGivenUpIsAGap) {
   const auto nothing = [](ClusterReport&) {};
   EXPECT_EQ(sum(5, 25, nothing, at(15)).gaps, (std::map<Timestamp, Timestamp>{{at(5), at(15)}}));
