@@ -22,7 +22,7 @@ Revocations were only in etcd, and the configs that they shut out outlive it.
 
 A list has every certificate of a name that has had one revoked. With only the revoked ones, a name that was enrolled again would be shut out after a recovery.
 
-Each node compares etcd with the bucket at its start, after a change of the credentials, and each minute while anything is revoked. `revoke` waits up to 5 s for the bucket, and takes effect without it.
+Each node compares etcd with the bucket at its start, after a change of the credentials, and each minute while anything is revoked. `revoke` takes effect without the bucket, but [succeeds only with it](bug-revocation-in-a-store-outage-is-forgotten.md).
 `adopt` returns only once its node has read the list.
 
 ## Tests

@@ -89,8 +89,15 @@ Task<> revoke(Invocation& invocation, const Options& options) {
                       "credentials, its writes wait in a slow group, and go on inside a gap in a gap group.",
                       options.name),
           options.yes);
-  print_credentials(invocation,
-                    co_await invocation.cluster().call_any(RevokeRequest{options.name}, kPatience));
+  const Revoked revoked = co_await invocation.cluster().call_any(RevokeRequest{options.name}, kPatience);
+  if (!revoked.not_in_bucket.empty()) {
+    throw Error(ErrorCode::kUnavailable,
+                "{} is revoked and shut out, but that would be lost with etcd until the bucket has it too: "
+                "{}. The nodes "
+                "keep trying. Run this again to confirm it",
+                options.name, revoked.not_in_bucket);
+  }
+  print_credentials(invocation, revoked.credentials);
 }
 
 Task<> list(Invocation& invocation) {

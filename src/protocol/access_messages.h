@@ -18,6 +18,7 @@ struct Credential {
   Timestamp expires;
   bool revoked = false;
   std::optional<Timestamp> self_listed;  // When it was issued, if only its own node has listed it.
+  std::string renews;                    // The id of the certificate whose place it takes.
   bool operator==(const Credential&) const = default;
 };
 
@@ -43,10 +44,15 @@ struct ListCredentialsRequest {
   using Reply = std::vector<Credential>;
 };
 
-// Revokes the credential with this id, or all of this holder's. Returns them. Throws kNotFound.
+struct Revoked {
+  std::vector<Credential> credentials;
+  std::string not_in_bucket;  // Why the bucket does not have the revocation yet, if it does not.
+};
+
+// Revokes the credential with this id, or all of this holder's. Throws kNotFound.
 struct RevokeRequest {
   static constexpr std::string_view kMethod = "access.revoke";
-  using Reply = std::vector<Credential>;
+  using Reply = Revoked;
   std::string holder_or_id;
 };
 

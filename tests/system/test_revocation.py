@@ -84,6 +84,20 @@ def test_a_token_ends_with_its_makers_certificate_unless_that_is_renewed(shared_
             pause=0.5,
         )
     assert get(lab, "/api/v1/session", tokens["renewed"])[0] == 200
+    token = lab.varve("token", config=enrol(lab, "expired")[0]).stdout.strip()
+    assert [get(lab, "/api/v1/session", each)[0] for each in (token, tokens["expired"])] == [200, 401]
+
+
+def test_a_revocation_holds_at_once_but_succeeds_only_when_the_bucket_has_it(lab):
+    config, _ = enrol(lab, "bob")
+    lab.set_store(errors=1)
+    assert "lost with etcd" in lab.varve("credentials", "revoke", "bob", "--yes", expect=3).stderr
+    wait_until(lambda: not any(gets_in(lab, config)), "a refusal")
+    lab.set_store(errors=0)
+    wait_until(
+        lambda: lab.varve("credentials", "revoke", "bob", "--yes", expect=None).returncode == 0, "the bucket"
+    )
+    assert list((lab.data_dir("store") / "objects/varve/revocations").rglob("*+object"))
 
 
 def test_a_download_ends_with_its_token(shared_lab):

@@ -1,7 +1,5 @@
 #include "node/access/credential_list.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "clients/net/role.h"
@@ -14,7 +12,7 @@ namespace {
 constexpr size_t kMostTokensEach = 100;
 constexpr Duration kLongestToken = kCertificateLifetime;
 
-constexpr Duration kArchivePatience = 5s;
+constexpr Duration kArchivePatience = 8s;
 
 std::string id_of_name(const std::string& name) { return "name:" + name; }
 
@@ -43,7 +41,7 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, 
                                           [this](Identity, RecordCertificateRequest request) -> Task<Done> {
                                             if (!request.renews.empty())
                                               co_await require_not_revoked(request.renews);
-                                            co_await record_certificate(request.certificate, false);
+                                            co_await record_certificate(request, false);
                                             co_return Done{};
                                           });
   server.handle<RecordTokenRequest>(people, std::bind_front(&CredentialList::record_token, this));
@@ -87,13 +85,22 @@ bool CredentialList::has_live_maker(const Credential& token) const {
   const Timestamp time = runtime().wall_time();
   if (is_revoked(maker)) return false;
   if (maker.expires >= time) return true;
+  const auto is_of_maker = [&](const Credential& certificate) {
+    if (maker.serial.empty()) return true;  // Release 0.2.0 did not record a token's maker.
+    const Credential* renewal = &certificate;
+    for (size_t left = known_.all().size(); renewal != nullptr && renewal->renews != maker.serial && left > 0;
+         --left)
+      renewal = known_.find(renewal->renews);
+    return renewal != nullptr && renewal->renews == maker.serial;
+  };
   bool is_listed = false;
   for (const auto& [id, each] : known_.all()) {
     if (each.kind != CredentialKind::kCertificate || each.holder.name != maker.name) continue;
-    if (!each.revoked && each.expires >= time && each.holder.role <= maker.role) return true;
+    if (!each.revoked && each.expires >= time && each.holder.role <= maker.role && is_of_maker(each))
+      return true;
     is_listed = true;
   }
-  return !is_listed && maker.serial.empty();  // Release 0.2.0 did not record a token's maker.
+  return !is_listed && maker.serial.empty();
 }
 
 bool CredentialList::is_host_revoked(const std::string& host) const {
@@ -112,14 +119,15 @@ Task<> CredentialList::record(Credential credential) {
     co_await replace(kv_, credential_key(credential.id), {}, credential);
 }
 
-Task<> CredentialList::record_certificate(std::string pem, bool is_own) {
-  const CertificateFacts facts = inspect_certificate(pem);
+Task<> CredentialList::record_certificate(RecordCertificateRequest request, bool is_own) {
+  const CertificateFacts facts = inspect_certificate(request.certificate);
   const auto role = parse_role(facts.subject.role);
   if (!role) throw Error(ErrorCode::kUsage, "the certificate of {} has no Varve role", facts.subject.name);
   co_await record({.id = facts.serial,
                    .holder = {*role, facts.subject.name},
                    .expires = facts.expires,
-                   .self_listed = is_own ? std::optional(facts.issued) : std::nullopt});
+                   .self_listed = is_own ? std::optional(facts.issued) : std::nullopt,
+                   .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial});
 }
 
 Task<> CredentialList::require_not_revoked(std::string pem) {
@@ -135,7 +143,7 @@ Task<> CredentialList::require_not_revoked(std::string pem) {
 Task<> CredentialList::stay_listed(std::string pem) {
   Scope listing;
   listing.spawn(
-      repeat("listing this node's certificate", 10s, [&] { return record_certificate(pem, true); }));
+      repeat("listing this node's certificate", 10s, [&] { return record_certificate({pem}, true); }));
   for (const std::string serial = inspect_certificate(pem).serial;; co_await known_.changed().wait()) {
     if (const Credential* own = known_.find(serial); own != nullptr && is_revoked(*own)) {
       throw Error(ErrorCode::kDenied,
@@ -190,7 +198,7 @@ Task<std::vector<Credential>> CredentialList::list() {
   co_return all;
 }
 
-Task<std::vector<Credential>> CredentialList::revoke(std::string holder_or_id) {
+Task<Revoked> CredentialList::revoke(std::string holder_or_id) {
   if (holder_or_id == kFounder) {
     throw Error(ErrorCode::kUsage,
                 "{} is the cluster file, which can issue any certificate. Revoke its tokens by id. If the "
@@ -220,11 +228,11 @@ Task<std::vector<Credential>> CredentialList::revoke(std::string holder_or_id) {
     co_await kv_.commit({.changes = {{credential_key(credential.id), encode(credential)}}});
   }
   try {
-    if (archive_) co_await with_timeout(kArchivePatience, "it", archive_->exchange());
+    if (archive_) co_await with_timeout(kArchivePatience, "writing to the store", archive_->exchange());
   } catch (const Error& error) {
-    spdlog::warn("the bucket will get the revocation later: {}", error.what());
+    co_return Revoked{chosen, error.what()};
   }
-  co_return chosen;
+  co_return Revoked{chosen};
 }
 
 Task<Identity> CredentialList::check_token(std::string id) {

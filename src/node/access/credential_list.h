@@ -37,11 +37,11 @@ class CredentialList {
   bool is_revoked(const Identity& holder) const;
   bool has_live_maker(const Credential& token) const;
   Task<> require_not_revoked(std::string pem);
-  Task<> record_certificate(std::string pem, bool is_own);
+  Task<> record_certificate(RecordCertificateRequest request, bool is_own);
   Task<> record(Credential credential);
   Task<Credential> record_token(Identity caller, RecordTokenRequest request);
   Task<std::vector<Credential>> list();
-  Task<std::vector<Credential>> revoke(std::string holder_or_id);
+  Task<Revoked> revoke(std::string holder_or_id);
   Task<Identity> check_token(std::string id);
   Task<> drop_expired_tokens();
 
