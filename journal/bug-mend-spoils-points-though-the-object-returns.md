@@ -13,7 +13,7 @@ And a walk skips what the moment before a checkpoint showed already, so once the
 
 ## What is fixed
 
-- The size of the unknown ranges no longer counts. The span waits for 192 commits, as it did for small volumes, and that bounds its length by itself.
+- The size of the unknown ranges no longer counts. The span waits for 192 commits, as it did for small volumes. Our first form forgot that the leader looks at that limit only when it is asked to mend, so a terabyte's copy would have been one span. Healing now asks every minute.
 - A check reads every leaf anyway. If one names the missing pack, it walks that checkpoint whole, and so names the spoiled points. That finds those that 0.2.0 spoiled too.
 
 ## What is not

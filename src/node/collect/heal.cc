@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kPatience = 15s;
 constexpr Duration kMendPatience = 1h;
+constexpr Duration kMendEvery = 1min;
 constexpr size_t kVolumesAtOnce = 32;
 
 // One volume whose host is down does not hold up the others.
@@ -57,10 +58,25 @@ Task<> describe(SpoiledPoints& spoiled, std::string if_none, Task<uint64_t> heal
   }
 }
 
+// The open span cannot close by itself while the copy lasts. The leader closes it once it has grown too long.
+Task<> bound_open_span(ClusterClient& cluster, std::string group) {
+  for (bool is_waiting = true; is_waiting;) {
+    co_await sleep_for(kMendEvery);
+    try {
+      is_waiting = !(co_await cluster.call_leader(group, MendRequest{}, kMendPatience)).unknown.empty();
+    } catch (const Error& error) {
+      spdlog::info("mending {}: {}", group, error.what());
+    }
+  }
+}
+
 Task<uint64_t> mend(ClusterClient& cluster, SpoiledPoints& spoiled) {
   co_await cluster.locate(spoiled.group, kPatience);
   Mended mended = co_await cluster.call_leader(spoiled.group, MendRequest{}, kMendPatience);
+  Scope meanwhile;
+  meanwhile.spawn(bound_open_span(cluster, spoiled.group));
   const uint64_t bytes = co_await copy_again(cluster, spoiled, mended.unknown);
+  meanwhile.cancel();
   if (bytes > 0) {
     co_await ship(cluster, spoiled.group, 8 * kPatience);
     mended = co_await cluster.call_leader(spoiled.group, MendRequest{}, kMendPatience);

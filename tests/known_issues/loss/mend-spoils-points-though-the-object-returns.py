@@ -1,10 +1,8 @@
-"""The store does not show one timeline segment of a 20 GiB volume for a few seconds, and `check` runs. The
-cluster at once writes a checkpoint that calls the whole volume lost. A bookmark is pinned before the host has
-sent it all again. The segment returns unharmed, so the bucket has every byte, but that bookmark exits with 6
-for good. `check` then finds no damage, and `status` has nothing to attend to.
+"""The store does not show one timeline segment for over 192 commits, and `check` runs. The cluster then
+writes a checkpoint that calls the volume lost. A bookmark is pinned before the host has sent it all again.
+The segment returns unharmed, so the bucket has every byte, but that bookmark exits with 6 for good.
 
-Right: it restores once the segment is back, as it does for a volume of up to 16 GiB. CONTROL=1 takes one of 8
-GiB. It runs for four minutes.
+Right: it restores once the segment is back, as it does after fewer commits. CONTROL=1 makes 20.
 """
 
 import json
@@ -29,8 +27,8 @@ def scenario():
         folder = lab.home / "data/store/objects/varve/timelines"
         lab.varve("group", "create", "g")
         disk = lab.primary("v", b"")
-        os.truncate(disk, (8 if os.environ.get("CONTROL") else 20) << 30)
-        lab.protect("h", "--copy-rate", "1MB/s", f"g/v={disk}")
+        os.truncate(disk, 64 * MiB)
+        lab.protect("h", "--copy-rate", "100KB/s", f"g/v={disk}")
         lab.varve("wait", "g", "--protected", "--shipped")
         wanted = bytearray(os.urandom(40 * MiB))
         lab.write("h", "g/v", 0, wanted)
@@ -43,8 +41,12 @@ def scenario():
         segment.rename(lab.dir / "away")
         check = lab.spawn("check", log="check")
         time.sleep(8)
-        wanted[4096:8192] = os.urandom(4096)
-        lab.write("h", "g/v", 4096, wanted[4096:8192])
+        for _ in range(20 if os.environ.get("CONTROL") else 220):
+            wanted[4096:8192] = os.urandom(4096)
+            lab.write("h", "g/v", 4096, wanted[4096:8192])
+            lab.varve("wait", "g", "--shipped")
+        lab.spawn("check", log="again")  # Each check, and each collection's, asks the leader to mend.
+        time.sleep(8)
         say(lab.varve("bookmark", "create", "g", "month-end", "--pin").stdout.strip())
         lab.varve("wait", "g", "--shipped")
         assert not segment.exists(), "the segment was healed"
