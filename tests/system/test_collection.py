@@ -260,3 +260,18 @@ def test_a_lost_catalogue_never_gives_an_older_moment_for_the_latest(make_lab, h
     lab.varve("check", "--from-store", lab.kit)
     lab.assert_exact(early, from_store=True)
     assert (lab.restore("g@latest", True) / "v.img").read_bytes() == lab.primary("g/v").read_bytes()
+
+
+def test_a_pack_that_the_store_refuses_as_rotten_is_named_and_healed(plain_minio, make_lab, folder):
+    lab = make_lab(**plain_minio)
+    lab.create_group("g")
+    lab.load(lab.protect("g/v", size=8 * MiB), bytes="4MiB").wait()
+    lab.wait("g", "shipped")
+    part = max(folder.glob("minio/varve/packs/*/*/part.1"), key=lambda file: file.stat().st_size)
+    content = bytearray(part.read_bytes())
+    content[1000] ^= 1
+    part.write_bytes(content)
+    assert part.parts[-3] in lab.varve("check", "--read-data", expect=6).stdout
+    point = lab.bookmark("g", "healed")
+    lab.wait("g", "shipped")
+    lab.assert_exact(point, from_store=True)

@@ -15,6 +15,7 @@
 #include "node/collect/pace.h"
 #include "node/collect/pack_queue.h"
 #include "node/collect/read_back.h"
+#include "node/collect/refusals.h"
 #include "node/collect/trace.h"
 #include "node/collect/turn.h"
 
@@ -24,6 +25,7 @@ namespace {
 constexpr std::string_view kStatusKey = "collection/status";
 
 constexpr Duration kLeastPause = 3s;
+constexpr int kPausesPutOff = 3;
 constexpr Duration kScrubCycle = 30 * 24h;
 constexpr uint64_t kAssumedLink = 400'000'000;
 
@@ -31,8 +33,8 @@ constexpr size_t kTrialUpload = 256 * kKiB;
 constexpr size_t kMaxProblemsKept = 20;
 constexpr size_t kRoomForMarks = 3 * kCostOfLongMark;
 
-Collector::Parts reading_as(Purpose purpose, const Collector::Parts& parts) {
-  const Bucket bucket{parts.link.store(purpose), parts.bucket.key};
+Collector::Parts reading_from(ObjectStore& store, const Collector::Parts& parts) {
+  const Bucket bucket{store, parts.bucket.key};
   return {parts.self, parts.kv,   parts.directory, parts.logs,   parts.journal,
           bucket,     parts.link, parts.rpc,       parts.server, parts.options};
 }
@@ -56,8 +58,10 @@ CollectReport& operator+=(CollectReport& report, CollectReport later) {
 class NodeCollector : public Collector {
  public:
   explicit NodeCollector(const Parts& parts)
-      : parts_(reading_as(Purpose::kOrdered, parts)),
-        routine_(reading_as(Purpose::kRoutine, parts)),
+      : ordered_store_(parts.link.store(Purpose::kOrdered)),
+        routine_store_(parts.link.store(Purpose::kRoutine)),
+        parts_(reading_from(ordered_store_, parts)),
+        routine_(reading_from(routine_store_, parts)),
         cluster_(parts_.rpc, {parts_.directory.address_of(parts_.self)}),
         pins_(parts_.kv),
         condemned_(parts_.kv),
@@ -260,14 +264,21 @@ class NodeCollector : public Collector {
     return std::clamp<Duration>((runtime().wall_time() - *last.failing_since) / 4, kLeastPause, usual);
   }
 
+  // Only routine collections scrub and heal, so `varve gc` puts them off for a while at most.
+  bool is_due() {
+    return now() >= last_seen_ + pause_after(last_.value) ||
+           now() >= routine_seen_ + kPausesPutOff * (pause_after(last_.value.took) + last_.value.took);
+  }
+
   // Each node counts from when it saw the last collection end, so no clocks are compared.
   Task<> collect_when_due() {
-    if (now() < last_seen_ + pause_after(last_.value) || co_await hear_of_last()) co_return;
-    const Revision last = last_.revision;
+    if (!is_due()) co_return;
+    co_await hear_of_last();
+    if (!is_due()) co_return;
     std::optional<Findings> findings;
     co_await in_turn([&]() -> Task<> {
       co_await hear_of_last();
-      if (last_.revision == last) findings = co_await collect_routinely(last_.value);
+      if (is_due()) findings = co_await collect_routinely(last_.value);
     });
     co_await hear_of_last();
     if (findings) co_await heal(*std::move(findings));
@@ -275,12 +286,11 @@ class NodeCollector : public Collector {
     last_seen_ = now();
   }
 
-  // Returns whether a collection has ended since it last looked.
-  Task<bool> hear_of_last() {
-    const Revision known = last_.revision;
-    last_ = co_await load_status();
-    if (last_.revision != known) last_seen_ = now();
-    co_return last_.revision != known;
+  Task<> hear_of_last() {
+    const Versioned<CollectorStatus> heard = co_await load_status();
+    if (heard.revision != last_.revision) last_seen_ = now();
+    if (heard.value.routines != last_.value.routines) routine_seen_ = now();
+    last_ = heard;
   }
 
   Task<Findings> collect_routinely(CollectorStatus status) {
@@ -289,7 +299,9 @@ class NodeCollector : public Collector {
     const uint64_t link = parts_.options.uplink > 0 ? parts_.options.uplink : kAssumedLink;
     const bool looks_inside = to_seconds(since_look) * kShareOfDownlink * static_cast<double>(link) >=
                               static_cast<double>(status.looked_at_bytes);
-    const double scrub_share = to_seconds(pause_after(status) + status.took) / to_seconds(kScrubCycle);
+    const Duration since_scrub = std::max<Duration>(pause_after(status) + status.took, now() - routine_seen_);
+    const double scrub_share = std::min(to_seconds(since_scrub) / to_seconds(kScrubCycle), 1.0);
+    ++status.routines;
     std::string doing;
     Findings findings;
     try {
@@ -311,7 +323,8 @@ class NodeCollector : public Collector {
     if (groups.empty()) co_return;
     Scope putting_off;
     putting_off.spawn(repeat("healing", pause_after(last_.value) / 2, [this]() -> Task<> {
-      const auto status = co_await load_status();
+      auto status = co_await load_status();
+      ++status.value.routines;
       co_await replace(parts_.kv, std::string(kStatusKey), status.revision, status.value);
     }));
     std::string doing;
@@ -319,6 +332,8 @@ class NodeCollector : public Collector {
       co_await check_and_heal(routine_, cluster_, group, false, findings.suspects, doing);
   }
 
+  RefusalsAsDamage ordered_store_;
+  RefusalsAsDamage routine_store_;
   Parts parts_;  // For what a person has asked for.
   Parts routine_;
   ClusterClient cluster_;
@@ -330,6 +345,7 @@ class NodeCollector : public Collector {
   Semaphore reading_{1};
   Versioned<CollectorStatus> last_;
   Instant last_seen_ = now();
+  Instant routine_seen_ = now();
   Jobs<CollectReport> collections_{std::bind_front(&NodeCollector::in_turn, this)};
   Jobs<CheckReport> checks_;
   Jobs<AdoptReport> adoptions_;

@@ -116,6 +116,24 @@ TEST(Damage, HealingThatWaitsForHostsDoesNotHoldUpAnOrderedCollection) {
   });
 }
 
+TEST(Damage, IsFoundByTheScrubHoweverOftenACollectionIsOrdered) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", {.keep_all = 100s});
+    const std::string key = (co_await added_by(site.fill("g", 1), store, "packs/")).begin()->first;
+    co_await site.collect();
+    co_await site.collect_by_itself();
+    co_await site.collect();
+    store.damage(key, 100);
+    const Instant deadline = now() + 3min;
+    while ((co_await site.admin.call_any(CollectorStatusRequest{}, kPatience)).damage.empty() &&
+           now() < deadline) {
+      co_await site.collect();
+      co_await sleep_for(1s);
+    }
+    EXPECT_LT(now(), deadline);
+  });
+}
+
 TEST(Collection, ThatNobodyWaitsForAnyMoreDelaysNoOther) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
