@@ -40,7 +40,7 @@ std::string question_for(const AdoptReport& report) {
         "Otherwise "
         "all those points, the bookmarks and the writes that were not shipped are given up, and the hosts "
         "copy their "
-        "volumes again. Start any host that has lost power first.",
+        "volumes again.",
         describe(report));
   }
   if (report.found == Found::kUnlabelled)
@@ -105,7 +105,7 @@ const Registration kAdopt([](CLI::App& varve) {
   command.add_flag("-y,--yes", options.yes, "Do not ask");
   command
       .add_option("--accept-loss", options.accepted_losses,
-                  "Give up what the bucket lacks of this group's history; may be repeated")
+                  "Give up what this group has lost, or may lose; may be repeated")
       ->type_name("GROUP");
   add_as_of(command, "First put a bucket that keeps versions back as it was then");
   add_examples(command, {"varve cluster create ... --kit recovery-kit.toml", "varve adopt",

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/catalogue/continuity.h"
+#include "node/catalogue/foreign_history.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
@@ -43,13 +44,14 @@ std::vector<std::string> joined(const std::vector<std::string>& names, const std
   return {all.begin(), all.end()};
 }
 
-// For a bucket with no label that can be read. A new one has no roster, and ours has the one that etcd has.
+// For a bucket with no label that can be read. A new one has no roster and no history, and ours has the one
+// that etcd has.
 Task<bool> roster_shows_it_is_ours(Kv& kv, const Bucket& bucket, const Owner& owner) {
   const Series series = roster_series(bucket);
   const Series::Survey stored = co_await series.survey();
   const Roster ours = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
-  co_return stored.readable ? encode(decode<Roster>(stored.readable->content)) == encode(ours)
-                            : stored.highest == 0 && !owner.labelled;
+  if (stored.readable) co_return encode(decode<Roster>(stored.readable->content)) == encode(ours);
+  co_return stored.highest == 0 && !owner.labelled && !co_await holds_history(bucket);
 }
 
 }  // namespace

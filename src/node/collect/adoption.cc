@@ -3,6 +3,7 @@
 #include "base/util/units.h"
 #include "clients/s3/past_store.h"
 #include "node/catalogue/condemned.h"
+#include "node/catalogue/foreign_history.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
 #include "node/collect/inheritance.h"
@@ -23,12 +24,15 @@ struct LastOwner {
   Label label;
 };
 
-// The roster shows the last era that shipped, also if labels are lost.
+// The roster shows the last era that shipped, also if labels are lost. If it is lost too, the catalogues do.
 Task<LastOwner> find_last_owner(Bucket bucket) {
   const Series series = roster_series(bucket);
   const auto roster = (co_await series.survey()).readable;
   std::optional<LastOwner> last;
   if (roster) last = {static_cast<uint32_t>(decode<Roster>(roster->content).sequence / kEraLength)};
+  if (!roster) {
+    if (const auto era = co_await find_last_listed_era(bucket)) last = {*era};
+  }
   for (uint32_t era = last ? last->era : 0;; ++era) {
     const bool is_known = last && last->era == era;
     std::optional<Label> label;
@@ -156,7 +160,7 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   auto owner = co_await load_owner(kv);
   const std::optional<Timestamp> as_of = time_to_adopt(parts, request, owner.value);
   if (!as_of) {
-    if (auto report = co_await start_over(parts, request.dry_run, doing)) co_return *std::move(report);
+    if (auto report = co_await start_over(parts, request, doing)) co_return *std::move(report);
   }
   if (as_of) co_await require_versions(parts.options.versions);
   std::optional<PastStore> past;

@@ -44,20 +44,25 @@ Task<Catalogue> read_group(Bucket source, std::string name, std::map<std::string
 
 }  // namespace
 
-void Inheritance::require_only_losses_of(const std::set<std::string>& accepted) const {
-  std::string what;
-  std::string flags;
+std::optional<Unaccepted> unaccepted(const std::map<std::string, std::string>& losses,
+                                     const std::set<std::string>& accepted) {
+  Unaccepted refused;
   for (const auto& [group, loss] : losses) {
     if (accepted.contains(group)) continue;
-    what += fmt::format("{}: {}; ", group, loss);
-    flags += fmt::format(" --accept-loss {}", group);
+    refused.what += fmt::format("{}: {}; ", group, loss);
+    refused.flags += fmt::format(" --accept-loss {}", group);
   }
-  if (what.empty()) return;
+  return refused.what.empty() ? std::nullopt : std::optional(refused);
+}
+
+void Inheritance::require_only_losses_of(const std::set<std::string>& accepted) const {
+  const auto refused = unaccepted(losses, accepted);
+  if (!refused) return;
   throw Error(
       ErrorCode::kDamaged,
       "the bucket is not adopted, as it lacks some history: {}put those objects back, try another time "
       "if you gave --as-of, or give that history up for good with{}",
-      what, flags);
+      refused->what, refused->flags);
 }
 
 Task<Inheritance> find_inheritance(const Collector::Parts& parts, Bucket source) {

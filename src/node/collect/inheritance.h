@@ -5,6 +5,14 @@
 
 namespace varve {
 
+// For a refusal: the losses of the groups that are not `accepted`, and the flags that would accept them.
+struct Unaccepted {
+  std::string what;
+  std::string flags;
+};
+std::optional<Unaccepted> unaccepted(const std::map<std::string, std::string>& losses,
+                                     const std::set<std::string>& accepted);
+
 struct Inheritance {
   // One for each name that a group has had, in order. A group of which nothing is left counts as deleted.
   std::vector<Catalogue> catalogues;

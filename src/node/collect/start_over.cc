@@ -5,17 +5,21 @@
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/damage.h"
 #include "node/collect/hold.h"
+#include "node/collect/inheritance.h"
 #include "node/collect/ledger.h"
 #include "node/collect/lost_commits.h"
 #include "node/collect/roots.h"
 #include "protocol/cluster_client.h"
+#include "protocol/orders.h"
 #include "protocol/ship_messages.h"
+#include "stored/timeline/objects.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kGroupsAtOnce = 32;
-constexpr size_t kSamplesOfGroup = 8;
+constexpr size_t kObjectsAtOnce = 32;
+constexpr Duration kSplitterPatience = 5s;
 constexpr Duration kPatience = 30s;
 
 // A cluster goes on committing to an emptied bucket until it notices, so objects this young prove nothing.
@@ -30,32 +34,99 @@ Task<bool> is_unlabelled(Bucket bucket, const Owner& owner) {
   co_return !(co_await roster.survey()).readable;
 }
 
-// The oldest objects of a timeline, each with a time that its content is not older than.
-std::vector<std::pair<ObjectId, Timestamp>> oldest_objects(const Timeline& timeline) {
-  std::vector<std::pair<ObjectId, Timestamp>> objects;
-  const Checkpoint& base = timeline.open.base;
-  for (const LayerRef& layer : base.layers) objects.emplace_back(layer.root.object, base.mark.time);
-  for (const PageRef& page : timeline.pages) objects.emplace_back(page.id, base.mark.time);
-  for (const SegmentRef& segment : timeline.open.segments)
-    objects.emplace_back(segment.id, segment.last.time);
-  objects.resize(std::min(objects.size(), kSamplesOfGroup));
-  return objects;
+// What a timeline still has in the bucket.
+struct Remains {
+  bool lacks_any = false;
+  bool has_old = false;  // It has something that no cluster stored unawares.
+};
+
+// An emptied bucket has only what was stored last. So an object is old if it is from over a minute before the
+// last commit, or if a later one is missing.
+Task<Remains> find_remains(Bucket bucket, const Catalogue& catalogue) {
+  const Timeline& timeline = catalogue.timeline;
+  Remains remains;
+  std::vector<Span> spans = {timeline.open};
+  for (const PageRef& page : timeline.pages) {
+    try {
+      std::ranges::copy(co_await get_value<std::vector<Span>>(bucket, page.id), std::back_inserter(spans));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+      remains.lacks_any = true;
+    }
+  }
+  std::map<ObjectId, Mark> objects;  // Each with the last record that it may cover.
+  for (const Span& span : spans) {
+    for (const SegmentRef& segment : span.segments) objects[segment.id] = segment.last;
+    for (const LayerRef& layer : span.base.layers) {
+      Mark& mark = objects[layer.root.object];
+      mark = {std::min(mark.time, span.base.mark.time), layer.last};
+    }
+  }
+  Position first_there{UINT64_MAX};
+  Position last_missing;
+  auto next = objects.begin();
+  co_await parallel_for(objects.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
+    const auto [id, mark] = *next++;
+    if (remains.has_old) co_return;
+    if (co_await bucket.store.get_tail(timeline_key(id), 1, Urgency::kMetadata)) {
+      first_there = std::min(first_there, mark.position);
+      remains.has_old = remains.has_old || mark.time + kCommittedUnawares < catalogue.state.time;
+    } else {
+      last_missing = std::max(last_missing, mark.position);
+      remains.lacks_any = true;
+    }
+    remains.has_old = remains.has_old || first_there < last_missing;
+  });
+  co_return remains;
 }
 
 // It errs towards keeping: one old object of one group is enough.
 Task<bool> history_remains(Bucket bucket, std::vector<Catalogue> catalogues) {
-  bool has_old = false;
-  bool lacks_any = false;
+  Remains all;
   co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    const Catalogue& catalogue = catalogues[index];
-    for (const auto& [id, time] : oldest_objects(catalogue.timeline)) {
-      const bool is_there =
-          (co_await bucket.store.get_tail(timeline_key(id), 1, Urgency::kMetadata)).has_value();
-      has_old = has_old || (is_there && time + kCommittedUnawares < catalogue.state.time);
-      lacks_any = lacks_any || !is_there;
+    if (all.has_old) co_return;
+    const Remains remains = co_await find_remains(bucket, catalogues[index]);
+    all = {all.lacks_any || remains.lacks_any, all.has_old || remains.has_old};
+  });
+  co_return all.has_old || !all.lacks_any;
+}
+
+// A host that has lost power may lack saved writes that only the journals have, until its splitter is back.
+Task<> note_silent_hosts(ClusterClient& cluster, std::string group,
+                         std::map<std::string, std::string>& losses) {
+  const LogStatus log = co_await cluster.call_leader(group, LogStatusRequest{}, kPatience);
+  std::set<std::string> hosts;
+  auto next = log.state.volumes.begin();
+  co_await parallel_for(log.state.volumes.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
+    const VolumeState& volume = next++->second;
+    try {
+      if (volume.attached && !volume.given_up)
+        co_await give_order(cluster, group, volume.name, {}, kSplitterPatience);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+      hosts.insert(volume.host);
     }
   });
-  co_return has_old || !lacks_any;
+  if (hosts.empty()) co_return;
+  losses[group] =
+      fmt::format("the splitter on {} is silent, and may need saved writes that only the journals have",
+                  fmt::join(hosts, " and on "));
+}
+
+Task<std::map<std::string, std::string>> find_losses(const Collector::Parts& parts, ClusterClient& cluster,
+                                                     const AdoptRequest& request) {
+  const auto groups = co_await load_all<GroupInfo>(parts.kv, group_key(""));
+  std::map<std::string, std::string> losses;
+  co_await parallel_for(groups.size(), kGroupsAtOnce * kGroupsAtOnce,
+                        [&](size_t index) { return note_silent_hosts(cluster, groups[index].name, losses); });
+  if (const auto refused = unaccepted(losses, request.accepted_losses)) {
+    throw Error(
+        ErrorCode::kFailed,
+        "the bucket is empty, but protection does not start over yet: {}start each such splitter first, or "
+        "give those writes up for good with{}",
+        refused->what, refused->flags);
+  }
+  co_return losses;
 }
 
 Task<> save_owner(Kv& kv, std::function<void(Owner&)> edit) {
@@ -133,7 +204,8 @@ Task<> publish_all(Kv& kv, Bucket bucket, uint32_t era, const std::vector<Catalo
 
 }  // namespace
 
-Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, bool dry_run, std::string& doing) {
+Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const AdoptRequest& request,
+                                            std::string& doing) {
   Kv& kv = parts.kv;
   const Bucket bucket = parts.bucket;
   Owner owner = (co_await load_owner(kv)).value;
@@ -146,7 +218,9 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, bool 
     AdoptedGroup& group = report.groups.emplace_back(catalogue.group.name, newest_point(catalogue.state));
     for (const auto& [id, volume] : catalogue.state.volumes) group.hosts[volume.name] = volume.host;
   }
-  if (dry_run) co_return report;
+  ClusterClient cluster(parts.rpc, parts.directory.addresses());
+  if (!keeps) report.losses = co_await find_losses(parts, cluster, request);
+  if (request.dry_run) co_return report;
 
   if (!keeps) {
     doing = "giving up the lost history";
@@ -158,7 +232,6 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, bool 
     co_await forget_objects(kv);
     co_await restart_roster(kv, owner.era);
     catalogues = (co_await load_roots(kv)).catalogues;
-    ClusterClient cluster(parts.rpc, parts.directory.addresses());
     co_await parallel_for(catalogues.size(), kGroupsAtOnce, [&](size_t index) {
       return restart_group(parts, cluster, owner.era, catalogues[index].group.name);
     });

@@ -10,6 +10,8 @@
 namespace varve {
 
 // Not set, with nothing done, unless the bucket is in that state. A dry run only says what would be done.
-Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, bool dry_run, std::string& doing);
+// Throws kFailed if a silent host may need what the journals have, unless that loss is accepted.
+Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const AdoptRequest& request,
+                                            std::string& doing);
 
 }  // namespace varve

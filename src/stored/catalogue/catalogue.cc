@@ -92,9 +92,10 @@ Task<std::vector<std::string>> find_group_names(const Bucket& bucket) {
   if (roster.readable) {
     for (std::string& name : decode<Roster>(roster.readable->content).names) names.insert(std::move(name));
   } else {
-    co_await require_our_bucket(bucket);
+    co_await read_label(bucket, 0);  // It tells a wrong key from damage.
   }
   if (!roster.readable || roster.readable->later != Series::Later::kNone) co_await add_listed(bucket, names);
+  if (!roster.readable && names.empty()) co_await require_our_bucket(bucket);
   co_return std::vector(names.begin(), names.end());
 }
 

@@ -71,13 +71,33 @@ TEST(StartOver, NeverRollsTheEmptyHistoryOverAPrimary) {
       loses_power ? host.power_cut() : host.kill();
       const Bytes before = host.primary->content();
       estate.store.objects().clear();
-      co_await adopt(estate);
+      const AdoptRequest request{.accepted_losses = {"g"}};
+      EXPECT_TRUE((co_await await_job(estate.admin, request, kPatience)).losses.contains("g"));
       EXPECT_FALSE((co_await estate.state()).is_protected());
       co_await host.protect();
       EXPECT_TRUE(host.primary->content() == before);
       co_await expect_sound(estate, host);
     });
   }
+}
+
+TEST(StartOver, WaitsForAHostThatMayNeedWhatOnlyTheJournalsHave) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await live_a_while(estate, host);
+    estate.store.objects().clear();
+    co_await sleep_for(40s);
+    co_await host.scribble(10);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    EXPECT_FALSE(host.primary->content() == saved);
+    for (const bool dry_run : {true, false})
+      EXPECT_EQ(co_await failure_of(adopt(estate, dry_run)), ErrorCode::kFailed);
+    co_await host.protect();
+    EXPECT_EQ((co_await adopt(estate)).found, Found::kEmpty);
+    EXPECT_TRUE(host.primary->content() == saved);
+    co_await expect_sound(estate, host);
+  });
 }
 
 TEST(StartOver, IsFinishedByAskingAgain) {
