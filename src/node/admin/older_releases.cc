@@ -8,9 +8,13 @@ namespace {
 
 constexpr std::string_view kOldNodesPrefix = "nodes/";
 constexpr std::string_view kOldOwnerKey = "bucket/owner";
-constexpr std::string_view kNoOwner = "moved";  // No release can decode it.
+constexpr std::string_view kMoved = "moved";  // No release can decode it.
+
+// It sorts before every name, so an old node that reads the list stops at it, and knows of no node at all.
+std::string bar_key() { return fmt::format("{}!moved", kOldNodesPrefix); }
 
 constexpr Duration kConnectPatience = 2s;
+constexpr Duration kTimeToEnd = 1s;
 constexpr size_t kNodesInTransaction = 120;
 
 // A node of this release listens only once the old list is empty.
@@ -31,9 +35,9 @@ Task<size_t> count_running(Network& network, const std::vector<KvEntry>& listed,
 Task<> move_owner(Kv& kv) {
   while (true) {
     const auto old = co_await kv.get(std::string(kOldOwnerKey));
-    if (old && old->value.text() == kNoOwner) co_return;
+    if (old && old->value.text() == kMoved) co_return;
     KvTransaction move{.expect = {{std::string(kOldOwnerKey), old ? old->revision : Revision{}}},
-                       .changes = {{std::string(kOldOwnerKey), Bytes(std::string(kNoOwner))}}};
+                       .changes = {{std::string(kOldOwnerKey), Bytes(std::string(kMoved))}}};
     if (old) move.changes.push_back({std::string(kOwnerKey), old->value});
     co_await kv.commit(std::move(move));
   }
@@ -59,10 +63,16 @@ Task<> move_nodes(Kv& kv, std::vector<KvEntry> listed) {
 Task<bool> try_to_shut_out_older_releases(Kv& kv, Network& network, NodeName self) {
   while (true) {
     std::vector<KvEntry> listed = (co_await kv.list(std::string(kOldNodesPrefix))).entries;
-    if (2 * co_await count_running(network, listed, self) > listed.size()) co_return false;
+    if (!listed.empty() && listed.front().key == bar_key()) co_return true;
+    const size_t running = co_await count_running(network, listed, self);
+    if (2 * running > listed.size()) co_return false;
     co_await move_owner(kv);
-    if (listed.empty()) co_return true;
+    if (listed.empty()) {
+      co_await kv.commit({.changes = {{bar_key(), Bytes(std::string(kMoved))}}});
+      co_return true;
+    }
     co_await move_nodes(kv, std::move(listed));
+    if (running > 0) co_await sleep_for(kTimeToEnd);  // One that meets the bar first is harmless, but stays.
   }
 }
 

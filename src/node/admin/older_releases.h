@@ -3,7 +3,8 @@
 //
 // They cannot be told to stop, but they obey two things. One ends when it is no longer listed under `nodes/`,
 // and does not start while it has a key under `removed-nodes/`. And none touches the bucket before it has
-// read `bucket/owner`. So the nodes' list and the owner move to keys that they do not know.
+// read `bucket/owner`. So the nodes' list and the owner move to keys that they do not know. What is left in
+// their place cannot be decoded, which holds a node of any other name before it begins to work.
 #pragma once
 
 #include "protocol/directory.h"

@@ -50,7 +50,8 @@ TEST(OlderReleases, AreShutOutOnceMostNodesHaveStoppedRunningThem) {
 
     old.erase("n2");
     co_await start("n1");
-    EXPECT_TRUE((co_await kv->list("nodes/")).entries.empty());
+    EXPECT_EQ((co_await kv->list("nodes/")).entries.size(), 1);
+    EXPECT_EQ(co_await failure_of(load_all<NodeInfo>(*kv, "nodes/")), ErrorCode::kDamaged);
     EXPECT_EQ(co_await failure_of(load<Owner>(*kv, "bucket/owner")), ErrorCode::kDamaged);
     EXPECT_EQ((co_await load_owner(*kv)).value.era, 2);
     const auto nodes = co_await load_all<NodeInfo>(*kv, node_key(""));
@@ -63,6 +64,24 @@ TEST(OlderReleases, AreShutOutOnceMostNodesHaveStoppedRunningThem) {
     co_await start("n4");
     co_await start("n6");
     EXPECT_EQ((co_await kv->list("removed-nodes/")).entries.size(), 6) << "each is barred to older releases";
+  });
+}
+
+// Such a node lists itself, and then waits until it has read the list.
+TEST(OlderReleases, OneThatANewClusterHasNeverListedCannotBeginAndHoldsUpNoOther) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto kv = site.kv.attach();
+    co_await replace(*kv, "nodes/late", {}, NodeInfo{"late", "late:1"});
+    Mirror<NodeInfo> directory(*kv, "nodes/");
+    EXPECT_TRUE(co_await failure_of(with_timeout(5s, "loading", directory.wait_until_loaded())));
+    EXPECT_TRUE(directory.all().empty());
+
+    const auto links = site.network.attach({Role::kNode, "late"});
+    Scope answering;
+    answering.spawn(answer_as_an_old_node(links->listen("late:1")));
+    co_await site.restart_each();
+    co_await site.expect_exact(co_await site.fill("g", 1));
   });
 }
 
