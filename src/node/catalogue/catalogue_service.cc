@@ -1,6 +1,5 @@
 #include "node/catalogue/catalogue_service.h"
 
-#include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
@@ -54,8 +53,18 @@ Task<> CatalogueService::note_start() {
 
 Task<Catalogue> CatalogueService::get_for_reader(CatalogueRequest request) {
   Catalogue catalogue = co_await get(request.group, request.pin, request.point);
-  if (!catalogue.may_lack_bookmarks) co_await require_not_outrun(std::move(request.group));
+  co_await (catalogue.may_lack_bookmarks ? require_not_adopted()
+                                         : require_not_outrun(std::move(request.group)));
   co_return catalogue;
+}
+
+// Without etcd the catalogue came from the store, where an adopter's passes for ours. Its label comes first.
+Task<> CatalogueService::require_not_adopted() {
+  const Owner* known = owner_.find("");
+  Owner owner = known != nullptr ? *known : Owner{};
+  const std::optional<Label> successor = co_await read_label(bucket_, owner.era + 1);
+  owner.is_fenced = owner.is_fenced || (successor && successor->cluster != owner.cluster);
+  require_not_superseded(owner);
 }
 
 // The whole site may have been put back to a snapshot. A leader compares its group with the bucket before it
@@ -71,39 +80,56 @@ Task<> CatalogueService::require_not_outrun(std::string group) {
 
 Task<Catalogue> CatalogueService::get(std::string group, PinId pin, std::optional<Timestamp> point) {
   const GroupInfo info = co_await directory_.find_group(std::move(group));
-  for (const Instant deadline = now() + kEtcdPatience; now() < deadline; co_await sleep_for(100ms)) {
-    try {
-      co_return co_await with_timeout(deadline - now(), "asking etcd", get_committed(info, pin, point));
-    } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) throw;
-    }
-  }
+  if (auto committed = co_await get_committed(info, pin, point)) co_return *std::move(committed);
   Catalogue catalogue = co_await get_published(info);
   catalogue.may_lack_bookmarks = true;
   co_return catalogue;
 }
 
-Task<Catalogue> CatalogueService::get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point) {
-  while (true) {
-    const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(group.name));
-    Catalogue catalogue = record.value.catalogue.group.id == group.id ? record.value.catalogue : Catalogue{};
-    catalogue.group = group;
-    const StoredBookmarks list = co_await load_bookmarks(kv_, group.id);
-    catalogue.bookmarks = list.value.bookmarks;
-    if (pin == PinId{}) co_return catalogue;
-
-    // A collector reads the catalogues and then the pins, so it sees this timeline in one or the other.
-    auto held = co_await load<Pin>(kv_, pin_key(pin));
-    auto& timelines = held.value.timelines;
-    if (timelines.size() >= kMaxTimelinesInPin) timelines.erase(timelines.begin() + 1);
-    timelines.emplace_back(group, catalogue.timeline);
-    KvTransaction transaction{
-        .expect = {{catalogue_key(group.name), record.revision}, {pin_key(pin), held.revision}},
-        .changes = {{pin_key(pin), encode(held.value)}}};
-    if (BookmarkList holding = list.value; point && holding.held.emplace(pin, *point).second)
-      co_await save_bookmarks(kv_, group, list, std::move(holding), transaction);
-    if (co_await kv_.commit(std::move(transaction))) co_return catalogue;
+// Nothing if etcd is down. One that only lets others go first is not.
+Task<std::optional<Catalogue>> CatalogueService::get_committed(GroupInfo group, PinId pin,
+                                                               std::optional<Timestamp> point) {
+  const Instant asked = now();
+  // A group's holds are in one value, so those that are made at once would each undo the others' work.
+  Semaphore::Permit turn;
+  if (point) turn = co_await holding_.try_emplace(group.name, 1).first->second.acquire();
+  const auto patience = [&] { return std::max(asked, answered_at_) + kEtcdPatience - now(); };
+  while (patience() > 0s) {
+    try {
+      auto catalogue = co_await with_timeout(patience(), "asking etcd", try_to_get(group, pin, point));
+      answered_at_ = now();
+      if (catalogue) co_return catalogue;
+      continue;
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+    }
+    co_await sleep_for(100ms);
   }
+  co_return std::nullopt;
+}
+
+// Nothing if another change came between.
+Task<std::optional<Catalogue>> CatalogueService::try_to_get(GroupInfo group, PinId pin,
+                                                            std::optional<Timestamp> point) {
+  const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(group.name));
+  Catalogue catalogue = record.value.catalogue.group.id == group.id ? record.value.catalogue : Catalogue{};
+  catalogue.group = group;
+  const StoredBookmarks list = co_await load_bookmarks(kv_, group.id);
+  catalogue.bookmarks = list.value.bookmarks;
+  if (pin == PinId{}) co_return catalogue;
+
+  // A collector reads the catalogues and then the pins, so it sees this timeline in one or the other.
+  auto held = co_await load<Pin>(kv_, pin_key(pin));
+  auto& timelines = held.value.timelines;
+  if (timelines.size() >= kMaxTimelinesInPin) timelines.erase(timelines.begin() + 1);
+  timelines.emplace_back(group, catalogue.timeline);
+  KvTransaction transaction{
+      .expect = {{catalogue_key(group.name), record.revision}, {pin_key(pin), held.revision}},
+      .changes = {{pin_key(pin), encode(held.value)}}};
+  if (BookmarkList holding = list.value; point && holding.held.emplace(pin, *point).second)
+    co_await save_bookmarks(kv_, group, list, std::move(holding), transaction);
+  if (co_await kv_.commit(std::move(transaction))) co_return catalogue;
+  co_return std::nullopt;
 }
 
 Task<Catalogue> CatalogueService::get_published(GroupInfo group) {

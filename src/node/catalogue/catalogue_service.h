@@ -1,6 +1,7 @@
 // A node's answers to protocol/catalogue_messages.h.
 #pragma once
 
+#include "node/catalogue/ownership.h"
 #include "protocol/catalogue_messages.h"
 #include "protocol/directory.h"
 
@@ -16,14 +17,19 @@ class CatalogueService {
  private:
   Task<Catalogue> get_for_reader(CatalogueRequest request);
   Task<> require_not_outrun(std::string group);
+  Task<> require_not_adopted();
   Task<> note_start();
-  Task<Catalogue> get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point);
+  Task<std::optional<Catalogue>> get_committed(GroupInfo group, PinId pin, std::optional<Timestamp> point);
+  Task<std::optional<Catalogue>> try_to_get(GroupInfo group, PinId pin, std::optional<Timestamp> point);
   Task<Catalogue> get_published(GroupInfo group);
 
   Kv& kv_;
   Directory& directory_;
   Bucket bucket_;
+  Mirror<Owner> owner_{kv_, std::string(kOwnerKey)};
   std::optional<Revision> started_at_;  // Of etcd.
+  Instant answered_at_ = now();
+  std::map<std::string, Semaphore> holding_;  // By group.
   Scope tasks_;
 };
 

@@ -58,6 +58,23 @@ TEST(Ownership, AnEmptiedBucketIsNeverCalledShippedAndIsForgivenOnceItIsBack) {
   });
 }
 
+TEST(Adoption, TheOldClusterGivesReadersNothingOfTheNewOnesWhileItsEtcdIsDown) {
+  for (const bool has_noticed : {true, false}) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      co_await old.fill("g", 1);
+      old.kv.faults().down = !has_noticed;
+      Site site(world, store);
+      co_await adopt(site);
+      co_await sleep_for(30s);
+      old.kv.faults().down = site.kv.faults().down = true;
+      EXPECT_EQ(co_await failure_of(old.admin.call_any(CatalogueRequest{"g"}, kPatience)),
+                ErrorCode::kFailed);
+      EXPECT_TRUE((co_await site.admin.call_any(CatalogueRequest{"g"}, kPatience)).may_lack_bookmarks);
+    });
+  }
+}
+
 TEST(Adoption, TheOldClusterCallsNothingShippedOrPinnedFromThenOn) {
   for (const bool pins_first : {true, false}) {
     simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
