@@ -133,14 +133,16 @@ Task<> Condemned::add(ObjectSet objects) {
 }
 
 Task<uint64_t> Condemned::enrol(const Key& key) {
-  const uint64_t writer = make_writer_id(key, runtime().random());
-  ObjectSet none;
-  none.add_encoded(writer, encode_bitmap({}));
-  do {
+  while (true) {
     co_await refresh();
-  } while (!co_await kv_.commit(to_add(none)));
-  co_await refresh();
-  co_return writer;
+    // A machine that has gone back to a snapshot draws the same numbers again, but meets another generation.
+    const uint64_t writer = make_writer_id(key, checksum(encode(generation_), runtime().random()));
+    ObjectSet none;
+    none.add_encoded(writer, encode_bitmap({}));
+    if (!co_await kv_.commit(to_add(none))) continue;
+    co_await refresh();
+    co_return writer;
+  }
 }
 
 Task<> Condemned::retire(std::vector<uint64_t> writers) {

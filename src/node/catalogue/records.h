@@ -44,6 +44,9 @@ struct BookmarkList {
 
 inline std::string bookmarks_key(GroupId group) { return fmt::format("bookmarks/{}", group); }
 
+// See stored_points.h.
+inline std::string points_key(GroupId group) { return fmt::format("points/{}", group); }
+
 struct Pin {
   std::vector<std::pair<GroupInfo, Timeline>> timelines;
 };

@@ -104,7 +104,8 @@ Task<> save_bookmarks(Kv& kv, GroupInfo group, const StoredBookmarks& stored, Bo
 }
 
 void erase_bookmarks(GroupId group, KvTransaction& transaction) {
-  for (const std::string& key : {bookmarks_key(group), base_key(group, 0), base_key(group, 1)})
+  for (const std::string& key :
+       {bookmarks_key(group), base_key(group, 0), base_key(group, 1), points_key(group)})
     transaction.changes.push_back({key, std::nullopt});
 }
 

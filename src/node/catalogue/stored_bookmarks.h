@@ -32,7 +32,8 @@ Task<StoredBookmarks> load_bookmarks(Kv& kv, GroupId group, BookmarkBase known =
 Task<> save_bookmarks(Kv& kv, GroupInfo group, const StoredBookmarks& stored, BookmarkList list,
                       KvTransaction& transaction);
 
-// Only together with replacing the record that has the group's catalogue.
+// With the copy of its thinned points. Only together with replacing the record that has the group's
+// catalogue.
 void erase_bookmarks(GroupId group, KvTransaction& transaction);
 
 // With all its bookmarks in the catalogue, as it is published. A plain load() may lack them.

@@ -131,8 +131,7 @@ RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
   return clock;
 }
 
-Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents,
-                                   std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right) {
+Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents, Rules still_right) {
   co_await parts_.tenancy.confirm();
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);

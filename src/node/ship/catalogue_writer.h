@@ -22,6 +22,8 @@ class CatalogueWriter {
     Uplink& uplink;
   };
 
+  using Rules = std::function<bool(const GroupPolicy&, const BookmarkList&)>;
+
   CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log) {}
 
   // Where the last commit ended, from etcd alone. An earlier leader may still add to it, so it is only a
@@ -36,8 +38,7 @@ class CatalogueWriter {
   // Commits and publishes `next`, with today's policy and bookmarks. Returns false, having done nothing,
   // if one of `referents` is condemned or missing, or if `still_right` rejects that policy or those
   // bookmarks.
-  Task<bool> commit(Catalogue next, Referents referents,
-                    std::function<bool(const GroupPolicy&, const BookmarkList&)> still_right = {});
+  Task<bool> commit(Catalogue next, Referents referents, Rules still_right = {});
 
   // The newest that is known to be in the bucket, and none while that has lost it. After fence() or commit()
   // returns, it is the committed one.

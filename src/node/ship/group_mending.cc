@@ -1,7 +1,9 @@
 // What a GroupShipper does when a check has found that its timeline has lost an object.
+#include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 #include "node/ship/group_shipper.h"
 #include "stored/timeline/mend.h"
+#include "stored/timeline/objects.h"
 
 namespace varve {
 namespace {
@@ -21,7 +23,29 @@ Task<bool> has_lost_its_points(Bucket bucket, Timeline timeline) {
 Task<Mended> GroupShipper::mend() {
   Mended mended;
   co_await between_commits([&]() -> Task<> { mended = co_await mend_now(); });
+  if (const auto& published = catalogue_.published())
+    co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), published->timeline);
   co_return mended;
+}
+
+// Without a copy, all that can be done is to list what the policy and the pins would have kept. That holds
+// only for as long as those do.
+Task<CatalogueWriter::Rules> GroupShipper::relist(Catalogue& next) {
+  Kv& kv = shared_.catalogue.kv;
+  const ObjectId id = timeline_.draw();
+  if (const auto points = co_await load_copy_of_points(kv, next.group.id, next.timeline.points.value())) {
+    co_await put_value(timeline_.bucket(), id, *points);
+    next.timeline.points = id;
+    co_return CatalogueWriter::Rules();
+  }
+  const GroupPolicy policy = (co_await load<GroupInfo>(kv, group_key(next.group.name))).value.policy;
+  const auto pinned = pinned_times((co_await load_bookmarks(kv, next.group.id)).value);
+  GroupPolicy thinned_at_once = policy;  // `keep_all` may have been shorter when the list was made.
+  thinned_at_once.keep_all = {};
+  const Retention plan = plan_retention(thinned_at_once, next.state, {}, catalogue_.clock(policy).now,
+                                        with_pins_of_log(pinned, log_->committed()));
+  next.timeline = co_await relist_points(timeline_.bucket(), id, next.timeline, plan.points);
+  co_return same_rules(policy, pinned);
 }
 
 Task<Mended> GroupShipper::mend_now() {
@@ -31,20 +55,16 @@ Task<Mended> GroupShipper::mend_now() {
     timeline_.begin();
     const auto next_id = [this] { return timeline_.draw(); };
     const bool relists = co_await has_lost_its_points(bucket, next.timeline);
-    if (relists) {
-      const auto list = co_await load_bookmarks(shared_.catalogue.kv, next.group.id);
-      const GroupPolicy& policy = next.group.policy;
-      const Retention plan = plan_retention(policy, next.state, {}, catalogue_.clock(policy).now,
-                                            with_pins_of_log(pinned_times(list.value), log_->committed()));
-      next.timeline = co_await relist_points(bucket, next_id(), next.timeline, plan.points);
-    }
+    CatalogueWriter::Rules still_right;
+    if (relists) still_right = co_await relist(next);
     const Mending mending =
         co_await mend_timeline(bucket, next_id, shared_.budget, next.timeline, next.state);
     Mended mended{.shipped = next.state.time};
     for (const auto& [volume, ranges] : mending.unknown)
       mended.unknown[next.state.volumes.at(volume).name] = ranges;
     if (mending.timeline) next.timeline = *mending.timeline;
-    if ((!relists && !mending.timeline) || co_await catalogue_.commit(next, timeline_.referents()))
+    if ((!relists && !mending.timeline) ||
+        co_await catalogue_.commit(next, timeline_.referents(), still_right))
       co_return mended;
     co_await after_refusal();
   }

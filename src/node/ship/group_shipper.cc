@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/runtime/offload.h"
+#include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 
 namespace varve {
@@ -55,6 +56,7 @@ void GroupShipper::poll() {
   written_.add(state.bytes - std::min(bytes_seen_, state.bytes));
   bytes_seen_ = state.bytes;
   queue_.observe(shared_.catalogue.logs.cluster_time());
+  ages_.observe(state.last_news, log_->released().position, now());
   const auto& published = catalogue_.published();
   if (!published) return;
 
@@ -277,6 +279,7 @@ Task<> GroupShipper::after_publishing() {
 Task<Timeline> GroupShipper::thin(bool dry_run) {
   Timeline left;
   co_await between_commits([&]() -> Task<> { left = co_await thin_now(dry_run); });
+  if (!dry_run) co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), left);
   co_return left;
 }
 
@@ -296,6 +299,12 @@ Task<> GroupShipper::between_commits(std::function<Task<>()> edit) {
   }
 }
 
+CatalogueWriter::Rules GroupShipper::same_rules(GroupPolicy policy, std::vector<Timestamp> pinned) {
+  return [=](const GroupPolicy& newest, const BookmarkList& list) {
+    return newest == policy && pinned_times(list) == pinned;
+  };
+}
+
 Task<Timeline> GroupShipper::thin_now(bool dry_run) {
   Kv& kv = shared_.catalogue.kv;
   while (true) {
@@ -308,10 +317,7 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
                                           with_pins_of_log(pinned, log_->committed()));
     if (plan == kept) co_return next.timeline;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
-    const auto same_rules = [&](const GroupPolicy& policy, const BookmarkList& list) {
-      return policy == group.policy && pinned_times(list) == pinned;
-    };
-    if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules))
+    if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))
       co_return next.timeline;
     co_await after_refusal();
   }

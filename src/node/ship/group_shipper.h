@@ -5,6 +5,7 @@
 #include "base/runtime/rate_meter.h"
 #include "node/ship/catalogue_writer.h"
 #include "node/ship/commit_rate.h"
+#include "node/ship/news_ages.h"
 #include "node/ship/timeline_draft.h"
 #include "node/ship/window_queue.h"
 #include "protocol/ship_messages.h"
@@ -88,6 +89,8 @@ class GroupShipper {
   Task<> between_commits(std::function<Task<>()> edit);
   Task<Timeline> thin_now(bool dry_run);
   Task<Mended> mend_now();
+  Task<CatalogueWriter::Rules> relist(Catalogue& next);
+  static CatalogueWriter::Rules same_rules(GroupPolicy policy, std::vector<Timestamp> pinned);
   Duration idle_period() const;
   std::optional<Duration> lag() const;
   std::string trouble() const;
@@ -111,6 +114,7 @@ class GroupShipper {
   Instant read_again_at_;
   std::optional<std::tuple<std::optional<Timestamp>, std::vector<Outage>, std::vector<Outage>>> verdicts_;
 
+  NewsAges ages_{log_->committed().last_news, now()};
   uint64_t bytes_seen_;
   RateMeter written_{10s};
   RateMeter drained_{20s};

@@ -50,9 +50,19 @@ std::optional<Duration> GroupShipper::lag() const {
   // A write in the store does not count while a gap, a first copy or a silent splitter hides it.
   if (published->last_change && covered_until(published->state) < published->last_change)
     oldest = newest_point(published->state).value_or(published->first_change.value_or(Timestamp{}));
+  // Writes that the log has lost are in no window. The store lacks them until it has the end of their gap.
+  const GroupState& state = log_->committed();
+  for (const Outage& gap : state.gaps) {
+    if (!gap.to || *gap.to > published->state.time) oldest = std::min(oldest.value_or(gap.from), gap.from);
+  }
   if (!oldest) return Duration{};
   if (*oldest == Timestamp{}) return std::nullopt;
-  return std::max(shared_.catalogue.logs.cluster_time(), log_->committed().time) - *oldest;
+  const Duration by_the_log = std::max(shared_.catalogue.logs.cluster_time(), state.time) - *oldest;
+  const auto is_since = [&](const Outage& stretch) { return !stretch.to || *stretch.to > *oldest; };
+  if (std::ranges::none_of(state.mistimed, is_since)) return by_the_log;
+  const std::optional<Duration> waited = ages_.age(published->state.position, now());
+  if (!waited || oldest != queue_.oldest_change()) return std::nullopt;
+  return std::max(by_the_log, *waited);
 }
 
 Task<> GroupShipper::wait_for_fence() {

@@ -41,7 +41,7 @@ class NodeShipper : public Shipper, Sender {
         tenancy_(parts_.kv, parts_.directory, parts_.bucket),
         condemned_(parts_.kv, [this](const ObjectSet& packs) { forget(packs); }),
         proof_(parts_.kv, parts_.bucket, tenancy_, condemned_, {parts_.self, parts_.directory, parts_.rpc}),
-        ids_(parts_.bucket.key, condemned_),
+        ids_(parts_.kv, parts_.self, parts_.bucket.key, condemned_),
         uploader_(parts_.bucket, tenancy_, parts_.link.uplink(), ids_, parts_.options.upload_bytes,
                   [this](PackId) { wake_all(); }),
         reducer_(parts_.link.store(Purpose::kOptional), parts_.bucket.key, parts_.index,
@@ -219,7 +219,7 @@ class NodeShipper : public Shipper, Sender {
                                           co_await tenancy_.refuse_if_superseded();
                                           co_return Done{};
                                         });
-    server.handle<DeleteBookmarkRequest>(kOperatorsAndUp,
+    server.handle<DeleteBookmarkRequest>({Role::kAdmin},
                                          [this](Identity, DeleteBookmarkRequest request) -> Task<Done> {
                                            const auto group = find(request.group);
                                            co_await bookmarks_.remove(group->log().group(), request);

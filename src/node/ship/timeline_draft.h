@@ -41,6 +41,8 @@ class TimelineDraft : ObjectStore {
 
  private:
   Task<> put(std::string key, Chain content, Urgency urgency) override {
+    if (!co_await uploader_.ids().may_store(key, content))
+      throw Error(ErrorCode::kUnavailable, "the name {} may have been used already", key);
     co_await store_.put(key, std::move(content), urgency);
     const auto drawn = std::ranges::find(drawn_, key, timeline_key);
     if (drawn != drawn_.end()) stored_.insert(*drawn);

@@ -49,9 +49,11 @@ Task<> Uploader::send(NewPack pack) {
     try {
       if (!is_confirmed_) co_await tenancy_.confirm();
       is_confirmed_ = true;
+      const bool is_ours = co_await ids_.may_store(pack_key(pack.id), pack.content);
       began = now();
       sent_before = sent_bytes_;
-      co_await bucket_.store.put(pack_key(pack.id), pack.content, Urgency::kData);
+      // If it is not, the commits that wait for it are refused, and made again.
+      if (is_ours) co_await bucket_.store.put(pack_key(pack.id), pack.content, Urgency::kData);
       break;
     } catch (const Error& error) {
       if (trouble_.empty()) spdlog::warn("uploading a pack: {}", error.what());

@@ -278,7 +278,7 @@ bool puts_a_version(const Request& request) {
 TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    const KnownPoint point = co_await make_sparse_packs(site);
+    co_await make_sparse_packs(site);
     std::set<std::string> hollowers;
     site.hook = gate.hook([&](const Request& request) {
       return puts_a_version(request) && hollowers.insert(request.node).second && hollowers.size() == 2;
@@ -290,7 +290,7 @@ TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
     co_await collector.join();
     for (int twice = 0; twice < 2; ++twice) co_await site.collect();
     EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 12 / 10);
-    co_await site.expect_exact(point);
+    co_await site.expect_exact(co_await site.ship("g"));  // The earlier moment may have expired.
   });
 }
 

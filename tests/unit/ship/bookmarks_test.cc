@@ -25,6 +25,20 @@ TEST(Bookmarks, ANameThatIsUsedAgainNeverGivesItsOldMomentFromTheStore) {
   });
 }
 
+TEST(Bookmarks, OnlyAnAdministratorDeletesOne) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto links = site.network.attach({Role::kOperator, "night"});
+    RpcClient rpc(*links);
+    ClusterClient night(rpc, {"n1:1"});
+    co_await night.call_leader("g", CreateBookmarkRequest{.name = "b"}, kPatience);
+    const DeleteBookmarkRequest remove{.name = "b", .token = 1};
+    EXPECT_EQ(co_await failure_of(night.call_leader("g", remove, kPatience)), ErrorCode::kDenied);
+    EXPECT_EQ((co_await night.call_leader("g", ListBookmarksRequest{}, kPatience)).size(), 1);
+    co_await site.admin.call_leader("g", remove, kPatience);
+  });
+}
+
 Task<> make_bookmarks(Site& site, size_t from, size_t to) {
   for (size_t number = from; number < to; ++number) {
     const CreateBookmarkRequest request{.name = fmt::format("b{}", number), .token = number + 1};

@@ -62,6 +62,54 @@ TEST(Lag, CountsShippedWritesThatAGapHidesAndTheStoreSoonKnowsTheGap) {
   });
 }
 
+TEST(Lag, GrowsThoughTheLogsTimeStandsStillAfterTheClocksWereAhead) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    for (const Duration step : {Duration(2h), Duration(-2h)}) {
+      for (auto& [name, machine] : site.machines) machine.process.shift_wall_clock(step);
+      co_await sleep_for(10s);
+      co_await site.fill("g", 2);
+    }
+    EXPECT_EQ(co_await lag(site), 0);
+
+    store.faults().down = true;
+    co_await site.write("g", 0, "x");
+    co_await sleep_for(60s);
+    EXPECT_GE(co_await lag(site), 60);
+    EXPECT_LE(co_await lag(site), 62);
+    store.faults().down = false;
+    co_await site.ship("g");
+    EXPECT_EQ(co_await lag(site), 0);
+  });
+}
+
+TEST(Lag, ReachesBackToWritesThatWereLostWithEveryJournal) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    store.faults().down = true;
+    co_await site.write("g", 0, "x");
+    const Instant saved = now();
+    co_await sleep_for(30s);
+    for (auto& [name, machine] : site.machines) {
+      site.kill(name);
+      machine.journal.wipe();
+      site.start(name);
+    }
+    store.faults() = {.least = 1s, .most = 1s};
+    size_t known = 0;
+    for (int look = 0; look < 60; ++look) {
+      const Duration least = now() - saved;
+      const std::optional<Duration> reported = (co_await site.status("g")).lag;
+      EXPECT_GE(reported.value_or(least), least);
+      known += reported ? 1 : 0;
+      co_await sleep_for(500ms);
+    }
+    EXPECT_GT(known, 0);
+  });
+}
+
 TEST(Lag, StaysUnderThirtySecondsInFewBatches) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     store.faults().most = 300ms;

@@ -1,0 +1,74 @@
+// The list of a group's thinned points, when the bucket has lost it or does not answer.
+#include "node/catalogue/records.h"
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+Task<Catalogue> catalogue_of(Site& site) { return site.admin.call_any(CatalogueRequest{"g"}, kPatience); }
+
+Task<Retention> retention_of(Site& site, sim::SimStore& store) {
+  const auto direct = store.attach();
+  co_return co_await load_retention({*direct, site.key}, (co_await catalogue_of(site)).timeline);
+}
+
+Task<> set_policy(Site& site, GroupPolicy policy) {
+  const auto etcd = site.kv.attach();
+  auto [group, revision] = co_await load<GroupInfo>(*etcd, group_key("g"));
+  group.policy = std::move(policy);
+  co_await replace(*etcd, group_key("g"), revision, group);
+  co_await site.ship("g");
+}
+
+// Returns the point of the pinned bookmark "b", around which history has been thinned.
+Task<KnownPoint> make_thinned_history(Site& site) {
+  co_await site.create("g", {.keep_all = 2s, .keep = {{24h, 30 * 24h}}});
+  co_await site.fill("g", 1);
+  KnownPoint pinned = co_await site.fill("g", 2);
+  const CreateBookmarkRequest request{.name = "b", .pinned = true};
+  pinned.time = (co_await site.admin.call_leader("g", request, kPatience)).time;
+  for (uint64_t seed = 3; seed <= 12; ++seed) {
+    co_await sleep_for(2s);
+    co_await site.fill("g", seed);
+  }
+  co_await sleep_for(3s);
+  co_await site.ship("g");
+  co_await site.collect();
+  co_return pinned;
+}
+
+Task<> lose_the_list(Site& site, sim::SimStore& store) {
+  store.objects().erase(timeline_key((co_await catalogue_of(site)).timeline.points.value()));
+  EXPECT_EQ((co_await site.check()).damage.size(), 1);
+}
+
+TEST(ThinnedPoints, ALostListComesBackAsItWasThoughThePolicyHasChanged) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const KnownPoint pinned = co_await make_thinned_history(site);
+    const Retention before = co_await retention_of(site, store);
+    for (const GroupPolicy& policy : {GroupPolicy{.keep_all = 2s, .keep = {{1s, 1h}}}, {.keep_all = 72h}}) {
+      co_await set_policy(site, policy);
+      co_await lose_the_list(site, store);
+      EXPECT_TRUE(co_await retention_of(site, store) == before);
+    }
+    EXPECT_TRUE((co_await site.collect()).problems.empty());
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    co_await site.expect_exact(pinned);
+  });
+}
+
+TEST(ThinnedPoints, AListThatEtcdHasNoCopyOfKeepsThePinsThoughKeepAllHasGrown) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const KnownPoint pinned = co_await make_thinned_history(site);
+    co_await set_policy(site, {.keep_all = 72h, .keep = {}});
+    const auto etcd = site.kv.attach();
+    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
+      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await lose_the_list(site, store);
+    co_await site.collect();
+    co_await site.expect_exact(pinned);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
