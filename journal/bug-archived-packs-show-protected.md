@@ -14,7 +14,9 @@ A lifecycle rule moved packs to an archive class. `restore` and `check` failed, 
 
 It is a refusal of that object, as [rot is](bug-rotten-object-is-never-healed.md). A check or the scrub names the pack with the store's reason, records it, and heals the present. Its bases are held. Recording only that a check had failed would not have said which points are affected.
 
-## Test and cost
+Our first form passed its tests and still failed the tester's case. Before a check, and before a commit, a node asks whether the bucket has the last commit's objects, and that question threw. A refused object now counts as there.
 
-`S3QuirksTest.TellsAnObjectThatIsRefusedFromAnOutage` covers the answer, and the test of rot what follows from it. No store that we can run has an archive class, so the two were not tested together.
+## Tests and cost
+
+`S3QuirksTest.TellsAnObjectThatIsRefusedFromAnOutage` covers the answer, and `Absence.AnArchivedPackIsNamedAndStopsNeitherShippingNorCollection` what follows. No store that we can run has an archive class.
 If all packs are archived, every volume is copied again from its primary.

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "clients/s3/object_refused.h"
+
 namespace varve::sim {
 namespace {
 
@@ -185,6 +187,8 @@ class SimStore::Client : public ObjectStore {
     co_await server_->begin_read(machine_);
     std::optional<Bytes> part;
     if (const auto found = server_->objects.find(key); found != server_->objects.end()) {
+      if (server_->faults.archived.contains(key))
+        throw ObjectRefused(Error(ErrorCode::kDenied, "{} is in an archive class", key));
       const uint64_t size = found->second.size();
       const uint64_t start = offset ? std::min(*offset, size) : size - std::min(length, size);
       part = found->second.slice(start, std::min(length, size - start));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "clients/s3/object_store.h"
 #include "world/world.h"
@@ -20,7 +21,8 @@ struct StoreFaults {
   double errors = 0;      // The share of calls that throw. Half of such puts and removes land all the same...
   Duration late = 60s;    // ...up to this much later.
   double duplicates = 0;  // The share of good puts and removes that land once more, as late as that.
-  Duration list_delay{};  // Listings miss the puts and removes of this long ago.
+  std::set<std::string> archived;  // Keys that it refuses to send while it has them.
+  Duration list_delay{};           // Listings miss the puts and removes of this long ago.
 };
 
 struct StoreCounters {

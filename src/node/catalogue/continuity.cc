@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "clients/s3/object_refused.h"
 #include "node/catalogue/condemned.h"
 #include "stored/pack/pack_file.h"
 
@@ -13,8 +14,16 @@ constexpr Duration kPeerPatience = 3s;
 
 }  // namespace
 
+// One that the store refuses to send is there. A check's store calls that damage.
 Task<bool> has_object(Bucket bucket, std::string key) {
-  co_return (co_await bucket.store.get_tail(std::move(key), 1, Urgency::kMetadata)).has_value();
+  try {
+    co_return (co_await bucket.store.get_tail(std::move(key), 1, Urgency::kMetadata)).has_value();
+  } catch (const ObjectRefused&) {
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  co_return true;
 }
 
 Task<KeysById> find_missing(NewObjects objects, std::function<Task<bool>(std::string key)> has) {

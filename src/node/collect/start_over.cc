@@ -1,6 +1,7 @@
 #include "node/collect/start_over.h"
 
 #include "node/catalogue/condemned.h"
+#include "node/catalogue/continuity.h"
 #include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/damage.h"
@@ -68,7 +69,7 @@ Task<Remains> find_remains(Bucket bucket, const Catalogue& catalogue) {
   co_await parallel_for(objects.size(), kObjectsAtOnce, [&](size_t) -> Task<> {
     const auto [id, mark] = *next++;
     if (remains.has_old) co_return;
-    if (co_await bucket.store.get_tail(timeline_key(id), 1, Urgency::kMetadata)) {
+    if (co_await has_object(bucket, timeline_key(id))) {
       first_there = std::min(first_there, mark.position);
       remains.has_old = remains.has_old || mark.time + kCommittedUnawares < catalogue.state.time;
     } else {

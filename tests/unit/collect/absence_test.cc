@@ -112,6 +112,25 @@ TEST(Absence, ABaseThatWasSweptIsNoLossThoughADirectoryNamesIt) {
   });
 }
 
+TEST(Absence, AnArchivedPackIsNamedAndStopsNeitherShippingNorCollection) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    const std::string key = co_await rewrite(site, store, 0);
+    const KnownPoint point = co_await site.ship("g");
+    co_await site.forget_released_records();
+    store.faults().archived = {key};
+    EXPECT_EQ((co_await site.check()).damage.at(0).key, key);
+    EXPECT_EQ((co_await site.admin.call_any(CollectorStatusRequest{}, kPatience)).damage.size(), 1U);
+    co_await site.collect();
+    co_await site.restart_each();
+    co_await site.expect_exact(co_await site.fill("g", 2));
+    store.faults().archived.clear();
+    co_await site.expect_exact(point);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+  });
+}
+
 TEST(StoreCheck, NamesAGroupThatHasLostItsCataloguesAndChecksTheOthers) {
   for (const bool keeps_the_first : {false, true}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
