@@ -58,6 +58,13 @@ groups:
           summary: "The history of {{ $labels.subject }} differs from its primary."
           since: "{{ $value | humanizeTimestamp }}"
           remedy: "If the primary is right, run varve verify --repair."
+      - alert: VarveHostTrouble
+        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"host-trouble"})
+        labels: {severity: warning}
+        annotations:
+          summary: "The splitter of {{ $labels.subject }} needs an operator."
+          since: "{{ $value | humanizeTimestamp }}"
+          remedy: "varve status says why."
       - alert: VarveRollbackStuck
         expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"rolling-back"})
         for: 1h

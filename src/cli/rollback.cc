@@ -10,6 +10,7 @@ namespace {
 
 struct Options {
   std::string point;
+  bool yes = false;
 };
 
 Task<> run(Invocation& invocation, const Options& options) {
@@ -23,9 +24,19 @@ Task<> run(Invocation& invocation, const Options& options) {
                   "name it: varve rollback {0}@{1}",
                   group, format_time(moment.mark().time));
     }
+    const RollbackScope scope = co_await scope_of_rollback(moment);
+    if (!scope.retired.empty()) {
+      confirm(fmt::format(
+                  "Only part of that point will go back. {} left the group since, and only `varve restore` "
+                  "brings that back.",
+                  fmt::join(scope.retired, ", ")),
+              options.yes);
+    }
+    for (const std::string& name : scope.added)
+      spdlog::warn("{} was added after that point, and stays as it is", name);
     std::optional<Progress> progress;
-    const auto [volumes, undo, bytes] = co_await roll_group_back(
-        invocation.cluster(), moment,
+    const auto [undo, bytes] = co_await roll_group_back(
+        invocation.cluster(), moment, scope,
         [&](const Bookmark& before) {
           spdlog::info("to undo this: varve rollback {}@{}", group, before.name);
           progress.emplace("Rolling back " + group);
@@ -37,7 +48,9 @@ Task<> run(Invocation& invocation, const Options& options) {
     text += fmt::format("\nThe state before is pinned as {}@{}.", group, undo.name);
     invocation.print(with_caveats({{"group", group},
                                    {"time", time},
-                                   {"volumes", volumes},
+                                   {"volumes", scope.volumes},
+                                   {"added_since", scope.added},
+                                   {"retired_since", scope.retired},
                                    {"changed_bytes", bytes},
                                    {"undo", undo.name}},
                                   moment, options.point),
@@ -49,7 +62,7 @@ const Registration kRollback([](CLI::App& varve) {
   auto [command, options] =
       add_command(varve, "rollback", "Take a group's live volumes back to a moment", run);
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
-  accept_yes(command);
+  command.add_flag("-y,--yes", options.yes, "Don't ask about volumes that have been retired since");
   add_examples(command, {"varve rollback shop@before-upgrade"});
 });
 

@@ -105,6 +105,15 @@ Task<> resize(Invocation& invocation, const Options& options) {
   if (!volume.attached)
     throw Error(ErrorCode::kUnavailable, "start the splitter of {} on {} first", name.text(), volume.host);
   if (options.size < volume.size) {
+    const LogStatus log =
+        co_await invocation.cluster().call_leader(name.group, LogStatusRequest{}, kPatience);
+    if (!log.state.is_protected()) {
+      throw Error(
+          ErrorCode::kFailed,
+          "{} is not fully protected now, so no point may have what would be cut off: run `varve wait {} "
+          "--protected` first",
+          name.group, name.group);
+    }
     confirm(fmt::format("The last {} of {} will be cut off. Earlier points keep them.",
                         format_size(volume.size - options.size), name.text()),
             options.yes);

@@ -6,14 +6,22 @@
 
 namespace varve {
 
+struct RollbackScope {
+  std::vector<std::string> volumes;  // Those that the group has now, and had then. They go back.
+  std::vector<std::string> added;    // Since then. They stay as they are,
+  std::vector<std::string> retired;  // and so do these.
+};
+
+// Throws unless the volumes of the moment that the group still has can all go back.
+Task<RollbackScope> scope_of_rollback(Moment& moment);
+
 struct RolledBack {
-  std::vector<std::string> volumes;  // Those that the group has now, and had then.
-  Bookmark undo;                     // Pins the state before.
+  Bookmark undo;  // Pins the state before.
   uint64_t bytes = 0;
 };
 
 // The caller holds the moment. `on_marked` is called with the undo bookmark, before anything changes.
-Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment,
+Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
                                  std::function<void(const Bookmark&)> on_marked = {},
                                  OrderProgress on_progress = {});
 

@@ -35,6 +35,7 @@ struct Digests {
     kNotYet,  // Ask for the same step again.
     kLast,
     kUnknown,  // The node has forgotten the pass, or another node has answered. Begin a new one.
+    kStalled,  // The store or the log has not answered the node, and the pass is over.
   };
 
   State state = State::kMore;
@@ -43,6 +44,7 @@ struct Digests {
   uint64_t read_bytes = 0;      // Of the host's bytes, that the node had to read for this reply.
   uint64_t end = 0;             // With kLast: the pass has covered its ranges up to here.
   Bytes content;
+  std::string trouble;  // With kStalled.
 };
 
 // One step of a pass, which covers each byte of `ranges` once, at one moment, in whatever order is cheapest.

@@ -99,7 +99,7 @@ struct VolumeView {
   VolumeState state;
   Position position;  // A committed record at which `state` holds.
   Timestamp time;
-  VolumeId last_volume;  // That the group has ever had.
+  Timestamp retired_at;  // When a volume of this name was last retired, if ever.
 };
 
 // Throws kDenied if the volume belongs to another host.
@@ -108,6 +108,7 @@ struct DescribeVolumeRequest {
   using Reply = VolumeView;
   GroupId group;
   std::string volume;
+  bool needs_etcd = false;  // It fails unless etcd answers, as an attachment after a detach would.
 };
 
 // Makes `session` the volume's only writer. Throws kExists unless its session is `replaces` or `session`.
@@ -119,7 +120,9 @@ struct AttachRequest {
   uint64_t size = 0;
   Session session;
   Session replaces;
-  uint64_t lineage = 0;  // As in Attach.
+  uint64_t lineage = 0;  // These three are as in Attach.
+  uint64_t primary = 0;
+  Timestamp last_seen;
 };
 
 // The leader's answer to a volume's frames: see frames.h.

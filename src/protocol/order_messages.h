@@ -17,7 +17,7 @@ enum class OrderKind : uint8_t {
   kRecopy,    // Copies `ranges` to history again, so that they are stored anew. It opens no gap.
   kFreeze,    // Runs the host's freeze command for the group. Gives 1 in `bytes` if it has one.
   kThaw,      // Ends the freeze that had this `token`. Fails if the host had thawed by itself already.
-  kReserve,   // Promises the rollback with this `token` to `position`, if it begins by `deadline`.
+  kReserve,   // Promises the rollback `token` of `size` volumes to `position`, if it begins by `deadline`.
   kRelease,   // Says that this rollback will never begin, or has ended.
   kRollBack,  // Says that it has begun, and awaits the volume's part. Gives in `bytes` what that changed.
   kVouch,     // Vouches for all so far, and promises not to go on alone in the next seconds.
@@ -64,6 +64,7 @@ struct PollOrdersRequest {
   std::string volume;
   Session session;
   std::map<uint64_t, OrderStatus> answers;  // By the order's id.
+  std::string trouble;                      // What needs an operator on the host, if anything.
 };
 
 }  // namespace varve

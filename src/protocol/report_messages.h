@@ -24,6 +24,7 @@ struct RollbackView {
   Timestamp time;  // Of a committed record, at which the rest holds.
   std::optional<RollbackPart> part;
   uint64_t last_rollback = 0;
+  bool is_under_way = false;  // For any of the group's volumes.
 };
 
 // As in LogStatusRequest, a `quick` answer may be stale.

@@ -28,7 +28,11 @@ Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std:
   const auto begin = co_await draft(cluster, group, volumes, {token, target, options.target_time});
   const auto order = [&](OrderKind kind, OrderProgress on_progress = {}) {
     return order_all(cluster, group, volumes,
-                     {.kind = kind, .position = target, .token = token, .deadline = begin.deadline},
+                     {.kind = kind,
+                      .size = volumes.size(),
+                      .position = target,
+                      .token = token,
+                      .deadline = begin.deadline},
                      std::move(on_progress));
   };
   std::exception_ptr refusal;
@@ -56,7 +60,7 @@ Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std:
     co_return rolled.sum.bytes;
   } catch (const Error& error) {
     throw Error(error.code(),
-                "{}\nThe rollback has begun, and the splitters go on with it: see `varve group show {}`.",
+                "{}\nThe rollback had begun: `varve group show {}` says whether it is still under way.",
                 error.what(), group);
   }
 }

@@ -68,6 +68,9 @@ struct WaitShippedRequest {
   std::optional<Timestamp> until;
 };
 
+// Of the bookmark that a rollback makes.
+constexpr std::string_view kUndoPrefix = "before-rollback-";
+
 // Names the present moment, after every write acknowledged before the call. Throws kExists if the name
 // is taken by a request with another `token`, and kInGap or kNotRetained if the present cannot be restored.
 struct CreateBookmarkRequest {

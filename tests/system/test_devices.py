@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import MiB, run
+from lab.harness.programs import MiB, run, wait_until
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
 SIZE = 16 * MiB
@@ -180,3 +180,18 @@ def test_a_resize_keeps_and_protects_what_the_added_room_holds(shared_lab, folde
     served = host.client(f"{group}/v").pread(len(expected), 0)
     restored = (lab.restore(f"{group}@latest") / "v.img").read_bytes()
     assert [served == expected, restored == expected] == [True, True]
+
+
+def test_a_device_that_has_grown_is_rolled_back_at_its_new_size(shared_lab, folder, cleanup):
+    lab, image = shared_lab, blank(folder / "image")
+    device = loop_over(cleanup, image)
+    host = protect_on(lab, cleanup, "regrown", device)
+    good = lab.bookmark("regrown", "good")
+    os.truncate(image, 2 * SIZE)
+    run("losetup", "--set-capacity", device)
+    lab.varve("volume", "resize", "regrown/v", 2 * SIZE)
+    client = host.client("regrown/v")
+    client.pwrite(b"later" * 1000, SIZE - 100)
+    client.shutdown()
+    wait_until(lambda: lab.varve("rollback", good, expect=None).returncode == 0, "the rollback")
+    assert device.read_bytes().count(0) == 2 * SIZE

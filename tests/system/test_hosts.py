@@ -1,19 +1,22 @@
 """Hosts that stop, crash and lose touch, and the life of their volumes."""
 
 import filecmp
+import ctypes
 import mmap
 import os
 import random
 import shutil
+import signal
 import tempfile
 import time
+from contextlib import ExitStack
 
 import nbd
 import pytest
 
 from lab.harness.load import AWKWARD
 from lab.harness.points import Point
-from lab.harness.programs import MiB, run, wait_until
+from lab.harness.programs import VARVE, Background, MiB, run, wait_until
 
 TiB = 1 << 40
 
@@ -164,14 +167,45 @@ def file_in_memory():
     os.unlink(file.name)
 
 
-def overwrite_without_a_trace(path, data, offset):
-    """On tmpfs, a write to a mapped page that has been read changes no time, and is reported to nobody."""
-    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
-        assert content[offset : offset + len(data)] != data
-        content[offset : offset + len(data)] = data
+@pytest.fixture
+def overwrite_without_a_trace():
+    """On tmpfs, a write to a mapped page that has been read changes no time, and is reported to nobody.
+    Nor is the file's close, for as long as the mapping lasts."""
+    libc, mappings, size = ctypes.CDLL(None), [], ctypes.c_size_t(16 * MiB)
+    libc.mmap.restype = ctypes.c_void_p
+
+    def overwrite(path, data, offset):
+        with path.open("r+b") as file:
+            access = mmap.PROT_READ | mmap.PROT_WRITE
+            mappings.append(libc.mmap(None, size, access, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)))
+        assert ctypes.string_at(mappings[-1] + offset, len(data)) != data
+        ctypes.memmove(mappings[-1] + offset, data, len(data))
+
+    yield overwrite
+    for mapping in mappings:
+        libc.munmap(ctypes.c_void_p(mapping), size)
 
 
-def test_verify_finds_and_repairs(shared_lab, file_in_memory):
+@pytest.mark.parametrize(
+    "closes", [True, pytest.param(False, marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root"))]
+)
+def test_a_program_whose_writes_are_not_reported_starts_a_comparison(shared_lab, file_in_memory, closes):
+    lab, group = shared_lab, f"unreported-{int(closes)}"
+    lab.primary(f"{group}/v").symlink_to(file_in_memory)
+    protect(lab, group)
+    with ExitStack() as stack:
+        file = stack.enter_context(open(file_in_memory, "r+b"))
+        content = stack.enter_context(mmap.mmap(file.fileno(), 0))
+        assert content[3 * MiB] == 0
+        content[3 * MiB] = 1
+        if closes:
+            stack.close()
+        wait_until(lambda: lab.group(group)["gaps"], "the repair")
+        assert lab.group(group)["suspect"]
+    assert_mirrored(lab, group)
+
+
+def test_verify_finds_and_repairs(shared_lab, file_in_memory, overwrite_without_a_trace):
     shared_lab.primary("verify/v").symlink_to(file_in_memory)
     lab, host = shared_lab, protect(shared_lab, "verify")
     load = lab.load(host, rate="5MB/s", **AWKWARD)
@@ -384,3 +418,47 @@ def test_a_write_that_only_the_primary_remembers_is_found_and_is_a_gap(lab):
     assert_mirrored(lab, "g")
     lab.try_restore(lost, lab.fresh_path("lost"), expect=4)
     assert (lab.restore("g@before") / "v.img").read_bytes()[:4] == b"kept"
+
+
+def test_a_volume_is_not_shrunk_while_no_point_has_its_end(shared_lab, folder):
+    lab, primary = shared_lab, folder / "v"
+    lab.create_group("uncopied")
+    primary.write_bytes(random.randbytes(16 * MiB))
+    options = ("--state", folder / "state", "--listen", f"unix:{folder}/s", "--copy-rate", "1kB/s")
+    with Background(
+        VARVE,
+        "protect",
+        *options,
+        f"uncopied/v={primary}",
+        log=folder / "log",
+        env=lab.env_with(lab.host_config),
+    ):
+        wait_until(lambda: lab.group("uncopied")["volumes"], "the volume")
+        said = lab.varve("volume", "resize", "uncopied/v", "1MiB", "--yes", expect=1).stderr
+    assert "not fully protected" in said and primary.stat().st_size == 16 * MiB
+
+
+def test_a_volume_whose_addition_was_never_shipped_outlasts_the_loss_of_etcd(lab):
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    lab.set_store(errors=1)
+    hosts = [lab.protect(f"g/added{number}", size=MiB) for number in range(2)]
+    os.kill(hosts[0].pid, signal.SIGSTOP)
+    machines = lab.names("node") + lab.names("etcd")
+    lab.kill(*machines)
+    for process in lab.processes():
+        if process["name"] in machines:
+            shutil.rmtree(process["data_dir"])
+            os.mkdir(process["data_dir"])
+    lab.set_store(errors=0)
+    lab.lab("start", *lab.names("etcd"))
+    lab.stopped -= set(lab.names("etcd"))
+    for name in lab.names("node"):
+        lab.start(name)
+    lab.varve("adopt", "--yes")
+    wait_until(lambda: len(lab.group("g")["volumes"]) == 2, "the later one to take the other's number")
+    os.kill(hosts[0].pid, signal.SIGCONT)
+    write(hosts[0], "g/added0", b"still served")
+    lab.wait("g", "protected")
+    assert len(lab.group("g")["volumes"]) == 3

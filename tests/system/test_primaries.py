@@ -103,24 +103,49 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     assert (shared_lab.restore(down) / "v.img").read_bytes().strip(b"\0") == b"evil"
 
 
-def test_a_file_that_is_replaced_while_it_is_served_takes_effect_at_the_next_start(shared_lab, folder):
+def test_a_file_that_is_replaced_while_it_is_served_needs_attention_and_is_refused(shared_lab, folder):
     lab = shared_lab
     lab.create_group("swap")
     host, primary = lab.protect("swap/v"), lab.primary("swap/v")
     (folder / "new").write_bytes(random.randbytes(16 * MiB))
     os.replace(folder / "new", primary)
-    wait_until(lambda: "has been removed or replaced" in host.log.read_text(), "the error")
+
+    def causes():
+        return [entry["cause"] for entry in lab.group("swap")["attention"]]
+
+    wait_until(lambda: "host-trouble" in causes(), "the status to tell")
+    time.sleep(3)
     save(host, b"still mine", 0)
-    served = lab.bookmark("swap", "served")
     host.stop()
     meanwhile = lab.bookmark("swap", "meanwhile")
+    assert "looks stale" in run(*host.command, expect=2, **host.options).stderr
+    lab.varve("restore", "swap@latest", "--onto", f"v={primary}", "--yes")
     host.start()
     lab.wait("swap", "protected")
-    assert (lab.restore("swap@latest") / "v.img").read_bytes() == primary.read_bytes()
-    for point in (served, meanwhile):
+    assert "host-trouble" not in causes()
+    for point in (meanwhile, "swap@latest"):
         assert (lab.restore(point) / "v.img").read_bytes().rstrip(b"\0") == b"still mine"
 
 
 @needs_root
 def test_kills_reboots_and_power_cuts_cost_no_gap_and_no_copy(lab):
     assert not run_hosts(lab, hosts=4, faults=12, seed=1).missed
+
+
+@needs_root
+def test_a_gap_needs_no_room_on_the_state_directorys_disk(lab, folder):
+    lab.varve("group", "create", "g", "--on-overload", "gap", "--max-stall", "1s")
+    state = folder / "state"
+    state.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=1m", "none", state)
+    try:
+        host = lab.protect("g/v", size=16 * 1024 * MiB, state=state)
+        run("dd", "if=/dev/zero", f"of={state}/others", expect=1)
+        lab.kill(*lab.names("node"))
+        save(host, b"alone", UNSAMPLED)
+        for name in lab.names("node"):
+            lab.start(name)
+        wait_until(lambda: lab.group("g")["gaps"], "the gap")
+        lab.wait("g", "protected")
+    finally:
+        run("umount", "--lazy", state)

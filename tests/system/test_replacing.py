@@ -3,6 +3,7 @@
 import filecmp
 import os
 import random
+import resource
 import shutil
 import struct
 import time
@@ -271,3 +272,35 @@ def test_another_user_may_not_replace_it(shared_lab):
     assert "only its own user" in refusal(host, *other, VARVE, *host.command[1:])
     wait_until(lambda: "only its own user" in host.log.read_text(), "the splitter's own refusal")
     assert_serves(host.client("private/v"))
+
+
+def test_nothing_is_replaced_while_etcd_has_no_quorum(lab):
+    host = protect(lab, "g")
+    client = host.client("g/v")
+    lab.kill(*lab.names("etcd")[:2])
+    assert "etcd does not answer" in refusal(host, timeout=120)
+    assert_serves(client)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root makes a file immutable")
+def test_nothing_is_replaced_while_the_state_cannot_be_saved(shared_lab, folder):
+    host = protect(shared_lab, "stateless", state=folder / "state")
+    client, notes = host.client("stateless/v"), list((folder / "state").glob("*.note*"))
+    if run("chattr", "+i", *notes, expect=None).returncode != 0:
+        pytest.skip("the file system has no immutable files")
+    try:
+        assert "not permitted" in refusal(host)
+        assert_serves(client)
+        wait_until(lambda: "takes no writes" in shared_lab.varve("group", "show", "stateless").stdout, "news")
+    finally:
+        run("chattr", "-i", *notes)
+
+
+def test_nothing_is_replaced_while_descriptors_are_short(shared_lab):
+    host = protect(shared_lab, "short")
+    clients = [host.client("short/v") for _ in range(100)]
+    limit = len(os.listdir(f"/proc/{host.pid}/fd")) + 50
+    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (limit, limit))
+    assert "too few files" in refusal(host)
+    for client in clients:
+        assert_serves(client)

@@ -152,3 +152,26 @@ def test_one_node_that_is_upgraded_early_waits_and_leaves_the_cluster_alone(rele
         lab.wait("g", "shipped")
     lab.start(early)
     lab.assert_exact(point, from_store=True)
+
+
+def test_a_stop_that_was_shipped_opens_a_gap_only_for_a_primary_that_was_changed(install, make_lab):
+    lab = make_lab()
+    lab.create_group("kept")
+    lab.create_group("changed")
+    host = lab.protect("kept/v", "changed/v")
+    assert host.stop() == 0
+    lab.wait("kept", "shipped")
+    lab.wait("changed", "shipped")
+    lab.kill(*lab.names("node"), how=signal.SIGTERM)
+    install(VARVE)
+    for name in lab.names("node"):
+        lab.start(name)
+    with lab.primary("changed/v").open("r+b") as file:
+        file.write(b"foreign")
+    time.sleep(1)
+    meanwhile = lab.bookmark("changed", "meanwhile")
+    host.start()
+    lab.wait("kept", "protected")
+    lab.wait("changed", "protected")
+    assert lab.group("kept")["gaps"] == []
+    lab.try_restore(meanwhile, lab.fresh_path("refused"), expect=4)

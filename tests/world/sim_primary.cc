@@ -49,6 +49,7 @@ Bytes SimPrimary::peek(Range range) const {
 
 void SimPrimary::tamper(const Record& change, Trace trace) {
   cached_.change(change);
+  if (!splitter::changed_by(change).within(bad_sector).empty()) bad_sector = {};
   if (trace == Trace::kNone) return durable_.change(change);
   unsynced_.push_back(change);
   cached_.modified = cached_.changed = runtime().wall_time();
@@ -77,14 +78,18 @@ Task<splitter::Traces> SimPrimary::traces() {
 Task<std::vector<uint64_t>> SimPrimary::checksums(std::vector<Range> ranges) {
   co_await delay();
   std::vector<uint64_t> sums;
-  for (const Range& range : ranges) sums.push_back(checksum(peek(range.within({0, size()}))));
+  for (const Range& range : ranges) {
+    const bool is_sound = range.within(bad_sector).empty();
+    sums.push_back(is_sound ? checksum(peek(range.within({0, size()}))) : splitter::kUnreadable);
+  }
   co_await delay();
   co_return sums;
 }
 
 Task<Bytes> SimPrimary::read(uint64_t offset, size_t length) {
   co_await delay();
-  if (failing_reads || offset + length > std::max(size(), grown_to))
+  if (failing_reads || !bad_sector.within({offset, length}).empty() ||
+      offset + length > std::max(size(), grown_to))
     throw Error(ErrorCode::kFailed, "the primary cannot be read");
   bytes_read += length;
   const Bytes bytes = peek({offset, length});

@@ -63,6 +63,9 @@ class SimPrimary : public splitter::Primary {
   bool failing_syncs = false;
   bool failing_reads = false;
 
+  // Reads of it fail until a write touches it.
+  Range bad_sector;
+
   // How far it has been grown beyond its size. tamper() may write there.
   uint64_t grown_to = 0;
 

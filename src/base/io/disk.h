@@ -14,6 +14,8 @@
 
 namespace varve {
 
+constexpr uint64_t kRoomToOverwrite = 48 * kKiB;
+
 class File {
  public:
   virtual ~File() = default;
@@ -55,6 +57,7 @@ class Disk {
   virtual Task<std::optional<Bytes>> load(std::string name) = 0;
 
   // As save(), but in place, so a crash may leave any mix. It is far cheaper while the size stays the same.
+  // The file keeps kRoomToOverwrite, so that it can grow on a disk that has filled up since.
   virtual Task<> overwrite(std::string name, Bytes content) {
     const std::unique_ptr<File> file = co_await open(std::move(name));
     if (file->size() != content.size()) co_await file->resize(content.size());

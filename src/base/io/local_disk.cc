@@ -160,6 +160,7 @@ Task<> LocalDisk::overwrite(std::string name, Bytes content) {
       if (size == 0) directory->sync_names();  // It may be new, and later calls could not tell.
       file.write(0, {content});
       if (size > content.size()) file.truncate(content.size());
+      ::fallocate(file.number(), FALLOC_FL_KEEP_SIZE, 0, kRoomToOverwrite);  // It may do without.
       file.sync();
       return false;
     });

@@ -3,24 +3,54 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/fanotify.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <set>
 #include <system_error>
 
 namespace varve {
 namespace {
+
+constexpr Duration kBetweenLooks = 1s;
+
+struct Heard {
+  uint64_t writes = 0;
+  uint64_t closes = 0;
+  std::set<int> openers;  // Since it was last asked for.
+};
+
+// It asks no file system for news, as one of them may be hung.
+bool holds_for_writing(int process, const Descriptor& file) {
+  const auto identify = [](int at, const char* path) {
+    struct statx facts{};
+    ::statx(at, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &facts);
+    return std::tuple(facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino);
+  };
+  const auto ours = identify(file.number(), "");
+  std::error_code gone;
+  for (std::filesystem::directory_iterator open("/proc/" + std::to_string(process) + "/fd", gone), end;
+       open != end; open.increment(gone)) {
+    struct stat link{};  // Its permissions are the way in which the file was opened.
+    if (::lstat(open->path().c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0 &&
+        identify(AT_FDCWD, open->path().c_str()) == ours)
+      return true;
+  }
+  return false;
+}
 
 std::string key_of(const void* file_system, const file_handle& handle) {
   std::string key(static_cast<const char*>(file_system), sizeof(fsid_t));
   return key.append(reinterpret_cast<const char*>(handle.f_handle), handle.handle_bytes);
 }
 
-// One queue for the process, since a user may have only 128. The kernel merges a process's reports of one
+// As few queues as can be, since a user may have only 128. The kernel merges a process's reports of one
 // file while they wait, so our own writes take one place each.
 class Reports {
  public:
@@ -37,8 +67,7 @@ class Reports {
     struct statfs file_system{};
     int mount = 0;
     const std::lock_guard lock(mutex_);
-    if (::fanotify_mark(queue_, FAN_MARK_ADD, FAN_MODIFY, file.number(), nullptr) != 0 ||
-        ::name_to_handle_at(file.number(), "", handle, &mount, AT_EMPTY_PATH) != 0 ||
+    if (!mark(file) || ::name_to_handle_at(file.number(), "", handle, &mount, AT_EMPTY_PATH) != 0 ||
         ::fstatfs(file.number(), &file_system) != 0) {
       const std::string reason = std::generic_category().message(errno);
       if (!std::exchange(has_complained_, true))
@@ -54,18 +83,39 @@ class Reports {
     counts_.erase(key);
   }
 
-  uint64_t count(const std::string& key) {
+  Heard take(const std::string& key) {
     const std::lock_guard lock(mutex_);
-    while (take_some()) {
+    for (const int queue : queues_) {
+      while (take_some(queue)) {
+      }
     }
     const auto found = counts_.find(key);
-    return found == counts_.end() ? 0 : found->second;
+    if (found == counts_.end()) return {};
+    return {found->second.writes, found->second.closes, std::exchange(found->second.openers, {})};
   }
 
  private:
+  // A btrfs subvolume or a FUSE mount can share a queue with no other file system.
+  bool mark(const Descriptor& file) {
+    const auto mark_in = [&](int queue) {
+      return ::fanotify_mark(queue, FAN_MARK_ADD, FAN_MODIFY | FAN_OPEN | FAN_CLOSE_WRITE, file.number(),
+                             nullptr) == 0;
+    };
+    if (std::ranges::any_of(queues_, mark_in)) return true;
+    // With FAN_REPORT_FID it needs no privilege.
+    const int queue =
+        ::fanotify_init(FAN_CLASS_NOTIF | FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY);
+    if (queue >= 0 && mark_in(queue)) {
+      queues_.push_back(queue);
+      return true;
+    }
+    if (queue >= 0) ::close(queue);
+    return false;
+  }
+
   // Returns whether more may wait.
-  bool take_some() {
-    ssize_t left = ::read(queue_, buffer_.data(), buffer_.size());
+  bool take_some(int queue) {
+    ssize_t left = ::read(queue, buffer_.data(), buffer_.size());
     const bool is_full = std::cmp_greater(left, buffer_.size() / 2);
     for (const char* at = buffer_.data(); left > 0;) {
       fanotify_event_metadata report{};
@@ -74,7 +124,11 @@ class Reports {
         const auto* about = reinterpret_cast<const fanotify_event_info_fid*>(at + report.metadata_len);
         const auto found =
             counts_.find(key_of(&about->fsid, *reinterpret_cast<const file_handle*>(about->handle)));
-        if (found != counts_.end()) ++found->second;
+        if (found != counts_.end()) {
+          if ((report.mask & FAN_MODIFY) != 0) ++found->second.writes;
+          if ((report.mask & FAN_CLOSE_WRITE) != 0) ++found->second.closes;
+          if ((report.mask & FAN_OPEN) != 0) found->second.openers.insert(report.pid);
+        }
       }
       at += report.event_len;
       left -= report.event_len;
@@ -82,20 +136,36 @@ class Reports {
     return is_full;
   }
 
-  // With FAN_REPORT_FID it needs no privilege.
-  int queue_ = ::fanotify_init(FAN_CLASS_NOTIF | FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY);
   std::mutex mutex_;  // Guards all below.
-  std::map<std::string, uint64_t> counts_;
+  std::vector<int> queues_;
+  std::map<std::string, Heard> counts_;
   alignas(fanotify_event_metadata) std::array<char, 64 * kKiB> buffer_{};
   bool has_complained_ = false;
 };
 
 }  // namespace
 
-WriteAlarm::WriteAlarm(const Descriptor& file) : key_(Reports::of_process().add(file)) {}
+WriteAlarm::WriteAlarm(const Descriptor& file) : file_(file), key_(Reports::of_process().add(file)) {}
 
 WriteAlarm::~WriteAlarm() { Reports::of_process().remove(key_); }
 
-uint64_t WriteAlarm::count() const { return Reports::of_process().count(key_); }
+WriteAlarm::Reading WriteAlarm::read() {
+  const Heard heard = Reports::of_process().take(key_);
+  const Instant time = Instant::clock::now();
+  for (const int process : heard.openers) openers_.try_emplace(process, time + kBetweenLooks);
+  for (auto opener = openers_.begin(); opener != openers_.end();) {
+    auto& [process, due] = *opener;
+    if (time < due) {
+      ++opener;
+    } else if (holds_for_writing(process, file_)) {
+      writer_ = process;
+      due = time + kBetweenLooks;
+    } else {
+      if (writer_ == process) writer_ = 0;
+      opener = openers_.erase(opener);
+    }
+  }
+  return {heard.writes, heard.closes, writer_};
+}
 
 }  // namespace varve

@@ -28,6 +28,8 @@ class Server::Impl {
 
   const Acceptor& acceptor() const { return *acceptor_; }
 
+  size_t client_count() const { return clients_.size(); }
+
   std::set<std::string> exports_in_use() const {
     std::set<std::string> names;
     for (const Client& client : clients_) {
@@ -143,6 +145,7 @@ Server::~Server() = default;
 
 const Acceptor& Server::acceptor() const { return impl_->acceptor(); }
 std::set<std::string> Server::exports_in_use() const { return impl_->exports_in_use(); }
+size_t Server::client_count() const { return impl_->client_count(); }
 Task<> Server::pause() { return impl_->pause(); }
 void Server::resume() { impl_->resume(); }
 Task<Connections> Server::surrender() { return impl_->surrender(); }

@@ -42,6 +42,7 @@ class Server {
 
   const Acceptor& acceptor() const;
   std::set<std::string> exports_in_use() const;
+  size_t client_count() const;
 
   // Returns once no request is in progress. Until resume() none begins, and new clients wait. A client that
   // is slow to settle holds up the others only briefly. Call resume() if this is cancelled.

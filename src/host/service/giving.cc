@@ -19,6 +19,8 @@ constexpr Duration kTimeToReport = 1s;  // For whoever gave an order to hear tha
 constexpr Duration kQuickSync = 50ms;
 constexpr int kMostSyncs = 4;
 
+constexpr size_t kSpareDescriptors = 16;
+
 struct Successor {
   std::unique_ptr<LocalLink> link;
   Wish wish;
@@ -66,6 +68,7 @@ class Handover {
     try {
       co_await with_timeout(kQuietLimit, "", fall_quiet());
       require_no_objection();
+      require_spare_descriptors();
     } catch (const Error& error) {
       bequest.refusal = error.code() == ErrorCode::kUnavailable ? std::string(awaited_) : error.what();
     }
@@ -106,9 +109,14 @@ class Handover {
         co_await sleep_for(kTimeToReport);
       }
       awaited_ = "a primary takes too long to sync";
+      co_await station_.volumes->sync(true);
+      co_await station_.volumes->require_state_directory();
+      awaited_ = "the cluster or its etcd does not answer, so no splitter could start the volumes";
+      co_await station_.volumes->require_cluster();
+      awaited_ = "a primary takes too long to sync";
       for (int round = 0; round < kMostSyncs; ++round) {
         const Instant began = now();
-        co_await station_.volumes->sync(round == 0);
+        co_await station_.volumes->sync(false);
         if (now() - began < kQuickSync) break;
       }
       awaited_ = "some requests are waiting, for the cluster or for a primary";
@@ -129,6 +137,18 @@ class Handover {
     if (link_.has_peer_gone()) throw Error(ErrorCode::kFailed, "the successor has gone");
     require_no_dropped_clients();
     if (station_.volumes->is_busy()) throw Error(ErrorCode::kFailed, "it has just been given an order");
+  }
+
+  // Each client needs a second one on its way out.
+  void require_spare_descriptors() const {
+    std::vector<std::shared_ptr<Descriptor>> spare;
+    try {
+      while (spare.size() < station_.server->client_count() + kSpareDescriptors)
+        spare.push_back(Descriptor::adopt(station_.door->duplicate(), {}));
+    } catch (const Error&) {
+      throw Error(ErrorCode::kFailed,
+                  "it may open too few files to hand its clients over: raise that limit with `prlimit`");
+    }
   }
 
   Task<nbd::Connections> let_go() {

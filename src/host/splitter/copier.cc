@@ -41,9 +41,11 @@ Task<> Copier::run() {
   is_long_ = throttle_.is_long(ledger_.dirty().dirty_bytes());
   while (ledger_.dirty().any()) {
     begin_pass();
-    for (auto run = ledger_.dirty().next(0); run && !is_outdated(); run = ledger_.dirty().next(run->end()))
-      co_await copy_run(*run);
+    co_await path_.sync();  // Or else it might copy older bytes over a write that the kernel has dropped.
+    for (auto run = ledger_.dirty().next(0); run && !is_outdated();)
+      run = ledger_.dirty().next(co_await copy_run(*run));
     co_await wait_for_room(0);
+    if (unreadable_) throw Error(*unreadable_);
   }
 }
 
@@ -53,6 +55,7 @@ Task<> Copier::resend(const std::vector<Range>& ranges) {
     do {
       begin_pass();
       co_await copy_run(range.within({0, primary_.size()}));
+      if (unreadable_) throw Error(*unreadable_);
     } while (is_outdated());
   }
   co_await wait_for_room(0);
@@ -63,14 +66,15 @@ void Copier::begin_pass() {
   if (is_outdated()) throw Error(ErrorCode::kUnavailable, "writes are not being logged");
 }
 
-Task<> Copier::copy_run(Range run) {
+// Returns where to go on. A piece that cannot be read stays dirty, and holds up no other.
+Task<uint64_t> Copier::copy_run(Range run) {
   uint64_t data_until = run.length <= kPiece ? run.end() : 0;
   for (uint64_t reached = run.offset; reached < run.end() && !is_outdated();) {
     co_await wait_for_room(path_.is_idle() ? throttle_.window() : kPiece - 1);
     uint64_t bytes = kKiB;
     if (reached < data_until) {
       const Range piece = Range{reached, kPiece}.within({0, data_until});
-      co_await copy_piece(piece);
+      if (!co_await copy_piece(piece)) co_return piece.end();
       reached = piece.end();
       bytes = piece.length;
     } else {
@@ -83,6 +87,7 @@ Task<> Copier::copy_run(Range run) {
     co_await wait_for_uplink();
     if (log_.progress().journal_pressure > kCrowded) co_await sleep_for(time_for(bytes, kCrowdedRate));
   }
+  co_return run.end();
 }
 
 // History may hold another primary's data in a hole, so holes are sent too: each as one small record.
@@ -100,9 +105,18 @@ Task<> Copier::copy_holes(Range rest, uint64_t& reached, uint64_t& data_until) {
   }
 }
 
-Task<> Copier::copy_piece(Range piece) {
+Task<bool> Copier::copy_piece(Range piece) {
   const WritePath::Watch watch(path_, piece);
-  const Bytes content = co_await primary_.read(piece.offset, piece.length);
+  Bytes content;
+  try {
+    content = co_await primary_.read(piece.offset, piece.length);
+  } catch (const Error& error) {
+    if (!unreadable_) {
+      unreadable_ = Error(ErrorCode::kDamaged, "some of the {} bytes at offset {} cannot be read: {}",
+                          piece.length, piece.offset, error.what());
+    }
+    co_return false;
+  }
   require_whole(watch);
   const auto is_zeros_at = [&](size_t at) {
     return is_all_zero(content.view().subspan(at, std::min(kZeroUnit, content.size() - at)));
@@ -120,6 +134,7 @@ Task<> Copier::copy_piece(Range piece) {
     for (const Range& part : watch.untouched_parts(alike))
       append(make_write(part.offset, content.slice(part.offset - piece.offset, part.length)));
   }
+  co_return true;
 }
 
 void Copier::append_zeros(const WritePath::Watch& watch, Range range) {

@@ -56,7 +56,8 @@ class Copier {
   Copier(Primary& primary, Ledger& ledger, WritePath& path, Attachment& log, CopyThrottle& throttle)
       : primary_(primary), ledger_(ledger), path_(path), log_(log), throttle_(throttle) {}
 
-  // Returns once nothing is dirty. Throws if the primary cannot be read, or the attachment is over.
+  // Returns once nothing is dirty. Throws if the attachment is over, or kDamaged once all that can be read
+  // has been copied.
   Task<> run();
 
   // Sends ranges that history has right already, and leaves the dirty map alone.
@@ -75,9 +76,9 @@ class Copier {
   };
 
   void begin_pass();
-  Task<> copy_run(Range run);
+  Task<uint64_t> copy_run(Range run);
   Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
-  Task<> copy_piece(Range piece);
+  Task<bool> copy_piece(Range piece);
   void append_zeros(const WritePath::Watch& watch, Range range);
   void append(Record record);
   Task<> wait_for_room(uint64_t allowed);
@@ -90,6 +91,7 @@ class Copier {
   Attachment& log_;
   CopyThrottle& throttle_;
   uint64_t generation_ = 0;
+  std::optional<Error> unreadable_;  // The first such piece.
   bool cleans_ = true;
   bool is_long_ = false;
   std::deque<Sent> unsaved_;

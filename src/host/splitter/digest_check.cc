@@ -101,6 +101,7 @@ Task<std::optional<uint64_t>> read_digests(ClusterClient& cluster, DigestVolumeR
   while (true) {
     const Digests reply = co_await cluster.call_any(request, kPatience, Lane::kBulk);
     if (reply.state == Digests::State::kUnknown) co_return std::nullopt;
+    if (reply.state == Digests::State::kStalled) throw Error(ErrorCode::kUnavailable, "{}", reply.trouble);
     if (reply.state == Digests::State::kNotYet) continue;
     co_await use(reply);
     if (reply.state == Digests::State::kLast) co_return reply.end;

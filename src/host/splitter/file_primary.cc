@@ -36,6 +36,7 @@ class OpenPrimary : public nbd::Source {
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
   const std::string& identity() const { return tracer_.identity(); }
   uint64_t size() const { return size_; }
+  bool is_device() const { return is_device_; }
   uint32_t sector_size() const { return sector_size_; }
 
   Traces traces() {
@@ -45,19 +46,33 @@ class OpenPrimary : public nbd::Source {
 
   std::vector<uint64_t> checksums(const std::vector<Range>& ranges) const {
     std::vector<uint64_t> sums;
-    for (const Range& range : ranges) sums.push_back(checksum(file_.read(range.offset, range.length)));
+    for (const Range& range : ranges) {
+      try {
+        sums.push_back(checksum(file_.read(range.offset, range.length)));
+      } catch (const Error&) {
+        sums.push_back(kUnreadable);
+      }
+    }
     return sums;
   }
 
   bool read_cached(uint64_t offset, std::span<uint8_t> room) const override {
     const iovec into{room.data(), room.size()};
-    return std::cmp_equal(::preadv2(file_.number(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT),
+    return !has_dropped_writes_ &&
+           std::cmp_equal(::preadv2(file_.number(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT),
                           room.size());
   }
 
   void read(uint64_t offset, std::span<uint8_t> room) const override {
     if (file_.read_into(room, offset) < room.size())
       throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
+    // A write that failed on its way out of the cache leaves the older bytes to be read.
+    if (::sync_file_range(witness_.number(), static_cast<off_t>(offset), 1, SYNC_FILE_RANGE_WAIT_BEFORE) !=
+            0 &&
+        (errno == EIO || errno == ENOSPC || errno == EDQUOT))
+      has_dropped_writes_ = true;
+    if (has_dropped_writes_)
+      throw Error(ErrorCode::kFailed, "{} has failed a write that it had accepted", path_);
   }
 
   std::vector<nbd::Extent> extents(Range range, size_t at_most) const {
@@ -136,6 +151,9 @@ class OpenPrimary : public nbd::Source {
   std::shared_ptr<Descriptor> shared_;
   Descriptor& file_ = *shared_;
   std::string path_ = file_.path();
+  Descriptor witness_{fmt::format("/proc/self/fd/{}", file_.number()),
+                      O_RDONLY};  // Each opening is told once.
+  mutable std::atomic<bool> has_dropped_writes_ = false;
   std::mutex tracing_;
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
@@ -157,6 +175,7 @@ class ThreadedPrimary : public FilePrimary {
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
   uint64_t size() const override { return open_->size(); }
+  bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_->sector_size(); }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
 

@@ -41,16 +41,27 @@ struct Host {
     for (uint64_t mebibytes = 1;; mebibytes = request.ranges_only ? 1 : 8) {
       request.most_bytes = mebibytes * kMiB;
       const auto room = co_await history_reads.acquire(mebibytes);
-      const VolumeRuns reply = co_await read_runs(cluster, request, patience);
+      const VolumeRuns reply = co_await read_or_wait(request, patience);
       co_await use(reply);
       if (reply.next >= std::min(reply.size, request.end)) co_return;
       request.offset = reply.next;
     }
   }
+
+  // A store that refuses a node is an outage like any other, and no verdict on the volume.
+  Task<VolumeRuns> read_or_wait(ReadVolumeRequest request, Duration patience) {
+    try {
+      co_return co_await read_runs(cluster, std::move(request), patience);
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kNotRetained || error.code() == ErrorCode::kDamaged) throw;
+      throw Error(ErrorCode::kUnavailable, "{}", error.what());
+    }
+  }
 };
 
-inline Edit edit_for(const VolumeRun& run) {
-  return {run.is_zeros ? make_zero(run.offset, run.length) : make_write(run.offset, run.content)};
+inline Edit edit_for(const VolumeRun& run, Range part) {
+  return {run.is_zeros ? make_zero(part.offset, part.length)
+                       : make_write(part.offset, run.content.slice(part.offset - run.offset, part.length))};
 }
 
 }  // namespace varve::splitter

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "base/util/range_set.h"
-
 namespace varve::splitter {
 namespace {
 
@@ -50,12 +48,12 @@ Task<> JournalTail::list_changes(bool if_short) {
   }
 }
 
-bool JournalTail::has_changed(Position since, std::vector<Range> pages) const {
+RangeSet JournalTail::changed_after(Position since) const {
+  RangeSet changed;
   for (const Change& change : changes_) {
-    if (change.position > since && !change.is_copy)
-      std::erase_if(pages, [&](Range page) { return !page.within(change.range).empty(); });
+    if (change.position > since && !change.is_copy) changed.add(change.range);
   }
-  return pages.empty();
+  return changed;
 }
 
 Task<> JournalTail::read(std::function<Task<>(const VolumeRuns&)> use) const {

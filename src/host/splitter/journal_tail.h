@@ -2,6 +2,7 @@
 // unless the log is long.
 #pragma once
 
+#include "base/util/range_set.h"
 #include "host/splitter/host.h"
 
 namespace varve::splitter {
@@ -15,8 +16,8 @@ class JournalTail {
 
   Position since() const { return since_; }
 
-  // Whether each of `pages` has changed after `since`, which is not before the survey's.
-  bool has_changed(Position since, std::vector<Range> pages) const;
+  // `since` is not before the survey's.
+  RangeSet changed_after(Position since) const;
 
   // Calls `use` with the newest content of every range that has changed, in no order.
   Task<> read(std::function<Task<>(const VolumeRuns&)> use) const;

@@ -119,10 +119,15 @@ Task<bool> KnownPages::read_again(Primary& primary, std::vector<Page>& intact) {
   const std::vector<uint64_t> checksums = co_await primary.checksums(std::move(ranges));
 
   bool is_same = true;
+  unreadable_.reset();
   for (size_t i = 0; i < samples_.size(); ++i) {
     Page& page = samples_[i].page;
     page.checksum = checksums[i];
-    samples_[i].is_read = true;
+    samples_[i].is_read = checksums[i] != kUnreadable;
+    if (!samples_[i].is_read) {
+      unreadable_ = page.range.offset;
+      continue;
+    }
     const bool was_known = i < before.size() && before[i].is_read && before[i].is_untouched &&
                            before[i].page.range == page.range;
     if (was_known && samples_[i].is_untouched) is_same = is_same && before[i].page.checksum == page.checksum;
@@ -130,7 +135,9 @@ Task<bool> KnownPages::read_again(Primary& primary, std::vector<Page>& intact) {
   for (size_t i = 0; i < kSlots; ++i) {
     const Slot& slot = slots.at(i);
     if (slot.page.range.empty()) continue;
-    if (slot.page.checksum == checksums[samples_.size() + i]) {
+    if (checksums[samples_.size() + i] == kUnreadable) {
+      unreadable_ = slot.page.range.offset;
+    } else if (slot.page.checksum == checksums[samples_.size() + i]) {
       intact.push_back(slot.page);
     } else if (slots_.at(i).serial == slot.serial) {
       is_same = false;

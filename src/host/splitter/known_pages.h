@@ -35,6 +35,9 @@ class KnownPages {
   // `intact` gets those of written() that it has found so, and a difference in them is newer than this call.
   Task<bool> read_again(Primary& primary, std::vector<Page>& intact);
 
+  // The offset of a page that the last read_again() could not read.
+  std::optional<uint64_t> unreadable() const { return unreadable_; }
+
   // After someone else has written.
   void forget();
   void forget(Range range);
@@ -63,6 +66,7 @@ class KnownPages {
   std::vector<Range> editing_;
   std::vector<Page> candidates_;  // From the edits that are being made.
   uint64_t batches_ = 0;
+  std::optional<uint64_t> unreadable_;
 };
 
 }  // namespace varve::splitter

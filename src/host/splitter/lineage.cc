@@ -1,6 +1,7 @@
 #include "host/splitter/lineage.h"
 
 #include "base/util/units.h"
+#include "host/splitter/foreign_bytes.h"
 
 namespace varve::splitter {
 namespace {
@@ -8,16 +9,61 @@ namespace {
 // A write reaches the primary a little before or after the log.
 constexpr Duration kTimeSlack = 5s;
 
-std::optional<std::string> why_stale(Replica& replica, const VolumeView& view) {
+// For a former primary. One that has been restored or filled has most of them, even after some use.
+Task<bool> lacks_later_writes(Primary& primary, const Succession& succession) {
+  const std::vector<Succession::Mark> marks = succession.marks_after(fingerprint(primary));
+  size_t lacking = 0;
+  for (const Succession::Mark& mark : marks) {
+    if ((co_await primary.checksums(std::vector{mark.range})).front() != mark.checksum) ++lacking;
+  }
+  co_return 2 * lacking > marks.size();
+}
+
+// Without its note, nothing tells a power cut's work from a restore's, so it is not rolled forward.
+Task<bool> lacks_last_writes(Replica& replica, const VolumeView& view, Duration patience) {
+  const VolumeState& volume = view.state;
+  if (!volume.attached || volume.succession.primary != fingerprint(replica.primary)) co_return false;
+  const ReadVolumeRequest request{.group = replica.name.group,
+                                  .volume = view.id,
+                                  .since = volume.synced != Position{} ? volume.synced : volume.session_began,
+                                  .at = view.position,
+                                  .end = replica.primary.size()};
+  const DirtyMap nothing(0, 1, 1);
+  bool lacks = false;
+  try {
+    co_await replica.host.read_history(request, patience, [&](const VolumeRuns& changes) -> Task<> {
+      lacks = lacks || !(co_await find_lacking(replica.primary, nothing, changes)).empty();
+    });
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) throw;
+    lacks = true;
+  }
+  co_return lacks;
+}
+
+// A file that was changed after history's last write has been restored, or written on purpose.
+Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& view, Duration patience) {
   const Note& note = replica.ledger.note();
-  if (note.lineage != 0)
-    return fmt::format("another disk has been protected as this volume since, until {}",
-                       format_time(view.state.clean_at));
-  if (!note.sessions.empty() || !replica.modified_at_start) return std::nullopt;
-  const Timestamp modified = *replica.modified_at_start + (view.time - runtime().wall_time());
-  if (modified + kTimeSlack >= view.state.written_at) return std::nullopt;
-  return fmt::format("its file was last changed at {}, and history has writes until {}",
-                     format_time(modified), format_time(view.state.written_at));
+  const VolumeState& volume = view.state;
+  const bool is_noted = !note.sessions.empty() && !replica.has_another_primary;
+  if (is_noted && volume.lineage == 0) co_return std::nullopt;  // Both are of 0.1.0.
+  const std::string superseded = fmt::format("another disk has been protected as this volume since, until {}",
+                                             format_time(volume.clean_at));
+  if (note.lineage != 0 || (is_noted && !note.is_ours(volume.session))) co_return superseded;
+  if (replica.modified_at_start) {
+    const Timestamp modified = *replica.modified_at_start + (view.time - runtime().wall_time());
+    const bool was_swapped_in_use = note.sighting.traces && note.sighting.traces->is_unnamed;
+    if (modified + (was_swapped_in_use ? 0s : kTimeSlack) < volume.written_at) {
+      co_return fmt::format("its file was last changed at {}, and history has writes until {}",
+                            format_time(modified), format_time(volume.written_at));
+    }
+    if (modified > volume.clean_at + kTimeSlack) co_return std::nullopt;
+  } else if (co_await lacks_later_writes(replica.primary, volume.succession)) {
+    co_return superseded;
+  }
+  if (co_await lacks_last_writes(replica, view, patience))
+    co_return "it lacks some of its last saved writes, and its state directory is gone";
+  co_return std::nullopt;
 }
 
 // What became of this disk casts no doubt on the other's history, so the gap begins only now.
@@ -29,15 +75,33 @@ void begin_anew(Replica& replica) {
   note.found_loss = note.started_alone = false;
 }
 
+// Its target can be reached only through the volume that it was.
+void refuse_half_a_rollback(Replica& replica, const VolumeView& view) {
+  const Note& note = replica.ledger.note();
+  const auto is_of_another = [&](const RollbackPromise& promise) { return promise.volume != view.id; };
+  if (!note.rolling_back_to || (view.id != VolumeId{} && view.group.id == note.group &&
+                                std::ranges::none_of(note.rollback_promises, is_of_another))) {
+    return;
+  }
+  if (replica.host.supersedes_until <= note.clean.in_log) {
+    throw Error(ErrorCode::kUsage,
+                "this disk is half rolled back, and its volume has left the group since, so that cannot be "
+                "finished.\nRestore a point onto it, and then add `--supersede {}`",
+                format_time(view.time));
+  }
+  replica.give_up_history();
+}
+
 }  // namespace
 
-void claim_lineage(Replica& replica, const VolumeView& view) {
+Task<> claim_lineage(Replica& replica, const VolumeView& view, Duration patience) {
   Note& note = replica.ledger.note();
+  refuse_half_a_rollback(replica, view);
   const uint64_t current = view.state.lineage;
   if (note.lineage != 0 && (current == 0 || current == note.lineage || current == note.replaced_lineage))
-    return;
-  const std::optional<std::string> why = why_stale(replica, view);
-  if (why && replica.host.supersedes_until < view.state.clean_at) {
+    co_return;
+  const bool has_consent = replica.host.supersedes_until >= view.state.clean_at;
+  if (const auto why = has_consent ? std::nullopt : co_await why_stale(replica, view, patience)) {
     throw Error(
         ErrorCode::kUsage,
         "this disk looks stale: {}. Protecting it would make it {}@latest.\nTo go on from the newest data, "

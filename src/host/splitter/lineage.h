@@ -8,8 +8,11 @@
 
 namespace varve::splitter {
 
-// Before a process first attaches the volume. Gives the note a lineage, which the caller saves. Throws kUsage
-// if history has gone on without this disk, later than the host's `supersedes_until`.
-void claim_lineage(Replica& replica, const VolumeView& view);
+// Before an attachment. Gives the note a lineage, which the caller saves. Throws kUsage if this disk may lack
+// writes that history has, unless the host's `supersedes_until` is later than those.
+Task<> claim_lineage(Replica& replica, const VolumeView& view, Duration patience);
+
+// For the log to know a disk again whose state directory is gone.
+inline uint64_t fingerprint(const Primary& primary) { return checksum(Bytes(primary.identity())) | 1; }
 
 }  // namespace varve::splitter

@@ -49,7 +49,8 @@ std::optional<Objection> object_to_log(const Note& note, const VolumeView& view,
     return Objection{"another splitter has protected it since, or this host has gone back to a snapshot",
                      false, was_ours, true};
   }
-  const bool ran_after_stop = note.stopped && !note.ahead && view.state.last_change() > note.acknowledged;
+  // The next record is the detach or a later session's vouch. A state of 0.1.0 takes it for a change.
+  const bool ran_after_stop = note.stopped && !note.ahead && view.state.last_change() > note.acknowledged + 1;
   if (view.state.noted > note.acknowledged || ran_after_stop)
     return Objection{"its state directory has gone back to a snapshot", false, true, true};
   if (view.state.last_write < note.acknowledged) return Objection{"the cluster has lost saved writes", true};

@@ -21,9 +21,11 @@ struct Comparison {
   bool is_asked_for = false;       // Whatever the schedule says.
   uint64_t reached = 0;            // Of the one that is under way,
   std::optional<Timestamp> began;  // and when it began, on the log's clock.
+  bool is_due_again = false;       // Once that one has ended.
+  bool has_cause = false;          // Another program may have written, and it is not merely the weekly one.
 
   // What has been compared so far counts no longer.
-  void ask() { *this = {.is_asked_for = true}; }
+  void ask() { *this = {.is_asked_for = true, .has_cause = has_cause}; }
 };
 
 // See rollback.h.
@@ -32,6 +34,10 @@ struct RollbackPromise {
   Timestamp deadline;  // On the log's clock. The rollback cannot begin after it.
   GroupId group;
   VolumeId volume;
+  Position target;
+  bool is_shared = false;    // Other volumes have a part too, and are not known to have gone back.
+  bool has_begun = false;    // This primary has been changed for it, or has finished its part.
+  uint64_t declared_as = 0;  // Its token since the log lost that decision.
 };
 
 // What 0.1.0 kept in place of a Sighting. open_note() turns it into one.
@@ -82,8 +88,11 @@ struct Note {
   // What a resize is adding, if that holds data. It counts as dirty until the dirty map reaches that far.
   Range added_data;
 
+  std::vector<uint64_t> rolled_back;  // The tokens of the last rollback that this primary has finished.
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
+    if (!rollback_promises.empty()) rolled_back.clear();
     rolling_back_to.reset();
     rollback_promises.clear();
   }

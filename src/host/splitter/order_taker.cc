@@ -37,6 +37,7 @@ Task<> OrderTaker::poll(Location at) {
   while (true) {
     forget_old_jobs();
     request.session = volume_.session();
+    request.trouble = volume_.trouble();
     const std::vector<Order> orders = co_await cluster_.rpc().call(at.leader, request, kOrderPollLasts + 1s);
     bool all_done = true;
     for (const Order& order : orders) all_done = find_or_start(order).status.done && all_done;

@@ -14,6 +14,9 @@ inline Range changed_by(const Record& record) {
                                             : Range{record.offset, record.length};
 }
 
+// In place of a checksum. It shows neither that a page is the same, nor that it has changed.
+constexpr uint64_t kUnreadable = 0;
+
 // Calls throw Error. None blocks the loop, and cancelling one does not stop its effect. Until sync() returns,
 // a power cut may keep any part of the edits.
 class Primary {
@@ -27,10 +30,11 @@ class Primary {
   virtual std::string boot() const = 0;
 
   virtual uint64_t size() const = 0;
+  virtual bool can_shrink() const { return true; }
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }
   virtual Task<Traces> traces() = 0;
 
-  // One for each range, of as much of it as there is.
+  // One for each range, of as much of it as there is, or kUnreadable.
   virtual Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) = 0;
 
   // As nbd::Export's.

@@ -9,14 +9,8 @@ constexpr Duration kLastWords = 3s;
 // Up to this, the host's clock has only drifted from the log's.
 constexpr Duration kDrift = 2s;
 
-// Another's writes cannot be told from saved ones that the log has lost.
-constexpr Objection kChanged{"its primary was changed while no splitter ran", true, true};
-
-Verdict verdict_of(Change change, bool lacks_changes) {
-  if (change == Change::kWritten) return {kChanged};
-  return {.unproven = change == Change::kNone ? "" : "nothing proves that nobody else wrote its primary",
-          .lacks_changes = lacks_changes};
-}
+// A stop that is no longer than a replacement's leaves nobody the time to write.
+constexpr Duration kBriefStop = 10s;
 
 }  // namespace
 
@@ -26,7 +20,9 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   proof.note_ = note;
   proof.traces_ = std::move(traces);
   proof.is_same_primary_ = note.primary == primary.identity();
-  proof.is_same_size_ = note.size == primary.size() || note.resizing_to == primary.size();
+  // One that has only grown may still lack saved writes. The added room is copied after they are back.
+  const bool has_grown = !note.stopped && !note.resizing_to && note.size < primary.size();
+  proof.is_same_size_ = note.size == primary.size() || note.resizing_to == primary.size() || has_grown;
   proof.is_same_boot_ = note.boot == primary.boot();
   const bool is_look_newer = note.is_ours(look.session) && look.checkpoint >= note.checkpoints;
   proof.clean_ = is_look_newer ? look.clean : note.clean;
@@ -46,6 +42,7 @@ Task<Proof::Exhibit> Proof::examine(Primary& primary, Sighting sighting, const D
   const std::vector<uint64_t> checksums = co_await primary.checksums(ranges_of(pages));
   intact_.clear();
   for (size_t i = 0; i < pages.size(); ++i) {
+    if (checksums[i] == kUnreadable || pages[i].checksum == kUnreadable) continue;
     if (checksums[i] == pages[i].checksum) {
       if (i < exhibit.sighting.written.size()) intact_.push_back(pages[i]);
     } else if (const bool was_written_alone = note_.ahead && !note_.stopped && dirty.touches(pages[i].range);
@@ -54,6 +51,18 @@ Task<Proof::Exhibit> Proof::examine(Primary& primary, Sighting sighting, const D
     }
   }
   co_return exhibit;
+}
+
+// A device does not count what reaches its bytes through the disk under it, or from another machine.
+Verdict Proof::verdict_of(Change change, bool lacks_changes) const {
+  if (change == Change::kWritten) return {kChanged};
+  const bool may_be_uncounted =
+      !traces_.modified &&
+      (runtime().wall_time() - clean_.on_host > kBriefStop ||
+       traces_.disk_sectors != checkpoint_.sighting.traces.value_or(Traces{}).disk_sectors);
+  const bool is_proven = change == Change::kNone && !may_be_uncounted;
+  return {.unproven = is_proven ? "" : "nothing proves that nobody else wrote its primary",
+          .lacks_changes = lacks_changes};
 }
 
 std::optional<Verdict> Proof::judge_alone() const {
@@ -83,8 +92,7 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
   const Change change = judge_traces(view);
   if (change == Change::kWritten) co_return Verdict{kChanged};
   // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do.
-  const bool trusts_cache =
-      start > std::max(note_.synced.position, flush_ ? flush_->sighting.at.position : Position{});
+  const bool trusts_cache = start > durable_until();
   for (const Exhibit* exhibit :
        {trusts_cache ? &*cached_ : nullptr, flush_ ? &*flush_ : nullptr, &checkpoint_}) {
     if (exhibit == nullptr || exhibit->changed_pages.empty() || exhibit->sighting.at.position < start)
@@ -113,12 +121,13 @@ Change Proof::judge_traces(const VolumeView& view) const {
   return is_modified_late(view) ? Change::kWritten : Change::kUnknown;
 }
 
-// No splitter writes on an old note. That is told by the host's clock, so it holds only if that has not
-// jumped.
+// No splitter writes on an old note, unless it cannot save one, and then the log hears it. That is told by
+// the host's clock, so it holds only if that has not jumped.
 bool Proof::is_modified_late(const VolumeView& view) const {
   const Timestamp time = runtime().wall_time();
   if (!traces_.modified || clock_jump(view) > kNoteLasts) return false;
-  return *traces_.modified > std::max(note_.saved_at, clean_.on_host) + 2 * kNoteLasts &&
+  const Timestamp last_heard = time - (view.time - view.state.clean_at);
+  return *traces_.modified > std::max({note_.saved_at, clean_.on_host, last_heard}) + 2 * kNoteLasts &&
          *traces_.modified < time + kNoteLasts;
 }
 
@@ -149,8 +158,10 @@ OutsideChange Proof::change_while_away(bool is_note_outdated, const VolumeView* 
                            view->state.may_start_alone || view->state.vouched_until)) {
     return {clean_.in_log, true};
   }
-  return {changed_at(is_note_outdated, view).value_or(Timestamp::max()), true,
-          std::max(clean_.in_log, view != nullptr ? view->state.clean_at : Timestamp{})};
+  Timestamp seen = clean_.in_log;
+  if (view != nullptr && (view->state.clean_at > seen || clock_jump(*view) > kDrift))
+    seen = view->state.clean_at;
+  return {changed_at(is_note_outdated, view).value_or(Timestamp::max()), true, seen};
 }
 
 // This process has the lock on that splitter's primary. A clone of a host's memory would seem to have it too,

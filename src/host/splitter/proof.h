@@ -12,6 +12,9 @@ namespace varve::splitter {
 // A running splitter looks at its primary's traces this often, unless it has very many volumes.
 constexpr Duration kBetweenLooks = 100ms;
 
+// Another's writes cannot be told from saved ones that the log has lost.
+constexpr Objection kChanged{"its primary was changed while no splitter ran", true, true};
+
 struct Verdict {
   std::optional<Objection> objection;  // The primary is kept as it is, and copied inside a gap.
   std::string_view unproven;           // If not empty, why it must be compared with history.
@@ -32,6 +35,11 @@ class Proof {
 
   // The places in the log from which the primary could be rolled forward, the best first.
   std::vector<Position> starts() const;
+
+  // The primary has durably held every change up to here.
+  Position durable_until() const {
+    return std::max(note_.synced.position, flush_ ? flush_->sighting.at.position : Position{});
+  }
 
   // `view` is of a log whose last records for the volume are this primary's. It is read only after `start`.
   Task<Verdict> judge(const VolumeView& view, Position start, Explainer is_explained) const;
@@ -57,6 +65,7 @@ class Proof {
   };
 
   Task<Exhibit> examine(Primary& primary, Sighting sighting, const DirtyMap& dirty);
+  Verdict verdict_of(Change change, bool lacks_changes) const;
   Change judge_traces(const VolumeView& view) const;
   bool is_modified_late(const VolumeView& view) const;
   Duration clock_jump(const VolumeView& view) const;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kGlance = 100ms;
 constexpr Duration kVouchEvery = 400ms;
 constexpr Duration kCheckpointEvery = kNoteLasts / 3;
+constexpr Duration kAskPolicyEvery = 2s;
 constexpr Duration kReportEvery = 10s;
 constexpr Duration kWarnEvery = 10min;
 constexpr Duration kPatience = 15s;
@@ -62,11 +63,15 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
-  budget_.spawn(
-      repeat("checking the primary of " + replica_.name.text(), 1s, [this] { return keep_looking(); }));
+  begin_looking();
   life_.spawn(live());
   while (!is_serving() && !replica_.path.failure()) co_await changed_.wait();
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
+}
+
+void Protection::begin_looking() {
+  budget_.spawn(
+      repeat("checking the primary of " + replica_.name.text(), 1s, [this] { return keep_looking(); }));
 }
 
 Task<> Protection::glance() { return changed_.wait_for(replica_.host.cluster.beat().until_next(kGlance)); }
@@ -90,15 +95,23 @@ Duration Protection::patience() const {
 }
 
 Task<> Protection::live() {
-  for (std::string complaint; !replica_.path.failure() && !replica_.path.passes_through();) {
+  const Instant began = now();
+  for (std::string complaint; !has_ended();) {
     std::optional<Error> error;
     try {
-      if (may_start_alone() && !complaint.empty()) co_await start_alone();
+      if (may_start_alone() && !complaint.empty() && now() - began >= patience()) co_await start_alone();
       co_await join();
       complaint.clear();
-      if (replica_.path.logging_period()) co_await race(stay(), keep_copying());
+      if (replica_.path.logging_period())
+        co_await race(race(stay(), until_allowed_to_go_alone()), keep_copying());
     } catch (const Error& thrown) {
       error = thrown;
+    }
+    // Writes name their volume by a number, which a log that has lost it may have given to another. The next
+    // attachment asks by name.
+    if (error && error->code() == ErrorCode::kFenced && log_) {
+      note_.max_stall.reset();
+      error.reset();
     }
     leave();
     if (error && co_await try_again_after(*error) && std::exchange(complaint, error->what()) != error->what())
@@ -112,8 +125,10 @@ Task<> Protection::live() {
 // If not, the volume has failed, or passes through.
 Task<bool> Protection::try_again_after(Error error) {
   try {
-    const bool has_ended = !is_serving() && note_.has_ended && error.code() != ErrorCode::kDenied;
-    if (has_ended || co_await opener_.was_left_to_us(error, patience())) {
+    if (awaits_word_) co_return awaits_word_ = error.code() == ErrorCode::kUnavailable;
+    const bool had_ended = !is_serving() && note_.has_ended && error.code() != ErrorCode::kDenied;
+    if (had_ended || co_await opener_.was_left_to_us(error, patience())) {
+      awaits_word_ = had_ended && error.code() == ErrorCode::kUnavailable;
       co_await end_protection();
       co_return false;
     }
@@ -172,6 +187,12 @@ Task<> Protection::end_protection() {
 Task<> Protection::join() {
   WritePath& path = replica_.path;
   VolumeView view = co_await opener_.attach(knows_last_write(), patience());
+  if (std::exchange(awaits_word_, false)) {
+    path.stop_passing_through();
+    budget_.cancel();
+    begin_looking();
+    begin_upkeep();
+  }
   co_await replica_.reconcile(view, may_start_alone() ? patience() : 4 * kPatience);
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
   opener_.spend();
@@ -188,7 +209,7 @@ Task<> Protection::join() {
     co_await path.settle();  // A resize may have stalled.
     if (!lapsed || view.state.size != replica_.primary.size()) admit_differences(view);
   }
-  path.log_to(*log_, view.group.policy);
+  path.log_to(*log_);
   note_acknowledged();
   stage_ = is_serving() ? Stage::kServing : Stage::kStarting;
   co_await race(path.settle(), until_log_fails());
@@ -225,6 +246,7 @@ void Protection::lapse() {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
+  details.forestalls_comparison = note_.comparison.has_cause && replica_.ledger.dirty().all();
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
@@ -247,6 +269,24 @@ Task<> Protection::stay() {
     if ((is_due || progress.doubted || has_rechecked) && vouching.size() == 0) {
       vouched = now();
       vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
+    }
+  }
+}
+
+// A write that waits holds up the news of a change of policy, and the vouch that would take it up. A new
+// attachment vouches first.
+Task<> Protection::until_allowed_to_go_alone() {
+  while (true) {
+    co_await sleep_for(replica_.host.cluster.beat().until_next(kAskPolicyEvery));
+    const auto waited = [this] { return now() - replica_.path.waiting_since().value_or(now()); };
+    if (note_.max_stall || waited() < kAskPolicyEvery || now() < stays_until_) continue;
+    try {
+      const GroupPolicy policy =
+          (co_await replica_.host.cluster.locate(replica_.name.group, kPatience)).group.policy;
+      if (policy.on_overload == OverloadPolicy::kGap && waited() >= policy.max_stall && !note_.max_stall)
+        co_return;
+    } catch (const Error& error) {
+      spdlog::debug("{}: asking for the policy: {}", replica_.name.text(), error.what());
     }
   }
 }
@@ -298,13 +338,15 @@ Task<> Protection::keep_copying() {
           spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
         }
       });
-      co_await Copier(replica_.primary, ledger, replica_.path, *log_, replica_.host.throttle).run();
+      co_await copy();
       co_await wait_for_calm();
       if (has_to_copy()) continue;
       note_.found_loss = note_.started_alone = false;
       note_.outside_change.reset();
-      // A note that still had dirty ranges would open a needless gap after a crash.
-      co_await ledger.save();
+      // A note that still had dirty ranges would open a needless gap after a crash. And a start compares the
+      // primary with history from the checkpoint on, which must not lie inside the copy.
+      co_await replica_.checkpoint();
+      co_await replica_.before_synced();
       if (has_to_copy()) continue;
       history_ = History::kWhole;
       admitted_ = ledger.generation();
@@ -312,6 +354,18 @@ Task<> Protection::keep_copying() {
       spdlog::info("{} is protected", name);
     }
   });
+}
+
+Task<> Protection::copy() {
+  try {
+    co_await Copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle).run();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kDamaged)
+      replica_.note_trouble(Trouble::kCopy,
+                            fmt::format("{}. Its copy ends once they have been written", error.what()));
+    throw;
+  }
+  replica_.note_trouble(Trouble::kCopy, "");
 }
 
 // Returns early if there is more to copy.
@@ -414,6 +468,11 @@ Task<> Protection::save_and_serve() {
   co_await replica_.ledger.save();
   if (is_serving()) co_return;
   stage_ = knows_last_write() ? Stage::kServing : Stage::kServingUnjoined;
+  begin_upkeep();
+  changed_.notify();
+}
+
+void Protection::begin_upkeep() {
   budget_.spawn(go_alone_on_stalls(replica_, changed_));
   budget_.spawn([this]() -> Task<> {
     // At random, so that volumes that start together do not all load their disk together.
@@ -423,7 +482,6 @@ Task<> Protection::save_and_serve() {
       co_await replica_.checkpoint();
     });
   });
-  changed_.notify();
 }
 
 void Protection::note_acknowledged() {

@@ -49,6 +49,11 @@ class Protection {
   // And no copy is unfinished, on this host's disk either.
   bool is_protected() const { return is_mirrored() && history_ == History::kWhole; }
 
+  // It has failed, or passes through for good.
+  bool has_ended() const {
+    return replica_.path.failure() || (replica_.path.passes_through() && !awaits_word_);
+  }
+
   VolumeId volume() const { return opener_.volume(); }
   Session session() const { return opener_.session(); }
 
@@ -72,6 +77,8 @@ class Protection {
   bool is_serving() const { return stage_ == Stage::kServingUnjoined || stage_ == Stage::kServing; }
   bool knows_last_write() const { return stage_ >= Stage::kStarting; }
 
+  void begin_looking();
+  void begin_upkeep();
   Task<> glance();
   Task<> live();
   Task<bool> try_again_after(Error error);
@@ -81,8 +88,10 @@ class Protection {
   bool admit_differences(VolumeView& view);
   Task<> until_log_fails();
   Task<> stay();
+  Task<> until_allowed_to_go_alone();
   Task<> vouch();
   Task<> keep_copying();
+  Task<> copy();
   Task<> wait_for_calm();
   Task<> keep_looking();
   void report_check();
@@ -114,6 +123,7 @@ class Protection {
   std::optional<Replica::HostTime> alone_since_;
   Instant stays_until_;
   bool is_replaced_ = false;
+  bool awaits_word_ = false;  // It passes through, and has not yet heard whether its group is back.
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;

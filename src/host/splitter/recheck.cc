@@ -53,7 +53,8 @@ class Rechecker {
     if (note_.recheck && note_.recheck->reached != comparison.reached) comparison.ask();
     if (!comparison.began) {
       const Timestamp time = (co_await describe_volume(replica_)).time;
-      comparison = {.is_asked_for = true, .began = time};
+      comparison.ask();
+      comparison.began = time;
     }
     const Timestamp began = *comparison.began;
     const bool is_for_doubt = note_.recheck.has_value();
@@ -68,7 +69,7 @@ class Rechecker {
     comparison.reached = status.progress;
     if (note_.recheck) note_.recheck->reached = status.progress;
     if (is_complete) {
-      comparison = {};
+      comparison = {.is_asked_for = comparison.is_due_again, .has_cause = comparison.is_due_again};
       note_.recheck.reset();
       spdlog::info("{} has been compared with its history", replica_.name.text());
     }

@@ -4,6 +4,7 @@
 
 #include "base/util/names.h"
 #include "base/util/units.h"
+#include "host/splitter/foreign_bytes.h"
 
 namespace varve::splitter {
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr int kTriesWhenThinned = 10;
 constexpr Duration kPatienceWithStore = 3s;
+constexpr Duration kCompareBesideWriter = 10min;
 
 bool has_all_saved(const Note& note, const VolumeView& view) {
   return view.state.session != Session{} && view.state.last_write >= note.acknowledged;
@@ -28,6 +30,7 @@ Task<bool> store_answers(Host& host, ReadVolumeRequest changes, Duration patienc
                                                          [](const VolumeRuns&) -> Task<> { co_return; }));
     co_return true;
   } catch (const Error& error) {
+    if (error.code() == ErrorCode::kDamaged) co_return false;
     if (error.code() != ErrorCode::kUnavailable) throw;
   }
   host.store_fell_silent.notify();
@@ -67,7 +70,8 @@ Task<> Replica::open() {
     if (verdict->objection) note.resizing_to.reset();
   }
   modified_at_start = traces.modified;
-  if (note.primary != primary.identity()) note.lineage = 0;
+  has_another_primary = note.primary != primary.identity();
+  if (has_another_primary) note.lineage = 0;
   note.primary = primary.identity();
   note.size = primary.size();
   reconciled_ = reconciled_ || (note.stopped && !note.ahead) || (note.ahead && ledger.dirty().all());
@@ -115,6 +119,7 @@ void Replica::ask_for_comparison(std::string_view why) {
   Comparison& comparison = ledger.note().comparison;
   if (!comparison.is_asked_for) spdlog::info("{} will be compared with its history: {}", name.text(), why);
   comparison.ask();
+  comparison.has_cause = true;
 }
 
 Task<> Replica::salvage(const VolumeView& view, Duration patience) {
@@ -125,6 +130,7 @@ Task<> Replica::salvage(const VolumeView& view, Duration patience) {
 }
 
 Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
+  was_attached_in_rollback = view.state.rollback.has_value();
   date_outside_change(view);
   if (reconciled_) co_return;
   const Note& note = ledger.note();
@@ -141,12 +147,13 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
                                     .ranges_only = note.ahead};
     tail = co_await tail_to_prefer(view, request, patience);
     const auto explainer = [&](Position since, std::vector<Range> pages) -> Task<bool> {
-      if (tail) co_return tail->has_changed(since, std::move(pages));
-      ReadVolumeRequest changes = request;
-      changes.since = since;
-      co_return co_await is_explained(changes, std::move(pages), patience);
+      const RangeSet changed = co_await changed_after(since, tail, request, patience);
+      co_return std::ranges::none_of(pages, [&](Range page) { return changed.parts_in(page).empty(); });
     };
-    const Verdict verdict = co_await proof_.judge(view, tail ? tail->since() : request.since, explainer);
+    Verdict verdict = co_await proof_.judge(view, tail ? tail->since() : request.since, explainer);
+    if (verdict.lacks_changes && has_all_saved(note, view) &&
+        co_await has_foreign_bytes(tail, request, patience))
+      verdict = {kChanged};
     carry_out(verdict);
     date_outside_change(view);
     if (auto& change = ledger.note().outside_change; verdict.objection && change)
@@ -169,11 +176,22 @@ Task<> Replica::reconcile(const VolumeView& view, Duration patience) {
     // If the moment of this attachment has been thinned away meanwhile, that of the next one will do.
     if (error.code() == ErrorCode::kNotRetained && ++thinned_ < kTriesWhenThinned)
       throw Error(ErrorCode::kInGap, "{}", error.what());
+    if (error.code() == ErrorCode::kDamaged &&
+        (!std::exchange(is_history_damaged_, true) || !may_go_on_without(view))) {
+      throw Error(ErrorCode::kUnavailable,
+                  "its last writes cannot be read back: {}. To serve it without them, add `--supersede {}`",
+                  error.what(), format_time(std::chrono::ceil<std::chrono::seconds>(view.state.clean_at)));
+    }
     distrust({fmt::format("its last writes cannot be read back: {}", error.what())});
     co_return;
   }
   if (changed > 0 && !note.ahead) spdlog::info("{}: rolled {} forward", name.text(), format_size(changed));
   reconciled_ = true;
+}
+
+// A primary that is ahead lacks nothing.
+bool Replica::may_go_on_without(const VolumeView& view) const {
+  return ledger.note().ahead || host.supersedes_until >= view.state.clean_at;
 }
 
 // Nothing if the changes are to come from history.
@@ -193,21 +211,37 @@ Task<std::optional<JournalTail>> Replica::tail_to_prefer(const VolumeView& view,
   if (!prefers_history_) {
     if (auto tail = co_await survey(note.synced.position, true)) co_return tail;
   }
-  if (co_await store_answers(host, std::move(changes), patience)) co_return {};
+  if (!is_history_damaged_ && co_await store_answers(host, std::move(changes), patience)) co_return {};
   for (const Position start : proof_.starts()) {
     if (auto tail = co_await survey(start, false)) co_return tail;
   }
   co_return {};
 }
 
-Task<bool> Replica::is_explained(ReadVolumeRequest changes, std::vector<Range> pages, Duration patience) {
+Task<RangeSet> Replica::changed_after(Position since, const std::optional<JournalTail>& tail,
+                                      ReadVolumeRequest changes, Duration patience) {
+  if (tail) co_return tail->changed_after(since);
+  RangeSet changed;
+  changes.since = since;
   changes.ranges_only = true;
   co_await host.read_history(changes, patience, [&](const VolumeRuns& reply) -> Task<> {
-    for (const VolumeRun& run : reply.runs)
-      std::erase_if(pages, [&](Range page) { return !page.within({run.offset, run.length}).empty(); });
+    for (const VolumeRun& run : reply.runs) changed.add({run.offset, run.length});
     co_return;
   });
-  co_return pages.empty();
+  co_return changed;
+}
+
+Task<bool> Replica::has_foreign_bytes(const std::optional<JournalTail>& tail, ReadVolumeRequest changes,
+                                      Duration patience) {
+  if (ledger.note().ahead || ledger.note().resizing_to) co_return false;
+  const Position floor = proof_.durable_until();
+  std::optional<RangeSet> after_floor;
+  if (floor > (tail ? tail->since() : changes.since))
+    after_floor = co_await changed_after(floor, tail, changes, patience);
+  ForeignBytes foreign(*this, changes, floor, std::move(after_floor));
+  const auto examine = std::bind_front(&ForeignBytes::examine, &foreign);
+  co_await (tail ? tail->read(examine) : host.read_history(changes, patience, examine));
+  co_return co_await foreign.are_proven();
 }
 
 // If not, the primary has all that the log has, and rolling forward would put older bytes over flushed ones.
@@ -229,19 +263,47 @@ Task<> Replica::roll_forward(const VolumeRuns& changes) {
   std::vector<Edit> edits;
   for (const VolumeRun& run : changes.runs) {
     const Range range{run.offset, run.length};
-    // An inexact run may cover bytes that only the primary has.
-    if (ledger.note().ahead || (!changes.exact && ledger.dirty().touches(range))) {
+    if (ledger.note().ahead) {
       ledger.mark_dirty(range);
-    } else {
-      edits.push_back(edit_for(run));
+      continue;
+    }
+    // An inexact run may cover bytes that only the primary has. Writes to those were synced.
+    for (uint64_t at = range.offset; at < range.end();) {
+      const std::optional<Range> dirty = changes.exact ? std::nullopt : ledger.dirty().next(at);
+      const Range part = Range::between(at, dirty ? dirty->offset : range.end()).within(range);
+      if (!part.empty()) edits.push_back(edit_for(run, part));
+      at = dirty ? dirty->end() : range.end();
     }
   }
-  if (!edits.empty()) co_await path.replay(std::move(edits));
+  if (co_await try_to_replay(edits)) co_return;
+  for (const Edit& edit : edits) {
+    if (!co_await try_to_replay({edit})) ledger.mark_dirty(changed_by(edit.record));
+  }
+}
+
+// Within one boot the primary has every acknowledged write, so one that finds no room was refused before.
+Task<bool> Replica::try_to_replay(std::vector<Edit> edits) {
+  const auto replay = [&]() -> Task<> {
+    if (!edits.empty()) co_await path.replay(std::move(edits));
+  };
+  try {
+    co_await replay();
+    co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNoSpace || ledger.note().boot != primary.boot()) throw;
+  }
+  co_return false;
 }
 
 Task<> Replica::checkpoint() {
   co_await take_stock();
-  co_await ledger.save();
+  try {
+    co_await ledger.save();
+  } catch (const Error& error) {
+    note_trouble(Trouble::kState, fmt::format("its state directory takes no writes: {}", error.what()));
+    throw;
+  }
+  note_trouble(Trouble::kState, "");
 }
 
 Task<> Replica::take_stock() {
@@ -255,9 +317,14 @@ Task<> Replica::take_stock() {
     Note& note = ledger.note();
     const CleanCheck began = clean_now();
     Sighting sighting{.at = applied.position != Position{} ? applied : note.synced};
-    if (!co_await sentry.pages().read_again(primary, sighting.written))
+    if (!co_await sentry.pages().read_again(primary, sighting.written)) {
+      co_await path.sync();  // The kernel may have dropped a write of ours, and this then fails.
       admit_outside_write(note.clean.in_log);
+    }
     sighting.sampled = sentry.pages().sampled();
+    const std::optional<uint64_t> bad = sentry.pages().unreadable();
+    note_trouble(Trouble::kBadSector,
+                 bad ? fmt::format("its primary cannot be read at offset {}", *bad) : "");
     co_await path.sync(true);
     sentry.note_synced(edits);
     sighting.traces = co_await check_traces();
@@ -317,10 +384,44 @@ Task<Traces> Replica::check_traces() {
   } else if (reading.change == Change::kUnknown) {
     ask_for_comparison("the metadata of its primary has changed");
   }
+  heed_other_programs(reading.traces);
   if (flushed_ && reading.is_steady && sentry.edits_begun() == flushed_edits_)
     flushed_->traces = reading.traces;
   clean_ = began;
   co_return reading.traces;
+}
+
+void Replica::heed_other_programs(const Traces& traces) {
+  // The application's volume is the file that was opened, so that is the one to go on serving and protecting.
+  note_trouble(Trouble::kUnnamed,
+               !traces.is_unnamed
+                   ? ""
+                   : "its file has been removed or replaced, and the earlier one is still served. Before "
+                     "the next start, stop the splitter and restore `latest` to that path");
+  note_trouble(
+      Trouble::kOtherWriter,
+      traces.writer == 0
+          ? ""
+          : fmt::format("process {} has its primary open for writing. Only the export may be written",
+                        traces.writer));
+  const bool has_closed = std::exchange(closes_, traces.closes) != traces.closes;
+  if (!has_closed && (traces.writer == 0 || now() < next_comparison_)) return;
+  next_comparison_ = now() + kCompareBesideWriter;
+  // One that is under way goes on, or a program that keeps coming back would let none end.
+  Comparison& comparison = ledger.note().comparison;
+  if (comparison.began) {
+    comparison.is_due_again = comparison.has_cause = true;
+  } else {
+    ask_for_comparison("another program has opened its primary for writing");
+  }
+}
+
+void Replica::note_trouble(Trouble kind, std::string text) {
+  if (text.empty()) {
+    troubles_.erase(kind);
+  } else if (std::exchange(troubles_[kind], text) != text) {
+    spdlog::error("{}: {}", name.text(), text);
+  }
 }
 
 void Replica::admit_outside_write(Timestamp after) {
@@ -328,7 +429,8 @@ void Replica::admit_outside_write(Timestamp after) {
   if (!note.outside_change) {
     spdlog::error("{}: another program has written its primary. Only the export may be written", name.text());
     const bool is_timed = reconciled_ && after != Timestamp{};
-    note.outside_change = is_timed ? OutsideChange{after} : proof_.change_while_away(false, nullptr);
+    note.outside_change = is_timed ? OutsideChange{.after = after, .may_precede_silence = true}
+                                   : proof_.change_while_away(false, nullptr);
   }
   ++outside_writes_;
   sentry.pages().forget();
@@ -337,8 +439,15 @@ void Replica::admit_outside_write(Timestamp after) {
   on_outside_write();
 }
 
+void Replica::hear_time(Timestamp time) {
+  // Any record moves a log on, and one that stands still by a nanosecond each.
+  heard_ = {time, now(), heard_ && time - heard_->time < (now() - heard_->at) / 100};
+}
+
 CleanCheck Replica::clean_now() const {
-  return {runtime().wall_time(), heard_ ? heard_->time + (now() - heard_->at) : Timestamp{}};
+  if (!heard_) return {runtime().wall_time()};
+  const Duration since = heard_->stands_still ? 0s : now() - heard_->at;
+  return {runtime().wall_time(), heard_->time + since, heard_->stands_still};
 }
 
 Timestamp Replica::log_time_at(HostTime then) const {

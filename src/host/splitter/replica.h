@@ -16,6 +16,9 @@ struct VolumeName {
   std::string text() const { return group + "/" + volume; }
 };
 
+// What needs an operator on the host, the most pressing first.
+enum class Trouble : uint8_t { kRollback, kUnnamed, kCopy, kState, kOtherWriter, kBadSector };
+
 class Replica {
  public:
   Replica(Host& shared, VolumeName of, Primary& on);
@@ -55,7 +58,7 @@ class Replica {
   Task<> look();
 
   // The log has passed `time` by now.
-  void hear_time(Timestamp time) { heard_ = {time, now()}; }
+  void hear_time(Timestamp time);
 
   // What the log's time was then, or less. Either of the host's clocks may have stood still since.
   struct HostTime {
@@ -64,11 +67,18 @@ class Replica {
   };
   Timestamp log_time_at(HostTime then) const;
 
+  // It is logged, and the cluster's status shows the most pressing. An empty text ends it.
+  void note_trouble(Trouble kind, std::string text);
+  std::string trouble() const { return troubles_.empty() ? "" : troubles_.begin()->second; }
+
   // The primary will be written with no record of where.
   void give_up_history();
 
   // Called when a look or a checkpoint has found another's write, and made everything dirty.
   std::function<void()> on_outside_write;
+
+  // Awaited before the log is told that history equals the primary again.
+  std::function<Task<>()> before_synced;
 
   Host& host;
   const VolumeName name;
@@ -77,35 +87,48 @@ class Replica {
   Sentry sentry;
   WritePath path;
   std::optional<Timestamp> modified_at_start;  // Of a file, on the host's clock.
+  bool has_another_primary = false;            // Than the note was written for.
+  bool was_attached_in_rollback = false;
 
  private:
   struct Heard {
     Timestamp time;
     Instant at;
+    bool stands_still = false;
   };
 
   void carry_out(const Verdict& verdict);
   void date_outside_change(const VolumeView& view);
   Task<Traces> check_traces();
+  void heed_other_programs(const Traces& traces);
   void admit_outside_write(Timestamp after);
   CleanCheck clean_now() const;
   LastLook last_look() const;
   bool is_mirrored() const;
+  bool may_go_on_without(const VolumeView& view) const;
   Task<std::optional<JournalTail>> tail_to_prefer(const VolumeView& view, ReadVolumeRequest changes,
                                                   Duration patience);
-  Task<bool> is_explained(ReadVolumeRequest changes, std::vector<Range> pages, Duration patience);
+  Task<RangeSet> changed_after(Position since, const std::optional<JournalTail>& tail,
+                               ReadVolumeRequest changes, Duration patience);
+  Task<bool> has_foreign_bytes(const std::optional<JournalTail>& tail, ReadVolumeRequest changes,
+                               Duration patience);
   Task<bool> has_all_flushed(const VolumeView& view, ReadVolumeRequest changes, Duration patience);
   Task<> roll_forward(const VolumeRuns& changes);
+  Task<bool> try_to_replay(std::vector<Edit> edits);
 
   bool reconciled_ = false;
   bool is_note_outdated_ = false;
   bool is_change_undated_ = false;  // This start has found one, and has not heard the log since.
   int thinned_ = 0;
   bool prefers_history_ = false;
+  bool is_history_damaged_ = false;
   Proof proof_;
   std::optional<Heard> heard_;
   CleanCheck clean_;
   uint64_t outside_writes_ = 0;
+  uint64_t closes_ = 0;
+  Instant next_comparison_ = Instant::min();  // For a program that keeps the primary open.
+  std::map<Trouble, std::string> troubles_;
   std::optional<Sighting> flushed_;  // Since the last checkpoint.
   uint64_t flushed_edits_ = 0;       // The sentry's count at that flush.
   LastLookFile last_look_;

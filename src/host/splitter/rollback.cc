@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/splitter/digest_check.h"
+#include "host/splitter/verify.h"
 #include "stored/format/recipe.h"
 
 namespace varve::splitter {
@@ -26,9 +27,14 @@ Rollback::Rollback(Replica& replica, Protection& protection, Semaphore& reshapin
       protection_(protection),
       note_(replica.ledger.note()),
       reshaping_(reshaping),
-      resize_(std::move(resize)) {}
+      resize_(std::move(resize)) {
+  replica_.before_synced = [this]() -> Task<> {
+    if (note_.rolling_back_to || find_begun() != nullptr) co_await declare_if_lost(co_await ask_log(false));
+  };
+}
 
 Task<> Rollback::start() {
+  has_part_ = replica_.was_attached_in_rollback;
   if (is_bound()) co_await try_to_follow();
   following_.spawn(keep_following());
 }
@@ -40,7 +46,14 @@ void Rollback::require_none() const {
 }
 
 RollbackPromise* Rollback::find_promise(uint64_t token) {
-  const auto found = std::ranges::find(note_.rollback_promises, token, &RollbackPromise::token);
+  const auto found = std::ranges::find_if(note_.rollback_promises, [&](const RollbackPromise& promise) {
+    return token != 0 && (promise.token == token || promise.declared_as == token);
+  });
+  return found == note_.rollback_promises.end() ? nullptr : &*found;
+}
+
+RollbackPromise* Rollback::find_begun() {
+  const auto found = std::ranges::find_if(note_.rollback_promises, &RollbackPromise::has_begun);
   return found == note_.rollback_promises.end() ? nullptr : &*found;
 }
 
@@ -48,14 +61,21 @@ RollbackPromise* Rollback::find_promise(uint64_t token) {
 Task<> Rollback::promise(Order order) {
   if (!protection_.is_mirrored())
     throw Error(ErrorCode::kFailed, "it is not fully protected now, so a rollback could not be undone");
+  // Only what history says has changed is put back.
+  if ((co_await describe_volume(replica_)).state.mismatch) {
+    throw Error(ErrorCode::kFailed,
+                "it differs from its history, so nothing was changed: run `varve verify {} --repair` first",
+                replica_.name.text());
+  }
   if (find_promise(order.token) == nullptr) {
     if (note_.rollback_promises.size() >= kMaxPromises)
       throw Error(ErrorCode::kFailed, "too many rollbacks wait for it: try again in a minute");
-    note_.rollback_promises.push_back({order.token, order.deadline, note_.group, protection_.volume()});
+    note_.rollback_promises.push_back(
+        {order.token, order.deadline, note_.group, protection_.volume(), order.position, order.size > 1});
     promised_.notify();
   }
   co_await replica_.ledger.save();
-  const uint64_t size = co_await size_at(order.position);
+  const uint64_t size = nearest_size(co_await size_at(order.position));
   if (size != replica_.primary.size()) co_await replica_.primary.prepare_resize(size);
 }
 
@@ -63,6 +83,7 @@ Task<> Rollback::release(uint64_t token) {
   RollbackPromise* promise = find_promise(token);
   if (promise == nullptr) co_return;
   promise->deadline = {};
+  promise->is_shared = false;
   co_await follow_log();
 }
 
@@ -76,15 +97,24 @@ Task<> Rollback::await_part(uint64_t token, OrderStatus& status) {
   });
   co_await follow_log();
   report();
-  if (passed_over_ == token)
-    throw Error(ErrorCode::kFailed, "its primary was replaced during the rollback, and stays as it is");
+  if (has_finished(token)) co_return;
+  throw Error(ErrorCode::kFailed, "it has not gone back, since {}: run the rollback again",
+              left_open_ == token ? "its primary or its state directory was replaced"
+                                  : "the cluster has lost the decision");
 }
 
 Task<> Rollback::try_to_follow() {
   try {
     co_return co_await follow_log();
   } catch (const Error& error) {
-    spdlog::error("{} is not served until its rollback has ended: {}", replica_.name.text(), error.what());
+    if (error.code() == ErrorCode::kDamaged || error.code() == ErrorCode::kNotRetained) {
+      replica_.note_trouble(Trouble::kRollback,
+                            fmt::format("its rollback cannot end. Roll back to another point, or if there is "
+                                        "none, retire the volume: {}",
+                                        error.what()));
+    } else {
+      spdlog::error("{} is not served until its rollback has ended: {}", replica_.name.text(), error.what());
+    }
   }
   co_await sleep_for(kPauseAfterFailure);
 }
@@ -124,60 +154,98 @@ Task<> Rollback::follow_log() {
       note_.forget_rollback();
       co_await replica_.ledger.save();
     }
-    const std::optional<RollbackPart>& part = log.part;
-    if (part && !part->is_done) {
-      co_await do_part(*part);
-    } else if (note_.rolling_back_to) {
-      co_await declare_again(log);
-    } else {
-      co_return co_await drop_promises(part, log.time);
+    has_part_ = log.part.has_value();
+    if (co_await declare_if_lost(log)) continue;
+    if (!log.part || log.part->is_done) {
+      replica_.note_trouble(Trouble::kRollback, "");
+    } else if (co_await do_part(*log.part)) {
+      continue;
     }
+    co_return co_await drop_promises(log);
   }
 }
 
-// The primary is half rolled back, and the log does not know it: it has lost its end, or the note is older
-// than such records.
-Task<> Rollback::declare_again(const RollbackView& log) {
-  const BeginRollbackRequest request{.rollback = {.token = runtime().random() | 1,
-                                                  .target = *note_.rolling_back_to,
+// The primary, or the group, may be half rolled back while the log does not know it: it has lost its end, or
+// the note is older than such records. Returns whether that was so.
+Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
+  RollbackPromise* promise = find_begun();
+  const bool is_group_torn =
+      promise != nullptr && promise->is_shared && !log.part && find_promise(log.last_rollback) != promise;
+  if (!is_group_torn && (!note_.rolling_back_to || (log.part && !log.part->is_done))) co_return false;
+  if (promise == nullptr) {
+    promise = &note_.rollback_promises.emplace_back(RollbackPromise{.token = runtime().random() | 1,
+                                                                    .group = log.group,
+                                                                    .volume = protection_.volume(),
+                                                                    .target = *note_.rolling_back_to,
+                                                                    .has_begun = true});
+  }
+  if (promise->declared_as == 0 || promise->declared_as == log.last_rollback)
+    promise->declared_as = runtime().random() | 1;
+  const BeginRollbackRequest request{.rollback = {.token = promise->declared_as,
+                                                  .target = promise->target,
                                                   .volumes = {protection_.volume()}},
                                      .deadline = log.time + kLogPatience,
                                      .follows = log.last_rollback};
-  co_await drop_promises(std::nullopt, log.time);
-  note_.rollback_promises.push_back(
-      {request.rollback.token, request.deadline, log.group, protection_.volume()});
   co_await replica_.ledger.save();
   co_await replica_.host.cluster.call_leader(replica_.name.group, request, kLogPatience);
+  co_return true;
 }
 
-Task<> Rollback::do_part(RollbackPart part) {
-  if (RollbackPromise* promise = find_promise(part.token)) {
-    promise->deadline = {};  // It begins only once.
-    note_.rolling_back_to = part.target;
-    co_await replica_.ledger.save();
-  } else {
-    spdlog::warn("{}: this primary has no part in its group's rollback, and stays as it is",
-                 replica_.name.text());
-    passed_over_ = part.token;
-  }
+// Returns whether it has told the log that the part is done.
+Task<bool> Rollback::do_part(RollbackPart part) {
   if (std::exchange(under_way_, part.token) != part.token) progress_ = {};
-  if (note_.rolling_back_to) {
-    co_await put_back(*note_.rolling_back_to);
+  if (RollbackPromise* promise = find_promise(part.token); promise != nullptr && !has_finished(part.token)) {
+    const uint64_t token = promise->token;
+    promise->deadline = {};  // It begins only once.
+    promise->target = part.target;
+    co_await put_back(token, part.target);
+    co_await note_beginning(token);
     note_.rolling_back_to.reset();
+    note_.rolled_back = {token, part.token};
     co_await replica_.ledger.save();
+  }
+  // The log has forgotten which other volumes had a part, so nothing would wait for them.
+  const RollbackPromise* promise = find_promise(part.token);
+  const bool is_orphaned = promise != nullptr && promise->is_shared && promise->declared_as == part.token;
+  if (!has_finished(part.token) || is_orphaned) {
+    left_open_ = part.token;
+    replica_.note_trouble(
+        Trouble::kRollback,
+        fmt::format("{}. No volume is served until `varve rollback` is run again",
+                    is_orphaned ? "the cluster has lost track of its rollback's other volumes"
+                                : "its primary or its state directory was replaced during a rollback"));
+    co_return false;
   }
   co_await protection_.wait_until_mirrored();
   const RolledBackRequest done{
       .volume = protection_.volume(), .session = protection_.session(), .token = part.token};
   co_await replica_.host.cluster.call_leader(replica_.name.group, done, kLogPatience);
+  co_return true;
 }
 
-// `part` is the volume's at the committed `time`.
-Task<> Rollback::drop_promises(const std::optional<RollbackPart>& part, Timestamp time) {
+// Before the first change. Until then, a decision that the log loses leaves nothing to finish.
+Task<> Rollback::note_beginning(uint64_t token) {
+  const RollbackPromise* promise = find_promise(token);
+  if (promise == nullptr) throw Error(ErrorCode::kFailed, "another program has written its primary");
+  for (RollbackPromise& each : note_.rollback_promises) each.has_begun = &each == promise;
+  note_.rolling_back_to = promise->target;
+  note_.rolled_back.clear();
+  co_await replica_.ledger.save();
+}
+
+// Another volume may have declared again a decision that this one never saw.
+Task<> Rollback::drop_promises(const RollbackView& log) {
+  const RollbackPromise* current = log.part ? find_promise(log.part->token) : nullptr;
+  const uint64_t kept = current != nullptr ? current->token : 0;
   const size_t dropped = std::erase_if(note_.rollback_promises, [&](const RollbackPromise& promise) {
-    return promise.deadline < time && !(part && part->token == promise.token);
+    return promise.deadline < log.time && promise.token != kept && !(promise.is_shared && log.is_under_way);
   });
   if (dropped > 0) co_await replica_.ledger.save();
+}
+
+// A device that has grown since the target keeps its size, and gets zeros where the target had ended.
+uint64_t Rollback::nearest_size(uint64_t size) const {
+  return replica_.primary.can_shrink() ? size : std::max(size, replica_.primary.size());
 }
 
 Task<uint64_t> Rollback::size_at(Position position) const {
@@ -190,12 +258,17 @@ Task<uint64_t> Rollback::size_at(Position position) const {
 }
 
 // Its writes are ordinary ones, so history keeps them, and doing it twice is harmless.
-Task<> Rollback::put_back(Position target) {
+Task<> Rollback::put_back(uint64_t token, Position target) {
   const auto turn = co_await reshaping_.acquire();
   co_await protection_.wait_until_mirrored();
   const auto room = co_await replica_.host.rolling_back.acquire();
   const uint64_t size = co_await size_at(target);
-  co_await resize_(size);
+  bool has_begun = size != replica_.primary.size();
+  if (has_begun) co_await note_beginning(token);
+  co_await resize_(nearest_size(size));
+  co_await protection_.wait_until_mirrored();
+  if (const Range beyond = Range::between(size, replica_.primary.size()); !beyond.empty())
+    co_await replica_.path.submit({make_zero(beyond.offset, beyond.length)});
   progress_.total = size;
   for (Range rest{0, size}; !rest.empty();) {
     DigestVolumeRequest request{.group = replica_.name.group,
@@ -203,7 +276,10 @@ Task<> Rollback::put_back(Position target) {
                                 .at = replica_.path.saved_position(),
                                 .ranges = {rest},
                                 .back_to = target};
-    const auto use = [this](const Digests& reply) { return put_back(reply); };
+    const auto use = [&](const Digests& reply) -> Task<> {
+      if (!reply.digests.empty() && !std::exchange(has_begun, true)) co_await note_beginning(token);
+      co_await put_back(reply);
+    };
     const std::optional<uint64_t> reached =
         co_await read_digests(replica_.host.cluster, std::move(request), use);
     rest = Range::between(reached.value_or(rest.offset), size);
@@ -230,12 +306,19 @@ Task<> Rollback::put_back(const Digests& reply) {
   co_await parallel_for(changes.size(), kRunsAtOnce, [&](size_t index) -> Task<> {
     const Record& change = changes[index];
     progress_.progress = std::min(progress_.progress + change.length, progress_.total);
-    if (change.kind == RecordKind::kWrite &&
-        co_await replica_.primary.read(change.offset, change.length) == change.payload)
-      co_return;
+    if (change.kind == RecordKind::kWrite && co_await holds(change)) co_return;
     co_await replica_.path.submit({change});
     progress_.bytes += change.length;
   });
+}
+
+// What cannot be read is written, which may mend it.
+Task<bool> Rollback::holds(const Record& write) {
+  try {
+    co_return co_await replica_.primary.read(write.offset, write.length) == write.payload;
+  } catch (const Error&) {
+    co_return false;
+  }
 }
 
 }  // namespace varve::splitter

@@ -1,7 +1,8 @@
 // One volume's part in its group's rollbacks. See protocol/rollback.h for the whole.
 //
 // A promise is saved before it is given, and keeps clients away until the log shows that the rollback has
-// ended on every volume, or can no longer begin. Only a primary that has promised is ever overwritten.
+// ended on every volume, or can no longer begin. Only a primary that has promised is ever overwritten, and
+// only one that has gone back says so. Where that leaves the group torn, it waits for another rollback.
 #pragma once
 
 #include "host/splitter/protection.h"
@@ -23,7 +24,7 @@ class Rollback {
   void stop() { following_.cancel(); }
 
   // Whether clients must stay away. The second throws kDenied if so.
-  bool is_bound() const { return !note_.rollback_promises.empty() || note_.rolling_back_to; }
+  bool is_bound() const { return !note_.rollback_promises.empty() || note_.rolling_back_to || has_part_; }
   void require_none() const;
 
   // For OrderKind's kReserve, kRelease and kRollBack. No client may be connected for the first.
@@ -33,15 +34,20 @@ class Rollback {
 
  private:
   RollbackPromise* find_promise(uint64_t token);
+  RollbackPromise* find_begun();
+  bool has_finished(uint64_t token) const { return std::ranges::count(note_.rolled_back, token) > 0; }
   Task<> try_to_follow();
   Task<> keep_following();
   Task<> follow_log();
   Task<RollbackView> ask_log(bool quick);
-  Task<> declare_again(const RollbackView& log);
-  Task<> do_part(RollbackPart part);
-  Task<> drop_promises(const std::optional<RollbackPart>& part, Timestamp time);
-  Task<> put_back(Position target);
+  Task<bool> declare_if_lost(const RollbackView& log);
+  Task<bool> do_part(RollbackPart part);
+  Task<> drop_promises(const RollbackView& log);
+  Task<> note_beginning(uint64_t token);
+  Task<> put_back(uint64_t token, Position target);
   Task<> put_back(const Digests& reply);
+  Task<bool> holds(const Record& write);
+  uint64_t nearest_size(uint64_t size) const;
   Task<uint64_t> size_at(Position position) const;
 
   Replica& replica_;
@@ -49,9 +55,10 @@ class Rollback {
   Note& note_;
   Semaphore& reshaping_;
   Resize resize_;
-  OrderStatus progress_;      // Of the rollback with the token
-  uint64_t under_way_ = 0;    // that is here.
-  uint64_t passed_over_ = 0;  // The last one that this primary had not promised.
+  OrderStatus progress_;    // Of the rollback with the token
+  uint64_t under_way_ = 0;  // that is here.
+  uint64_t left_open_ = 0;  // The last one that this volume cannot end.
+  bool has_part_ = false;   // In a rollback that had not ended when the log was last asked.
   Semaphore turn_{1};
   Signal promised_;
   Scope following_;

@@ -19,8 +19,8 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   VolumeView view =
       co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience);
   const Session current = view.state.session;
-  // Only a new start adds a volume anew. A log that never had this one has lost it instead.
-  if (returns && view.id == VolumeId{} && view.group.id == note_.group && volume_ <= view.last_volume)
+  // Only a new start adds a volume anew. A log that has not retired this one has lost it instead.
+  if (returns && view.id == VolumeId{} && view.group.id == note_.group && view.retired_at > attached_at_)
     throw Error(ErrorCode::kFenced, "the volume has been retired");
   // One that began before ours shows that the log has lost our attachment.
   const bool is_earlier = view.group.id == note_.group && view.state.session_began < began_;
@@ -29,7 +29,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   // A session that the note knows may be that of a host of which this one is a clone.
   if (!returns && view.state.attached && current != next_session_ && !replica_.is_last_splitter_dead(view))
     co_await refuse_to_fence_a_live_splitter(view.state.last_write, patience);
-  if (!returns) claim_lineage(replica_, view);
+  if (!returns || view.state.clean_at > attached_at_) co_await claim_lineage(replica_, view, patience);
   co_await judge(view, knows_last_write, patience);
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
@@ -38,7 +38,9 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
                               .size = replica_.primary.size(),
                               .session = next_session_,
                               .replaces = current,
-                              .lineage = note_.lineage};
+                              .lineage = note_.lineage,
+                              .primary = fingerprint(replica_.primary),
+                              .last_seen = note_.clean.in_log};
   view = co_await cluster.call_leader(name.group, request, patience);
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write, patience);
@@ -46,6 +48,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   volume_ = view.id;
   session_ = next_session_;
   began_ = view.state.session_began;
+  attached_at_ = view.time;
   co_return view;
 }
 

@@ -32,8 +32,9 @@ class SessionOpener {
   Note& note_;
   VolumeId volume_;
   Session session_;
-  Position began_;        // Of that session.
-  Session next_session_;  // Noted, and perhaps attached without our knowing.
+  Position began_;         // Of that session,
+  Timestamp attached_at_;  // and the log's time then.
+  Session next_session_;   // Noted, and perhaps attached without our knowing.
 };
 
 }  // namespace varve::splitter

@@ -22,11 +22,12 @@ struct Sighting {
 // A moment at which nobody else had written the primary, by two clocks.
 struct CleanCheck {
   Timestamp on_host;
-  Timestamp in_log;  // Never later than it truly was. Zero if the splitter had not reached the log.
+  Timestamp in_log;           // Never later than it truly was. Zero if the splitter had not reached the log.
+  bool stands_still = false;  // The log's time does, until the nodes' clocks have caught up with it.
 
   // The log's time when the host's was `time`, held between this check and `limit` after it.
   Timestamp log_time_of(std::optional<Timestamp> time, Duration limit) const {
-    if (!time || in_log == Timestamp{}) return in_log;
+    if (!time || in_log == Timestamp{} || stands_still) return in_log;
     return in_log + std::clamp(*time - on_host, Duration{}, limit);
   }
 };

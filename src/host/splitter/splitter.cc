@@ -10,6 +10,9 @@ namespace {
 // So that, as a rule, a splitter that listens has attached all of its volumes.
 constexpr Duration kWaitForAll = 5s;
 
+constexpr size_t kChecksAtOnce = 32;
+constexpr Duration kClusterPatience = 10s;
+
 }  // namespace
 
 Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options)
@@ -90,6 +93,25 @@ bool Splitter::is_busy() const {
 Task<> Splitter::sync(bool gently) {
   return parallel_for(volumes_.size(), volumes_.size(), [this, gently](size_t index) -> Task<> {
     if (volumes_[index].served_in()) co_await deliver(volumes_[index].sync(gently), Promise<>());
+  });
+}
+
+Task<> Splitter::require_state_directory() {
+  return parallel_for(volumes_.size(), kChecksAtOnce, [this](size_t index) -> Task<> {
+    if (volumes_[index].served_in()) co_await volumes_[index].checkpoint();
+  });
+}
+
+Task<> Splitter::require_cluster() {
+  std::map<std::string, std::string> one_of_each;
+  for (const Volume& volume : volumes_) {
+    if (volume.served_in().value_or(GroupId{}) != GroupId{})
+      one_of_each[volume.name().group] = volume.name().volume;
+  }
+  const std::vector<std::pair<std::string, std::string>> names(one_of_each.begin(), one_of_each.end());
+  co_await parallel_for(names.size(), kChecksAtOnce, [&](size_t index) -> Task<> {
+    const DescribeVolumeRequest request{.volume = names[index].second, .needs_etcd = true};
+    co_await host_.cluster.call_leader(names[index].first, request, kClusterPatience);
   });
 }
 

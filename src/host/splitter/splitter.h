@@ -50,6 +50,10 @@ class Splitter {
   // As Volume's. A failure shows in that volume.
   Task<> sync(bool gently);
 
+  // Each throws unless the volumes that are protected could start again after a stop.
+  Task<> require_state_directory();
+  Task<> require_cluster();
+
   // Throws once no volume is left to serve.
   Task<> watch_for_failures();
 

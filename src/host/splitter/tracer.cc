@@ -1,7 +1,6 @@
 #include "host/splitter/tracer.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -50,6 +49,13 @@ std::string name_of_device(const fs::path& disk, const std::string& start) {
   return "device";
 }
 
+std::optional<uint64_t> count_sectors(const fs::path& device) {
+  std::array<uint64_t, kSectorsDiscarded + 1> columns{};
+  std::ifstream counts(device / "stat");
+  for (uint64_t& column : columns) counts >> column;
+  return counts ? std::optional(columns[kSectorsWritten] + columns[kSectorsDiscarded]) : std::nullopt;
+}
+
 }  // namespace
 
 std::string boot_id() {
@@ -68,6 +74,7 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
   device_ = fmt::format("/sys/dev/block/{}:{}", facts.stx_rdev_major, facts.stx_rdev_minor);
   const std::string start = first_line(device_ / "start");
   const fs::path disk = start.empty() ? device_ : device_ / "..";
+  is_partition_ = !start.empty();
   identity_ = name_of_device(disk, start);
   if (start.empty()) backing_file_ = first_line(disk / "loop/backing_file");
 
@@ -79,7 +86,9 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
 }
 
 Traces Tracer::read() {
-  Traces traces{.alarms = alarm_.count()};
+  const WriteAlarm::Reading heard = alarm_.read();
+  Traces traces{
+      .alarms = heard.writes, .closes = heard.closes, .writer = static_cast<uint32_t>(heard.writer)};
   if (is_device()) {
     read_device(traces);
     return traces;
@@ -88,31 +97,19 @@ Traces Tracer::read() {
   traces.born = to_time(facts.stx_btime);
   traces.modified = to_time(facts.stx_mtime);
   traces.changed = to_time(facts.stx_ctime);
-  warn_if_replaced(facts.stx_ino);
+  const auto named = inspect(AT_FDCWD, file_.path());
+  traces.is_unnamed = !named || named->stx_ino != facts.stx_ino;
   return traces;
 }
 
 void Tracer::read_device(Traces& traces) const {
   if (const auto backing = backing_file_.empty() ? std::nullopt : inspect(AT_FDCWD, backing_file_))
     traces.changed = to_time(backing->stx_ctime);
-  std::array<uint64_t, kSectorsDiscarded + 1> columns{};
-  std::ifstream counts(device_ / "stat");
-  for (uint64_t& column : columns) counts >> column;
-  if (!counts || counter_.empty()) return;
+  const std::optional<uint64_t> sectors = count_sectors(device_);
+  if (!sectors || counter_.empty()) return;
   traces.counter = counter_;
-  traces.sectors = columns[kSectorsWritten] + columns[kSectorsDiscarded];
-}
-
-// The application's volume is the file that was opened, so that is the one to go on serving and protecting.
-void Tracer::warn_if_replaced(uint64_t inode) {
-  const auto named = inspect(AT_FDCWD, file_.path());
-  const bool is_replaced = !named || named->stx_ino != inode;
-  if (std::exchange(is_replaced_, is_replaced) || !is_replaced) return;
-  spdlog::error(
-      "{} has been removed or replaced while it is served. The earlier file is still the volume, and is "
-      "still "
-      "protected. The next start takes what is at that path, inside a gap",
-      file_.path().string());
+  traces.sectors = *sectors;
+  if (is_partition_) traces.disk_sectors = count_sectors(device_ / "..").value_or(0);
 }
 
 }  // namespace varve::splitter

@@ -22,7 +22,6 @@ class Tracer {
 
  private:
   void read_device(Traces& traces) const;
-  void warn_if_replaced(uint64_t inode);
 
   const Descriptor& file_;
   WriteAlarm alarm_;
@@ -30,7 +29,7 @@ class Tracer {
   std::filesystem::path backing_file_;
   std::string identity_;
   std::string counter_;
-  bool is_replaced_ = false;
+  bool is_partition_ = false;
 };
 
 // Differs after each start of the kernel.

@@ -20,6 +20,14 @@ struct Traces {
 
   // Rises when the kernel tells of another program's write. It counts from when the primary was opened.
   uint64_t alarms = 0;
+
+  // The same for a program that had it open for writing, and has closed it. `writer` is one that has not.
+  uint64_t closes = 0;
+  uint32_t writer = 0;
+
+  bool is_unnamed = false;  // The file has been removed or replaced at its path.
+
+  uint64_t disk_sectors = 0;  // For a partition, as `sectors` for the whole disk.
 };
 
 enum class Change : uint8_t {

@@ -22,7 +22,8 @@ class Volume : public nbd::Export {
   const VolumeName& name() const { return replica_.name; }
   Session session() const { return protection_.session(); }
   bool is_in_rollback() const { return rollback_.is_bound(); }
-  bool has_ended() const { return replica_.path.failure() || replica_.path.passes_through(); }
+  bool has_ended() const { return protection_.has_ended(); }
+  std::string trouble() const { return replica_.trouble(); }
   bool is_protected() const { return protection_.is_protected(); }
   bool is_reshaping() const { return reshaping_.in_use() > 0; }
 
@@ -32,6 +33,9 @@ class Volume : public nbd::Export {
   // Nothing unless clients can use it now. Zero once its protection has ended.
   std::optional<GroupId> served_in() const;
   void require_service() const;
+
+  // Throws if its state cannot be saved, which a start needs.
+  Task<> checkpoint() { return replica_.checkpoint(); }
 
   // Leaves a stop little to sync. `gently` spares the disk's other users, and takes seconds.
   Task<> sync(bool gently);

@@ -10,10 +10,6 @@ namespace {
 // A flush waits for the batch that is being made.
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
 
-// Once history is thinned it no longer says which bytes of a dirty range were written. A group that keeps
-// every write for less than this must expect that to happen while a host is down.
-constexpr Duration kLongOutage = 24h;
-
 // A task that waits for one change.
 class Waiter : public nbd::Writer {
  public:
@@ -76,10 +72,9 @@ Task<> WritePath::settle() {
   for (const uint64_t target = submitted_; ended_ < target;) co_await advanced_.wait();
 }
 
-void WritePath::log_to(Attachment& log, const GroupPolicy& policy) {
+void WritePath::log_to(Attachment& log) {
   if (failure_) throw Error(*failure_);
   log_ = &log;
-  history_lasts_ = policy.keep_all >= kLongOutage;
   alone_ = false;
   ++period_;
   period_begins_after_ = ended_;
@@ -215,12 +210,13 @@ void WritePath::fill_batch(size_t count, bool answers_early) {
   if (answers_early) answerable_ = ended_ + count;
 }
 
-// If not, only the primary can make those changes outlast a power cut.
+// If not, only the primary can make those changes outlast a power cut. Once history is thinned it no longer
+// says which bytes of a dirty range were written, and a host may stay down for that long.
 bool WritePath::could_roll_forward(size_t count) const {
   if (ledger_.may_be_ahead()) return false;
-  return history_lasts_ || std::ranges::none_of(queue_.all().first(count), [&](const Change& change) {
-           return ledger_.may_be_dirty(changed_by(change.edit.record));
-         });
+  return std::ranges::none_of(queue_.all().first(count), [&](const Change& change) {
+    return ledger_.may_be_dirty(changed_by(change.edit.record));
+  });
 }
 
 Task<> WritePath::replay(std::vector<Edit> edits) {
@@ -233,7 +229,7 @@ Task<> WritePath::edit_primary(std::shared_ptr<EditBatch> batch) {
   try {
     if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.save();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // Checkpoints report it. An old note can only make the next start copy everything.
+    // Checkpoints report it. The next start then goes by when the log last heard this splitter.
   }
   bool were_made = false;
   sentry_.before_edits(batch->edits);

@@ -45,7 +45,7 @@ class WritePath {
   Task<> settle();
 
   // `log` must live until unlink(). Changes that wait are appended to it.
-  void log_to(Attachment& log, const GroupPolicy& policy);
+  void log_to(Attachment& log);
 
   // Unsaved changes may or may not be in that log, so their ranges become dirty. They go on waiting.
   void unlink();
@@ -55,6 +55,7 @@ class WritePath {
 
   // From now on changes go to the primary as to any disk. The note must have given history up first.
   void pass_through();
+  void stop_passing_through() { passes_through_ = false; }  // It is then alone.
 
   // Fails the changes that wait, and all later ones.
   void fail(const Error& reason);
@@ -136,7 +137,6 @@ class WritePath {
   Attachment* log_ = nullptr;
   bool alone_ = false;
   bool passes_through_ = false;
-  bool history_lasts_ = false;
   std::optional<Error> failure_;
   std::optional<Instant> upset_at_;
 

@@ -81,9 +81,12 @@ constexpr auto kCauses = std::to_array<CauseText>({
     {kClockWrong, "clock-wrong", kProblem, kNone, "", "The clock of {} is wrong", "Check its time service."},
     {kPacketLoss, "packet-loss", kProblem, kNone, "", "Packets are lost at {}, so no groups are placed there",
      "Check its link."},
+    {kHostTrouble, "host-trouble", kProblem, kNone, "", "The splitter of {} needs an operator",
+     "See to it on that host. This ends by itself once it is mended."},
     {kRollingBack, "rolling-back", kWarning, kUnprotects, "rolling-back",
      "A rollback waits for {}, and moments until it ends cannot be restored",
-     "It goes on by itself while the splitters run. Retire a volume that is gone for good."},
+     "It goes on by itself while the splitters run, unless one asks for another. Retire a volume that is "
+     "gone for good."},
     {kFirstCopy, "first-copy", kWarning, kUnprotects, "first-copy",
      "A first copy is under way in {}, and moments until it ends cannot be restored",
      "`varve volume list` shows what is left of it."},

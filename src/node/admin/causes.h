@@ -37,6 +37,7 @@ enum class Cause : uint8_t {
   kDrillOverdue,
   kClockWrong,
   kPacketLoss,
+  kHostTrouble,
   kRollingBack,
   kFirstCopy,
   kFewCopies,

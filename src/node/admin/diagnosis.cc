@@ -118,8 +118,14 @@ void examine_log(GroupReport& group) {
 }
 
 void examine_splitters(GroupReport& group) {
-  for (const SplitterNews& news : *group.splitters)
-    group.symptoms.push_back({cause_of(news.presence), news.host, news.last_heard});
+  for (const SplitterNews& news : *group.splitters) {
+    group.symptoms.push_back(news.presence == Presence::kLive
+                                 ? Symptom{kHostTrouble,
+                                           group.group.name + "/" + news.volume,
+                                           {},
+                                           fmt::format("{} says: {}", news.host, news.trouble)}
+                                 : Symptom{cause_of(news.presence), news.host, news.last_heard});
+  }
 }
 
 // One that the group has shows in its splitter's silence.

@@ -102,9 +102,11 @@ Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest
     if (reply.state == Digests::State::kLast)
       digesting_[request.pass] = {digesting.group, digesting.volume, nullptr, now(), reply};
     co_return reply;
-  } catch (const Error&) {
+  } catch (const Error& error) {
     digesting_.erase(request.pass);
-    throw;
+    // As an error, its host would ask again, which begins the pass anew and looks like progress.
+    if (error.code() != ErrorCode::kUnavailable) throw;
+    co_return Digests{.state = Digests::State::kStalled, .trouble = error.what()};
   }
 }
 

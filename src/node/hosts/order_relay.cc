@@ -53,7 +53,7 @@ Task<std::vector<Order>> OrderRelay::hand_out(Identity caller, PollOrdersRequest
   // One that has started alone has no session yet, and nor has a volume whose history was lost.
   if (volume.host != caller.name || volume.session != request.session || request.session == Session{})
     throw Error(ErrorCode::kFenced, "this splitter does not have {}", volume.name);
-  watch_.hear(request.group, id);
+  watch_.hear(request.group, id, request.trouble);
   const auto inbox = tray(request.group, request.volume);
   for (const Pending& pending : inbox->pending) {
     // Its caller may have given up on the last splitter. One that has not asks again.

@@ -1,5 +1,7 @@
 #include "node/hosts/splitter_watch.h"
 
+#include "protocol/host_messages.h"
+
 namespace varve {
 namespace {
 
@@ -21,10 +23,11 @@ SplitterWatch::Term& SplitterWatch::term_of(const std::shared_ptr<GroupLog>& log
   return terms_[group] = {.log = log};
 }
 
-void SplitterWatch::hear(GroupId group, VolumeId volume) {
+void SplitterWatch::hear(GroupId group, VolumeId volume, std::string_view trouble) {
   const std::shared_ptr<GroupLog> log = logs_.find(group);
   term_of(log).contacts[volume] = {log->committed().volumes.at(volume).session, now() + kSplitterSilence,
-                                   logs_.cluster_time()};
+                                   logs_.cluster_time(),
+                                   std::string(trouble.substr(0, kLongestAnnouncedText))};
 }
 
 // Also gives each volume, and no other, a contact for its present session.
@@ -49,7 +52,11 @@ Task<std::vector<SplitterNews>> SplitterWatch::news(GroupId group) {
   std::vector<SplitterNews> all;
   for (const auto& [id, volume] : log->committed().volumes) {
     const Contact& contact = term_of(log).contacts.at(id);
-    if (volume.attached && contact.heard && now() < contact.live_until) continue;
+    if (volume.attached && contact.heard && now() < contact.live_until) {
+      if (!contact.trouble.empty())
+        all.push_back({volume.name, volume.host, Presence::kLive, contact.heard, contact.trouble});
+      continue;
+    }
     const bool has_detached = !volume.attached && volume.session != Session{};
     const Presence presence = is_revoked_(volume.host) ? Presence::kRevoked
                               : has_detached           ? Presence::kStopped

@@ -20,9 +20,10 @@ struct SplitterNews {
   std::string host;
   Presence presence = Presence::kLive;
   std::optional<Timestamp> last_heard;  // Not set if this leader has never heard it.
+  std::string trouble;                  // What a live one reports.
 };
 
-// The volumes that have no live splitter. May wait for kSplitterFindsLeader.
+// The volumes that have no live splitter, or one that reports trouble. May wait for kSplitterFindsLeader.
 struct SplitterNewsRequest {
   static constexpr std::string_view kMethod = "hosts.news";
   using Reply = std::vector<SplitterNews>;
@@ -36,13 +37,14 @@ class SplitterWatch {
   SplitterWatch(LedLogs& logs, IsRevoked is_revoked, RpcServer& server);
 
   // The volume's present session has just called.
-  void hear(GroupId group, VolumeId volume);
+  void hear(GroupId group, VolumeId volume, std::string_view trouble);
 
  private:
   struct Contact {
     Session session;
     Instant live_until;
     std::optional<Timestamp> heard;
+    std::string trouble;
   };
 
   struct Term {

@@ -53,7 +53,7 @@ Task<RollbackView> VolumeReports::handle(Identity caller, DescribeRollbackReques
   if (!request.quick) co_await leader_->tick();
   const GroupState& state = leader_->committed();
   co_return RollbackView{leader_->group().id, state.time, find_volume(state, caller, request.volume).rollback,
-                         state.last_rollback};
+                         state.last_rollback, state.is_rolling_back()};
 }
 
 Task<Done> VolumeReports::handle(Identity caller, RolledBackRequest request) {

@@ -19,10 +19,9 @@ Record about(VolumeId volume, RecordKind kind, Bytes payload = {}) {
 VolumeView VolumeRoster::view(const GroupState& state, const Identity& caller,
                               const std::string& name) const {
   check_name("volume", name);
-  VolumeView result{.group = leader_->group(),
-                    .position = state.position,
-                    .time = state.time,
-                    .last_volume = state.last_volume};
+  VolumeView result{.group = leader_->group(), .position = state.position, .time = state.time};
+  if (const auto retired = state.retired.find(name); retired != state.retired.end())
+    result.retired_at = retired->second;
   if (const auto id = state.find_volume(name)) {
     result.id = *id;
     result.state = state.volumes.at(*id);
@@ -36,6 +35,7 @@ VolumeView VolumeRoster::view(const GroupState& state, const Identity& caller,
 }
 
 Task<VolumeView> VolumeRoster::handle(Identity caller, DescribeVolumeRequest request) {
+  if (request.needs_etcd) co_await leader_->update_placement([](Placement&) { return false; });
   co_await leader_->tick();
   co_return view(leader_->committed(), caller, request.volume);
 }
@@ -84,7 +84,8 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
     steps.push_back(
         {arrival,
          found->id,
-         {request.volume, caller.name, request.session, request.size, 0, request.lineage},
+         {request.volume, caller.name, request.session, request.size, 0, request.lineage, request.primary,
+          request.last_seen},
          (!found->state.attached || found->state.given_up) && found->state.session != request.session});
   }
 

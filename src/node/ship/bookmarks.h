@@ -12,6 +12,7 @@ namespace varve {
 
 // Each catalogue carries them all. When the list is full, those whose points have expired make room.
 constexpr size_t kMaxBookmarks = 4096;
+constexpr size_t kMoreForRollbacks = 64;  // So that a full list keeps nobody from going back.
 
 class Bookmarks {
  public:

@@ -140,9 +140,15 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     if (details.found_loss && volume.doubt != Doubt::kNone) from = std::min(from, volume.doubted_since);
     if (details.found_by_recheck) from = std::min(from, volume.rechecked_since.value_or(from));
     if (const auto& change = details.outside_change) {
-      const Timestamp earliest = volume.clean_at - (change->while_away ? 0s : kLongestUnchecked);
+      const bool was_cut_off = change->may_precede_silence && time < volume.silent_until + kLongestUnchecked;
+      const Timestamp checked = was_cut_off ? volume.silent_from : volume.clean_at;
+      const Timestamp earliest = checked - (change->while_away ? 0s : kLongestUnchecked);
       from = std::min(from, std::max(change->after, earliest));
       if (change->unseen_since) suspect_before_gap(state, volume, *change->unseen_since, from);
+    }
+    if (details.forestalls_comparison && volume.compared_at <= from) {
+      insert_stretch(state.suspect, {volume.compared_at - 1ns, from + 1ns});
+      limit_suspect(state.suspect);
     }
     open_outage(state.gaps, from);
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
@@ -178,7 +184,10 @@ void attach(GroupState& state, const Record& record) {
   volume.attached = true;
   volume.is_replaced = false;
   volume.noted = {};
-  if (volume.clean_at == Timestamp{}) volume.clean_at = record.time;
+  volume.succession.attach(details.primary, record.position);
+  if (volume.clean_at == Timestamp{})
+    volume.clean_at =
+        details.last_seen == Timestamp{} ? record.time : std::min(details.last_seen, record.time);
   volume.session_began = record.position;
   state.attachments = details.attachments;
 }
@@ -228,6 +237,10 @@ void retire(GroupState& state, const Record& record) {
     if (state.left_serving.size() == kMaxVolumesInGroup) state.left_serving.erase(state.left_serving.begin());
     state.left_serving.push_back(volume.session);
   }
+  state.retired[volume.name] = record.time;
+  if (state.retired.size() > kMaxVolumesInGroup)
+    state.retired.erase(
+        std::ranges::min_element(state.retired, {}, [](const auto& entry) { return entry.second; }));
   state.volumes.erase(record.volume);
   state.close_finished_outages();
 }
@@ -289,8 +302,13 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   if (volume.may_start_alone && record.kind == RecordKind::kLapse) note_lone_start(volume, record);
   // It may have run alone meanwhile, and gone back to a snapshot that knows nothing of it.
   if (record.time - volume.clean_at >= kLeastWaitToStartAlone) stop_expecting(state, volume, record.time);
+  if (record.time - volume.clean_at > kLongestUnchecked / 4) {
+    volume.silent_from = volume.clean_at;
+    volume.silent_until = record.time;
+  }
   volume.last_write = record.write;
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
+  if (record.changes_content()) volume.succession.see(record);
   switch (record.kind) {
     case RecordKind::kWrite:
       state.bytes += record.length;

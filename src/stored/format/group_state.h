@@ -9,6 +9,7 @@
 
 #include "stored/format/encryption_watch.h"
 #include "stored/format/record.h"
+#include "stored/format/succession.h"
 
 namespace varve {
 
@@ -80,6 +81,9 @@ struct VolumeState {
   Position synced;             // As in the last Checked.
   std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
   bool is_replaced = false;    // As in the last Detach, until the next attachment.
+  Succession succession;
+  Timestamp silent_from;   // Its splitter's last silence that was long enough to matter,
+  Timestamp silent_until;  // between two of its records.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -153,6 +157,7 @@ struct GroupState {
 
   // Parts of `first_copies`. A moment that is in some of these is refused for those volumes only.
   std::vector<FirstCopy> copying;
+  std::map<std::string, Timestamp> retired;  // When each of the last names to be retired was.
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);

@@ -86,6 +86,8 @@ struct Attach {
   uint64_t size = 0;  // Used only for a new volume.
   uint64_t attachments = 0;
   uint64_t lineage = 0;  // See host/splitter/lineage.h.
+  uint64_t primary = 0;  // A checksum of its identity.
+  Timestamp last_seen;   // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
@@ -120,6 +122,7 @@ struct OutsideChange {
   Timestamp after;          // It was last seen unchanged then.
   bool while_away = false;  // No splitter ran, so it was also after the last that the log has heard.
   std::optional<Timestamp> unseen_since;  // A write that left no trace may be as old as this.
+  bool may_precede_silence = false;  // Records that had waited through a cut may have arrived just before.
 };
 
 // The gap begins at the last settled moment, unless the splitter has found that a recovery lost writes.
@@ -130,6 +133,8 @@ struct Lapse {
 
   // It does not know what the last splitter did. The moments that waited for that one are withheld.
   bool cannot_vouch = false;
+  bool forestalls_comparison =
+      false;  // The copy erases what one was to look for, so all since the last is suspect.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

@@ -72,7 +72,7 @@ TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
     co_await site.host.scribble(100);
     const Bytes saved = site.host.primary->content();
     co_await site.black_out();
-    EXPECT_EQ(site.host.primary->bytes_read, 0);
+    EXPECT_LE(site.host.primary->bytes_read, 128 * kKiB);  // A sample of what it lacks.
     EXPECT_TRUE(site.host.primary->content() == saved);
     EXPECT_TRUE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
     for (int i = 0; i < 20; ++i) co_await site.host.scribble(10);
@@ -202,6 +202,7 @@ TEST(Blackout, AHostThatReturnsUnsureTakesBackNoPoint) {
       EXPECT_TRUE(co_await site.estate.restore(between, kFirst) == saved);
       if (has_lost_its_state) {
         site.host.state.wipe();
+        site.host.options.supersedes_until = between;
       } else {
         site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
         co_await site.restart_nodes();

@@ -221,5 +221,18 @@ TEST(Verify, ThatFindsDamageIsNotClearedByChecksumsAlone) {
   });
 }
 
+TEST(Verify, EndsWhileTheStoreIsDown) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(50);
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    const Instant began = now();
+    EXPECT_EQ(co_await failure_of(estate.order({.kind = OrderKind::kVerify})), ErrorCode::kUnavailable);
+    EXPECT_LT(now() - began, 90s);
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter

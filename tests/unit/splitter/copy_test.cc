@@ -112,6 +112,19 @@ TEST(FirstCopy, ResumesAfterAPowerCutAndKeepsSavedWrites) {
   });
 }
 
+TEST(FirstCopy, SyncsAWriteToWhatIsNotCopiedYetWhateverTheRetention) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, estate.noise(kSize)));
+    host.options.copy_rate = 10 * kKiB;
+    co_await host.start();
+    co_await host.volume().write(kMiB, estate.noise(64 * kKiB));
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    EXPECT_TRUE(host.primary->content() == saved);
+  });
+}
+
 TEST(FirstCopy, KeepsSavedWritesThroughAPowerCutThatOutlastsRetention) {
   simulate(
       [](Estate& estate) -> Task<> {

@@ -56,5 +56,55 @@ TEST(Lineage, AnOldFileIsRefusedWithoutItsStateToo) {
   });
 }
 
+TEST(Lineage, AnOldFileIsRefusedWithTheUsualStateDirectory) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await work_and_stop(host);
+    co_await sleep_for(10s);
+    auto old = std::exchange(host.primary, std::make_unique<sim::SimPrimary>(estate.world, kSize));
+    co_await work_and_stop(host);
+    std::swap(old, host.primary);
+    EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+    host.kill();
+    std::swap(old, host.primary);
+    co_await work_and_stop(host);
+  });
+}
+
+TEST(Lineage, AnOldDeviceIsRefusedUntilItHasBeenRestored) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    TestHost second(estate);
+    for (TestHost* host : {&first, &second}) {
+      host->primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, sim::SimPrimary::Kind::kDevice);
+      co_await work_and_stop(*host);
+    }
+    first.state.wipe();
+    co_await expect_refused(estate, first, second);
+    first.primary->tamper(make_write(0, second.primary->content()));
+    first.primary->tamper(first.random_change());
+    co_await work_and_stop(first);
+  });
+}
+
+TEST(Lineage, APrimaryThatLostSavedWritesWithItsStateDirectoryIsRefusedUntilItHasThem) {
+  for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, kind);
+      co_await host.protect();
+      co_await host.scribble(20);
+      const Bytes saved = host.primary->content();
+      host.power_cut();
+      host.state.wipe();
+      EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+      host.kill();
+      host.primary->tamper(make_write(0, co_await estate.restore(co_await Estate::moment())));
+      co_await host.protect();
+      EXPECT_TRUE(host.primary->content() == saved);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace varve::splitter

@@ -483,5 +483,90 @@ TEST(Proof, ACloneDoesNotDisplaceItsOriginalDuringAFailover) {
   }
 }
 
+TEST(Proof, PagesThatAnotherProgramHasRewrittenAreNotRolledOver) {
+  for (const bool was_flushed : {false, true}) {
+    for (const bool loses_power : {false, true}) {
+      const auto body = [&](Story& story) -> Task<> {
+        TestHost& host = story.host;
+        for (int version = 0; version < 3; ++version) co_await story.write(kHot, 200 * kKiB);
+        co_await sleep_for(1200ms);
+        co_await story.remember();
+        co_await host.volume().write(was_flushed ? kCold : kHot, story.estate.noise(200 * kKiB));
+        loses_power ? host.power_cut() : host.kill();
+        if (was_flushed) story.estate.store.faults().down = true;
+        const uint64_t length = was_flushed ? 10 : 200 * kKiB;
+        host.primary->tamper(make_write(kHot + (was_flushed ? 77 * kKiB : 0), story.estate.noise(length)));
+        const Bytes left = host.primary->content();
+        co_await host.start();
+        EXPECT_TRUE(host.primary->content() == left);
+        story.estate.store.faults().down = false;
+        co_await host.expect_mirrored();
+        EXPECT_EQ((co_await story.estate.state()).gaps.size(), 1);
+        EXPECT_TRUE(co_await story.estate.restore(story.point) == story.content);
+      };
+      tell(body, {Kind::kDevice});
+    }
+  }
+}
+
+TEST(Proof, AWriteThatTheKernelDroppedIsRolledForwardAndIsNoOutsideWrite) {
+  const auto body = [](Story& story) -> Task<> {
+    TestHost& host = story.host;
+    co_await host.volume().write(kHot, story.estate.noise(4 * kKiB));
+    const Bytes saved = host.primary->content();
+    host.primary->tamper(make_zero(kHot, 4 * kKiB), Trace::kNone);
+    host.primary->failing_syncs = true;
+    co_await failure_of(host.wait_for_failure());
+    host.kill();
+    host.primary->failing_syncs = false;
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+    co_await story.expect_no_gap();
+  };
+  tell(body, {Kind::kFile});
+}
+
+TEST(Proof, AnEqualCountDoesNotProveADeviceThatWasStoppedForAWhile) {
+  const auto body = [](Story& story) -> Task<> {
+    co_await story.host.stop();
+    story.tamper(Trace::kNone);
+    co_await sleep_for(1min);
+    co_await story.host.start();
+    co_await sleep_for(30s);
+    co_await story.host.expect_mirrored();
+  };
+  tell(body, {Kind::kDevice});
+}
+
+TEST(Proof, AWriteDuringALongCutIsAGapFromThatWrite) {
+  tell([](Story& story) -> Task<> {
+    co_await story.remember();
+    co_await sleep_for(1s);
+    story.host.cut_off();
+    co_await sleep_for(5s);
+    story.tamper(Trace::kAlarm);
+    const Timestamp after = co_await Estate::moment();
+    co_await sleep_for(3min);
+    story.estate.network.heal();
+    co_await sleep_for(20s);
+    co_await story.expect_gap_at(after);
+  });
+}
+
+TEST(Proof, ACopyThatForestallsAComparisonLeavesItsPointsSuspect) {
+  tell([](Story& story) -> Task<> {
+    co_await story.host.volume().write(kHot, story.estate.noise(10));
+    story.host.kill();
+    story.tamper(Trace::kNone);
+    co_await story.host.start();
+    const Timestamp lacking = co_await Estate::moment();
+    co_await sleep_for(1s);
+    story.host.primary->tamper(make_write(kCold, story.estate.noise(10)), Trace::kAlarm);
+    co_await sleep_for(30s);
+    co_await story.host.expect_mirrored();
+    EXPECT_NE(find_outage((co_await story.estate.state()).suspect, lacking), nullptr);
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter

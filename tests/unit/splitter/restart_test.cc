@@ -28,7 +28,7 @@ TEST(Restart, AfterAPowerCutThePrimaryHoldsAPrefixWithEverySavedWrite) {
       estate.world.chance(0.7) ? host.power_cut() : host.kill();
       host.primary->bytes_read = 0;
       co_await host.start();
-      EXPECT_EQ(host.primary->bytes_read, 0);
+      EXPECT_LE(host.primary->bytes_read, 128 * kKiB);  // A sample of what it lacks.
       for (; model.content() != host.primary->content() && !unacknowledged.empty();
            unacknowledged.pop_front())
         model.tamper(unacknowledged.front());
@@ -147,6 +147,7 @@ Task<> another_file(Estate& estate, TestHost& host) {
 Task<> state_lost(Estate& /*estate*/, TestHost& host) {
   host.power_cut();
   host.state.wipe();
+  host.options.supersedes_until = Timestamp::max();
   co_return;
 }
 
@@ -154,6 +155,7 @@ Task<> state_damaged(Estate& /*estate*/, TestHost& host) {
   host.power_cut();
   co_await sleep_for(1s);
   for (const char* copy : {"g@v.note", "g@v.note.spare"}) host.state.flip_bit(copy, 40);
+  host.options.supersedes_until = Timestamp::max();
 }
 
 Task<> protected_elsewhere_meanwhile(Estate& estate, TestHost& host) {

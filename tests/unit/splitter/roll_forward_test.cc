@@ -166,5 +166,77 @@ TEST(RollForward, AWriteThatThePrimaryFailedDoesNotComeBack) {
   });
 }
 
+TEST(RollForward, APrimaryThatHasGrownStillGetsItsSavedWrites) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, sim::SimPrimary::Kind::kDevice);
+    co_await host.protect();
+    co_await host.scribble(50);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    host.primary->tamper(make_resize(2 * kSize), sim::SimPrimary::Trace::kNone);
+    host.primary->tamper(make_write(kSize, estate.noise(100)), sim::SimPrimary::Trace::kNone);
+    co_await host.start();
+    EXPECT_TRUE(host.primary->peek({0, kSize}) == saved);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(RollForward, AStateDirectoryThatFailedBeforeThePowerDidCostsNoSavedWrite) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const auto state = host.state.take_copy();
+    host.state.fail_syncs(true);
+    co_await sleep_for(2min);
+    co_await host.scribble(1);
+    co_await sleep_for(12s);
+    co_await host.scribble(50);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    host.state.fail_syncs(false);
+    host.state.put_back(state);
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  });
+}
+
+TEST(RollForward, WaitsWhileTheOnlyCopyOfItsWritesIsDamaged) {
+  simulate([](Estate& estate) -> Task<> {
+    Victim victim(estate);
+    co_await victim.lose_power();
+    co_await sleep_for(16min);
+    co_await estate.ship();
+    co_await victim.lose_the_store();
+    estate.store.faults().down = false;
+    const auto whole = estate.store.objects();
+    std::erase_if(estate.store.objects(),
+                  [](const auto& entry) { return entry.first.starts_with("packs/"); });
+    Scope starting;
+    starting.spawn(victim.host.start());
+    co_await sleep_for(1min);
+    EXPECT_EQ(starting.size(), 1);
+    estate.store.objects().insert(whole.begin(), whole.end());
+    co_await victim.host.volume().wait_until_started();
+    co_await victim.host.volume("g/w").wait_until_started();
+    co_await victim.expect_whole();
+  });
+}
+
+TEST(RollForward, AWriteThatFoundNoRoomKeepsNoVolumeFromStarting) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(20);
+    host.primary->failing_edits = true;
+    EXPECT_EQ(co_await failure_of(host.volume().write(300 * kKiB, estate.noise(64 * kKiB))),
+              ErrorCode::kNoSpace);
+    host.kill();
+    co_await with_timeout(10s, "the start", host.start());
+    co_await host.expect_mirrored();
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter

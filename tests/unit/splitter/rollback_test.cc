@@ -23,6 +23,13 @@ bool admits_clients(nbd::Export& volume) {
   return true;
 }
 
+// What has not been shipped is gone.
+Task<> lose_every_journal(Estate& estate) {
+  estate.machines.clear();
+  estate.store.faults().down = false;
+  for (const char* name : {"n1", "n2", "n3"}) co_await estate.start_node(name);
+}
+
 // The volumes g/v and g/w, each on a host of its own.
 struct TwoHosts {
   explicit TwoHosts(Estate& in) : estate(in) { other.volume_name = "w"; }
@@ -48,7 +55,7 @@ struct TwoHosts {
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     Source source(archive, "g", &estate.admin);
     const auto moment = co_await Moment::open(source, {co_await resolve_point(source, time)});
-    co_return co_await roll_group_back(estate.admin, *moment);
+    co_return co_await roll_group_back(estate.admin, *moment, co_await scope_of_rollback(*moment));
   }
 
   // Returns once the log has decided it, and the command then dies. The other host's primary is slow.
@@ -59,11 +66,25 @@ struct TwoHosts {
     while (!(co_await estate.state()).is_rolling_back()) co_await sleep_for(1ms);
   }
 
+  // Nothing is served or restored until the operator rolls back again.
+  Task<> expect_torn_until_repeated(Timestamp time, Images target) {
+    co_await sleep_for(3min);
+    EXPECT_FALSE((co_await estate.state()).is_protected());
+    EXPECT_FALSE(admits_clients(one.volume()));
+    EXPECT_FALSE(admits_clients(other.volume()));
+    EXPECT_FALSE(co_await history_at(co_await Estate::moment()));
+    co_await roll_back(time);
+    co_await until_served();
+    EXPECT_TRUE(primaries() == target);
+    EXPECT_TRUE(co_await history_at(co_await Estate::moment()) == target);
+  }
+
   // Nothing if that moment is refused.
   Task<std::optional<Images>> history_at(Timestamp time) {
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     Source source(archive, "g", &estate.admin);
-    if (co_await failure_of(resolve_point(source, time)) == ErrorCode::kNotRetained) co_return std::nullopt;
+    const auto refusal = co_await failure_of(resolve_point(source, time));
+    if (refusal == ErrorCode::kNotRetained || refusal == ErrorCode::kInGap) co_return std::nullopt;
     const auto moment = co_await Moment::open(source, {time});
     Images images;
     for (const auto& [id, shape] : moment->volumes())
@@ -184,22 +205,159 @@ TEST(Rollback, ThatIsUnfinishedCanBeUndone) {
   });
 }
 
-TEST(Rollback, NeverOverwritesAPrimaryThatDidNotPromiseIt) {
+TEST(Rollback, NeverOverwritesAPrimaryThatDidNotPromiseItNorCallsItDone) {
+  for (const bool loses_state : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TwoHosts hosts(estate);
+      co_await hosts.protect();
+      const Timestamp good = co_await Estate::moment();
+      const Images target = hosts.primaries();
+      co_await hosts.scribble();
+      co_await hosts.begin_rollback(good);
+      hosts.other.power_cut();
+      if (loses_state) {
+        hosts.other.state.wipe();
+      } else {
+        hosts.other.primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB / 4);
+        hosts.other.primary->tamper(make_write(0, estate.noise(kMiB / 4)));
+      }
+      const Bytes left = hosts.other.primary->content();
+      hosts.other.primary->slowest = 1ms;
+      hosts.other.options.supersedes_until = Timestamp::max();
+      co_await hosts.other.start();
+      EXPECT_FALSE(admits_clients(hosts.other.volume()));
+      co_await sleep_for(1min);
+      EXPECT_TRUE((hosts.primaries() == Images{{"v", target.at("v")}, {"w", left}}));
+      co_await hosts.expect_torn_until_repeated(good, target);
+    });
+  }
+}
+
+TEST(Rollback, FailsAndLeavesNoPointIfTheLogLosesItBeforeOneHostHasHeard) {
   simulate([](Estate& estate) -> Task<> {
     TwoHosts hosts(estate);
     co_await hosts.protect();
     const Timestamp good = co_await Estate::moment();
-    const Bytes target = hosts.one.primary->content();
+    const Position position = (co_await estate.state()).position;
+    const Images target = hosts.primaries();
     co_await hosts.scribble();
+    co_await estate.ship();
+    const auto cut = [&]() -> Task<> {
+      estate.store.faults().down = true;
+      hosts.other.cut_off();
+      co_return;
+    };
+    Scope fault;
+    fault.spawn([&]() -> Task<> {
+      while (hosts.one.primary->content() != target.at("v")) co_await sleep_for(10ms);
+      co_await sleep_for(500ms);
+      co_await lose_every_journal(estate);
+      estate.network.heal();
+    });
+    EXPECT_EQ(co_await failure_of(roll_volumes_back(estate.admin, "g", {"v", "w"}, position, {good, cut})),
+              ErrorCode::kFailed);
+    co_await hosts.expect_torn_until_repeated(good, target);
+  });
+}
+
+TEST(Rollback, LeavesNoMixInHistoryIfTheLogLosesItHalfWay) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Position good = (co_await estate.state()).position;
+    const Bytes target = host.primary->content();
+    co_await host.scribble(200);
+    co_await estate.ship();
+    const Bytes before = host.primary->content();
+    host.primary->slowest = 200ms;
+    const auto cut = [&]() -> Task<> {
+      estate.store.faults().down = true;
+      co_return;
+    };
+    Scope command;
+    command.spawn(deliver(roll_volumes_back(estate.admin, "g", {"v"}, good, {.on_promised = cut}),
+                          Promise<uint64_t>()));
+    while (host.primary->content() == before) co_await sleep_for(1ms);
+    command.cancel();
+    const Timestamp lost = co_await Estate::moment();
+    co_await lose_every_journal(estate);
+    while (!admits_clients(host.volume())) co_await sleep_for(100ms);
+    EXPECT_TRUE(host.primary->content() == target);
+    co_await host.expect_mirrored();
+    const GroupState state = co_await estate.state();
+    for (Timestamp time = lost; time < state.time; time += 20ms) {
+      if (state.outage_at(time) == nullptr) EXPECT_TRUE(co_await estate.restore(time) == target);
+    }
+    EXPECT_EQ(state.first_copies.size(), 1);
+    EXPECT_TRUE(state.first_copies.back().from < state.gaps.back().to);
+  });
+}
+
+TEST(Rollback, APrimaryThatCannotFinishItIsRefused) {
+  simulate([](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.protect();
+    const Timestamp good = co_await Estate::moment();
+    co_await hosts.scribble();
+    const Bytes before = hosts.other.primary->content();
     co_await hosts.begin_rollback(good);
-    hosts.other.power_cut();
-    hosts.other.primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB / 4);
-    const Bytes replacement = estate.noise(kMiB / 4);
-    hosts.other.primary->tamper(make_write(0, replacement));
+    while (hosts.other.primary->content() == before) co_await sleep_for(1ms);
+    hosts.other.kill();
+    hosts.other.primary->slowest = 1ms;
+    co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "w"}, 10s);
+    for (int start = 0; start < 2; ++start) {
+      EXPECT_EQ(co_await failure_of(hosts.other.start()), ErrorCode::kUsage);
+      hosts.other.kill();
+    }
+    EXPECT_FALSE((co_await estate.state()).find_volume("w"));
+    hosts.other.options.supersedes_until = co_await Estate::moment();
     co_await hosts.other.protect();
     co_await hosts.until_served();
-    EXPECT_TRUE((hosts.primaries() == Images{{"v", target}, {"w", replacement}}));
-    EXPECT_TRUE(co_await hosts.history_at(co_await Estate::moment()) == hosts.primaries());
+  });
+}
+
+TEST(Rollback, IsRefusedIfAVolumeOfThePointHasBeenAddedAgain) {
+  simulate([](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.protect();
+    const Timestamp good = co_await Estate::moment();
+    co_await hosts.other.stop();
+    co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "w"}, 10s);
+    co_await hosts.other.protect();
+    co_await hosts.scribble();
+    const Images before = hosts.primaries();
+    EXPECT_EQ(co_await failure_of(hosts.roll_back(good)), ErrorCode::kFailed);
+    EXPECT_TRUE(hosts.primaries() == before);
+    co_await hosts.until_served();
+  });
+}
+
+TEST(Rollback, IsRefusedUntilAPrimaryThatDiffersHasBeenRepaired) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Position good = (co_await estate.state()).position;
+    const Bytes target = host.primary->content();
+    host.primary->tamper(make_write(300 * kKiB, estate.noise(10)), sim::SimPrimary::Trace::kNone);
+    co_await estate.order({.kind = OrderKind::kVerify});
+    EXPECT_EQ(co_await failure_of(roll_volumes_back(estate.admin, "g", {"v"}, good)), ErrorCode::kFailed);
+    co_await estate.order({.kind = OrderKind::kRepair});
+    co_await roll_volumes_back(estate.admin, "g", {"v"}, good);
+    EXPECT_TRUE(host.primary->content() == target);
+  });
+}
+
+TEST(Rollback, WritesWhatItCannotRead) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(50);
+    const Position good = (co_await estate.state()).position;
+    const Bytes target = host.primary->content();
+    co_await host.scribble(50);
+    host.primary->failing_reads = true;
+    co_await roll_volumes_back(estate.admin, "g", {"v"}, good);
+    EXPECT_TRUE(host.primary->content() == target);
   });
 }
 
@@ -256,6 +414,36 @@ TEST(Rollback, ThatOnlyTheNoteKnowsOfIsDeclaredAndFinished) {
     EXPECT_TRUE(admits_clients(host.volume()));
     EXPECT_EQ((co_await estate.state()).first_copies.size(), 1);
     co_await host.expect_mirrored();
+  });
+}
+
+TEST(Rollback, ThatTheLogLosesBeforeItHasChangedAnythingIsForgotten) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.volume().write(0, estate.noise(kSize));
+    co_await estate.ship();
+    const Position good = (co_await estate.state()).position;
+    co_await host.volume().write(0, estate.noise(kSize));
+    co_await estate.ship();
+    const Bytes before = host.primary->content();
+    co_await sleep_for(15s);
+    co_await estate.ship();
+    for (auto& [name, machine] : estate.machines) machine.node.reset();  // And what they have uploaded.
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await estate.wait_until_protected();
+    const auto cut = [&]() -> Task<> {
+      estate.store.faults().down = true;
+      co_return;
+    };
+    EXPECT_TRUE(co_await failure_of(roll_volumes_back(estate.admin, "g", {"v"}, good, {.on_promised = cut})));
+    EXPECT_FALSE(admits_clients(host.volume()));
+    host.kill();
+    co_await lose_every_journal(estate);
+    co_await host.start();
+    co_await sleep_for(3min);
+    EXPECT_TRUE(admits_clients(host.volume()));
+    EXPECT_TRUE(host.primary->content() == before);
   });
 }
 

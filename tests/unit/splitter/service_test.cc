@@ -212,5 +212,69 @@ TEST(Starting, AKilledSplitterNeedsOnlyWhatFollowedItsLastLook) {
   });
 }
 
+TEST(Ending, AVolumeThatStartedInASilenceIsProtectedOnceItsGroupIsHeardOf) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await delete_group(estate);
+    co_await expect_a_working_disk(estate, host);
+    co_await host.stop();
+    co_await estate.admin.call_any(CreateGroupRequest{{{estate.world.random()}, "g"}}, 10s);
+    host.cut_off();
+    co_await host.start();
+    co_await expect_a_working_disk(estate, host);
+    co_await sleep_for(1min);
+    estate.network.heal();
+    co_await host.scribble(2000);
+    co_await host.expect_mirrored();
+    EXPECT_EQ((co_await estate.order({})).bytes, 0);
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+  });
+}
+
+TEST(Starting, OnePassingErrorMakesNoHostStartAlone) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.stop();
+    const auto kv = estate.etcd.attach("operator");
+    const GroupInfo group = (co_await estate.admin.locate("g", 10s)).group;
+    co_await kv->commit({.changes = {{group_key("g")}}});
+    co_await sleep_for(100ms);
+    co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+      if (part == 0) co_return co_await host.start();
+      co_await sleep_for(1s);
+      co_await kv->commit({.changes = {{group_key("g"), encode(group)}}});
+    });
+    co_await host.expect_mirrored();
+    EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+  };
+  simulate(body, {.on_overload = OverloadPolicy::kGap, .max_stall = 15s});
+}
+
+TEST(Stalling, AChangeOfPolicyFreesAWriteThatWaits) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    estate.store.faults().down = true;
+    Instant answered = now();
+    Scope writing;
+    writing.spawn([&]() -> Task<> {
+      for (;; answered = now()) co_await host.volume().write(0, estate.noise(kMiB));
+    });
+    while (now() - answered < 30s) co_await sleep_for(1s);
+    co_await estate.set_policy(kGapPolicy);
+    co_await sleep_for(6s);
+    EXPECT_LT(now() - answered, 1s);
+    writing.cancel();
+    estate.store.faults().down = false;
+    co_await host.expect_mirrored();
+  };
+  simulate(body, {}, 1);
+}
+
 }  // namespace
 }  // namespace varve::splitter

@@ -1,0 +1,27 @@
+# A roll forward put older bytes over another program's
+
+The first check by model testers found it. After a kill, a database was run on the device itself. The next start rolled its hot pages back to the log's versions and kept its new ones, a mix that had never existed.
+
+## The cause
+
+A known page that differed counted as explained if the log had any later write to it, whatever it held. Other pages were not looked at.
+
+## The options
+
+| | Why not, or why |
+| --- | --- |
+| Object to any page that is not the newest version | Every power cut would lose saved writes |
+| Compare whole sectors with each version | A page that changes during its write-back can reach the disk as a mix |
+| Read every version from the journals | A host that was used directly has usually been away for longer than they keep them. Nor do they have the version before |
+| **A flushed write must be there. Of the rest, ask history for the versions of 32 pages, and object only to a byte that is in none** | Built |
+
+The first proof needs no store. The second finds each write by halving the range of positions, for at most four pages, and gives up after 8 s, or after 2 s of silence. So a start still needs no store.
+
+The first version objected wrongly after a gap: a lost write had uncovered bytes that had been written alone, which history never had at the checkpoint. An existing test of power cuts showed it. Such writes are
+[now synced](bug-power-cut-in-first-copy-loses-saved-writes.md), and a copy ends with a checkpoint.
+
+## The cost, and what is left
+
+A start after a crash reads the ranges that it replays, and fetches them twice. With the store down it can take 2 s longer. A few foreign pages among many that a power cut took can escape the sample.
+
+`Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver` shows it.
