@@ -452,9 +452,7 @@ def test_a_volume_whose_addition_was_never_shipped_outlasts_the_loss_of_etcd(lab
             shutil.rmtree(process["data_dir"])
             os.mkdir(process["data_dir"])
     lab.set_store(errors=0)
-    lab.lab("start", *lab.names("etcd"))
-    lab.stopped -= set(lab.names("etcd"))
-    for name in lab.names("node"):
+    for name in lab.names("etcd") + lab.names("node"):
         lab.start(name)
     lab.varve("adopt", "--yes")
     wait_until(lambda: len(lab.group("g")["volumes"]) == 2, "the later one to take the other's number")
