@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "node/admin/disk_room.h"
 #include "node/etcd/member.h"
+#include "node/etcd/witness.h"
 #include "node/web/site.h"
 
 namespace varve::cli {
@@ -42,6 +43,7 @@ Task<> serve(Invocation& invocation) {
     co_await etcd.get("quorum");
     if (co_await etcd.reclaim_space()) spdlog::warn("etcd had run out of space, and has been shrunk");
   }));
+  upkeep.spawn(keep_witnessing_etcd(etcd, config.etcd, journal_disk));
   S3Store& store = invocation.configured_store();
   const Bucket bucket{store, *config.store.encryption_key};
   const uint64_t batch_bytes =

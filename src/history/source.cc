@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/noted_refusals.h"
+
 namespace varve {
 namespace {
 
@@ -111,6 +113,11 @@ Task<bool> Source::ask_leader_for_gaps(Duration patience) {
     check_same_group(status.group.id);
     note(status.state);
     co_return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+  try {
+    if (auto noted = co_await cluster_->call_any(NotedRefusalsRequest{id_}, patience)) note(*noted);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "clients/etcd/table.h"
-#include "clients/net/network.h"
+#include "clients/net/rpc.h"
 #include "stored/format/group.h"
 
 namespace varve {
@@ -30,6 +30,9 @@ class Directory {
 
   // Throws kUnavailable for an unknown node.
   Address address_of(const NodeName& node) const;
+
+  // The same, for a call that no other node may answer.
+  Callee callee(const NodeName& node) const { return {address_of(node), node}; }
 
   std::vector<Address> addresses() const;
 

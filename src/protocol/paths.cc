@@ -25,7 +25,7 @@ constexpr Duration kSuspiciousSilence = 400ms;
 
 class Path final : public WireLink::Reader, public std::enable_shared_from_this<Path> {
  public:
-  Path(Network& network, Address to) : network_(network), to_(std::move(to)) { tasks_.spawn(open()); }
+  Path(Network& network, Callee to) : network_(network), to_(std::move(to)) { tasks_.spawn(open()); }
   Path(const Path&) = delete;
   Path& operator=(const Path&) = delete;
   ~Path() { close_links(); }
@@ -129,7 +129,7 @@ class Path final : public WireLink::Reader, public std::enable_shared_from_this<
   }
 
   Network& network_;
-  Address to_;
+  Callee to_;
   Instant began_ = now();
   Promise<> reached_;
   std::shared_ptr<WireLink> small_;
@@ -146,10 +146,10 @@ class Path final : public WireLink::Reader, public std::enable_shared_from_this<
   Scope tasks_;
 };
 
-std::shared_ptr<Path> Paths::to(const Address& address) {
+std::shared_ptr<Path> Paths::to(const Callee& callee) {
   if (tasks_.size() == 0) tasks_.spawn(close_unused());
-  std::shared_ptr<Path>& path = paths_[address];
-  if (!path || !path->takes_new_channels()) path = std::make_shared<Path>(network_, address);
+  std::shared_ptr<Path>& path = paths_[callee];
+  if (!path || !path->takes_new_channels()) path = std::make_shared<Path>(network_, callee);
   return path;
 }
 
@@ -160,7 +160,7 @@ Task<> Paths::close_unused() {
   } while (!paths_.empty());
 }
 
-Channel::Channel(Paths& paths, const Address& to, Listener& listener)
+Channel::Channel(Paths& paths, const Callee& to, Listener& listener)
     : path_(paths.to(to)), id_(++paths.last_channel_) {
   path_->add(id_, listener);
 }

@@ -24,11 +24,11 @@ class Paths {
 
  private:
   friend class Channel;
-  std::shared_ptr<Path> to(const Address& address);
+  std::shared_ptr<Path> to(const Callee& callee);
   Task<> close_unused();
 
   Network& network_;
-  std::map<Address, std::shared_ptr<Path>> paths_;
+  std::map<Callee, std::shared_ptr<Path>> paths_;
   ChannelId last_channel_;
   Scope tasks_;
 };
@@ -54,7 +54,7 @@ class Channel {
     bool is_bulk = false;
   };
 
-  Channel(Paths& paths, const Address& to, Listener& listener);
+  Channel(Paths& paths, const Callee& to, Listener& listener);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel();

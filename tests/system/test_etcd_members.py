@@ -31,6 +31,16 @@ def groups_in_etcd(lab):
     return [group["name"] for group in lab.json("status")["groups"]]
 
 
+def create_groups_until_nodes_note_it(lab):
+    marks = [lab.data_dir(node) / "journal" / "etcd.seen" for node in lab.names("node")]
+    for group in ("next", "last"):
+        before = [mark.exists() and mark.read_bytes() for mark in marks]
+        lab.create_group(group)
+        wait_until(
+            lambda: any(m.exists() and m.read_bytes() != b for m, b in zip(marks, before)), "a node's note"
+        )
+
+
 def test_each_member_in_turn_loses_its_disk(lab):
     old = copy_disk(lab, "etcd2")
     for member, disk in zip(MEMBERS, ("own", old, None)):
@@ -61,6 +71,35 @@ def test_two_members_restart_while_the_third_stays_dead(lab):
     lab.start("etcd1")
     lab.start("etcd2")
     assert groups_in_etcd(lab) == ["g"]
+
+
+def test_a_lagging_member_and_a_fresh_one_restart_while_the_third_stays_dead(lab):
+    lab.kill("etcd2")
+    create_groups_until_nodes_note_it(lab)
+    lab.kill("etcd1", "etcd3")
+    lab.start("etcd1")
+    lab.start("etcd2")
+    assert groups_in_etcd(lab) == ["last", "next"]
+
+
+def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):
+    old = copy_disk(lab, "etcd1")
+    lab.kill("etcd2")
+    lab.create_group("only-on-1-and-3")
+    create_groups_until_nodes_note_it(lab)
+    lab.kill(*lab.names("node"), "etcd1", "etcd3")
+    swap_disk(lab, "etcd1", old)
+    start_together(lab, "etcd1", "etcd2")
+    log = lab.data_dir("etcd1").parents[1] / "logs" / "etcd1.log"
+    with ThreadPoolExecutor() as pool:
+        nodes = [pool.submit(lab.start, node) for node in lab.names("node")]
+        try:
+            wait_until(lambda: "only the missing member has" in log.read_text(), "the two to wait")
+        finally:
+            lab.start("etcd3")
+        for node in nodes:
+            node.result()
+    assert groups_in_etcd(lab) == ["last", "next", "only-on-1-and-3"]
 
 
 def test_a_second_copy_of_a_running_member_changes_nothing(lab):

@@ -111,6 +111,7 @@ class SimDisk::Handle : public File {
 };
 
 Task<std::unique_ptr<File>> SimDisk::open(std::string name) {
+  if (unopenable_) throw Error(ErrorCode::kFailed, "cannot open {}: Too many open files", name);
   auto& inode = files_[name];
   if (!inode) inode = std::make_shared<Inode>();
   auto file = std::make_unique<Handle>(*this, inode);

@@ -43,6 +43,9 @@ class SimDisk : public Disk {
   // While set, every read fails.
   void fail_reads(bool failing) { unreadable_ = failing; }
 
+  // As when the process has no descriptor left.
+  void fail_opens(bool failing) { unopenable_ = failing; }
+
   void set_sync_time(Duration least, Duration most) { sync_time_ = {least, most}; }
 
   // Growing the files' total size past this throws kNoSpace.
@@ -74,6 +77,7 @@ class SimDisk : public Disk {
   uint64_t boots_ = 0;
   bool failing_ = false;
   bool unreadable_ = false;
+  bool unopenable_ = false;
   std::pair<Duration, Duration> sync_time_{100us, 1ms};
   uint64_t space_ = UINT64_MAX;
   uint64_t bytes_read_ = 0;

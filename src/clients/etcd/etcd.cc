@@ -239,6 +239,15 @@ Task<bool> Etcd::reclaim_space() {
   co_return true;
 }
 
+Task<uint64_t> Etcd::committed_index() {
+  co_await gateway_->choose_member();
+  co_return co_await committed_index_of(gateway_->member());
+}
+
+Task<uint64_t> Etcd::committed_index_of(size_t member) {
+  co_return number(co_await gateway_->status(member), "raftIndex");
+}
+
 Task<std::vector<EtcdMember>> Etcd::members() {
   co_await gateway_->choose_member();
   co_return members_of(co_await gateway_->write("cluster/member/list", Json::object()));

@@ -47,6 +47,10 @@ class Etcd : public Kv {
   // This does that if it is needed, and returns whether it was.
   Task<bool> reclaim_space();
 
+  // How far Raft's log is committed: as a member that has a quorum knows it, or as that one does in any case.
+  Task<uint64_t> committed_index();
+  Task<uint64_t> committed_index_of(size_t member);
+
   // As a member that has a quorum lists them. A change that throws kUnavailable may still take effect.
   Task<std::vector<EtcdMember>> members();
   Task<> remove_member(uint64_t id);

@@ -24,6 +24,9 @@ class Etcd::Gateway {
   // For one that may take a minute, to that very member.
   Task<Json> maintain(size_t member, std::string path, Json request);
 
+  // What that member says of itself, also if it has no leader.
+  Task<Json> status(size_t member);
+
   const std::vector<Address>& endpoints() const { return endpoints_; }
 
   // The member that last answered a read.

@@ -77,11 +77,17 @@ bool asks_for_link(const Bytes& message) {
 
 }  // namespace
 
-Task<std::shared_ptr<WireLink>> open_link(Network& network, Address to, Promise<> reached) {
-  const auto connection = co_await network.connect(to, reached);
+std::optional<Error> Callee::objection_to(const Identity& peer) const {
+  if (name.empty() || peer.name == name) return std::nullopt;
+  return Error(ErrorCode::kUnavailable, "{} answers at {}, where {} is listed", peer.name, address, name);
+}
+
+Task<std::shared_ptr<WireLink>> open_link(Network& network, Callee to, Promise<> reached) {
+  const auto connection = co_await network.connect(to.address, reached);
+  if (const auto objection = to.objection_to(connection->peer())) throw Error(*objection);
   connection->send(frame({.method = std::string(kLinkMethod)}, {}));
   const auto [header, body] = unframe(co_await connection->receive());
-  if (header.version != kProtocolVersion) throw other_version(to, header.version);
+  if (header.version != kProtocolVersion) throw other_version(to.address, header.version);
   if (header.error) throw Error(*header.error, "{}", body.text());
   co_return connection->into_link();
 }
@@ -94,7 +100,7 @@ class RpcClient::Channel {
     tasks_.spawn(run(network));
   }
 
-  Task<Bytes> call(std::string_view method, Chain body, Duration timeout) {
+  Task<Bytes> call(const Callee& callee, std::string_view method, Chain body, Duration timeout) {
     if (failure_) std::rethrow_exception(failure_);
     const uint64_t id = ++calls_;
     Call& call = waiting_[id];
@@ -108,7 +114,8 @@ class RpcClient::Channel {
       waiting_.erase(id);
     });
     call.unsent = frame({.call = id, .method = std::string(method)}, std::move(body));
-    if (connection_) connection_->send(std::exchange(call.unsent, {}));
+    call.callee = &callee;
+    if (connection_) send(call);
     const auto timer = runtime().at(now() + timeout, [&] {
       call.reply.fail(
           std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_)));
@@ -129,8 +136,15 @@ class RpcClient::Channel {
  private:
   struct Call {
     Chain unsent;
+    const Callee* callee = nullptr;
     Promise<Bytes> reply;
   };
+
+  void send(Call& call) {
+    if (const auto objection = call.callee->objection_to(connection_->peer()))
+      return call.reply.fail(std::make_exception_ptr(*objection));
+    connection_->send(std::exchange(call.unsent, {}));
+  }
 
   // Then it is given time, as another handshake would make the peer slower still. Only calls as small and as
   // frequent as those of the control lane are sure to meet a broken link while it is broken.
@@ -142,7 +156,7 @@ class RpcClient::Channel {
   Task<> run(Network& network) {
     try {
       connection_ = co_await network.connect(to_, reached_);
-      for (auto& [id, call] : waiting_) connection_->send(std::exchange(call.unsent, {}));
+      for (auto& [id, call] : waiting_) send(call);
       while (true) settle(co_await connection_->receive());
     } catch (const Error& error) {
       failure_ = error.code() == ErrorCode::kDenied && waits_out_refusals_
@@ -186,17 +200,16 @@ class RpcClient::Channel {
 RpcClient::RpcClient(Network& network) : network_(network) {}
 RpcClient::~RpcClient() = default;
 
-Task<Bytes> RpcClient::exchange(Address to, Lane lane, std::string_view method, Chain body,
-                                Duration timeout) {
+Task<Bytes> RpcClient::exchange(Callee to, Lane lane, std::string_view method, Chain body, Duration timeout) {
   const bool is_hint = lane == Lane::kHints;
   if (is_hint) lane = Lane::kControl;
   close_idle_channels();
-  auto& current = channels_[{to, lane}];
+  auto& current = channels_[{to.address, lane}];
   if (is_hint && (!current || !current->usable())) co_await wait_for_turn_to_connect(timeout);
   if (!current || !current->usable())
-    current = std::make_shared<Channel>(network_, to, lane, waits_out_refusals_);
+    current = std::make_shared<Channel>(network_, to.address, lane, waits_out_refusals_);
   const std::shared_ptr<Channel> channel = current;
-  co_return co_await channel->call(method, std::move(body), timeout);
+  co_return co_await channel->call(to, method, std::move(body), timeout);
 }
 
 // Otherwise every two nodes would in time keep a connection on each lane.

@@ -27,6 +27,19 @@ struct Done {};  // A reply that says nothing more.
 // Hints, which go to every node at once, share the first. They fail rather than open many at a time.
 enum class Lane : uint8_t { kControl, kEpochs, kBulk, kHints };
 
+// Where to call. An address can pass to another node, whose answers must not count as this one's.
+struct Callee {
+  Callee(Address at, std::string named = {}) : address(std::move(at)), name(std::move(named)) {}
+  Callee(const char* at) : address(at) {}
+  auto operator<=>(const Callee&) const = default;
+
+  // Set, as kUnavailable, if `peer` is another.
+  std::optional<Error> objection_to(const Identity& peer) const;
+
+  Address address;
+  std::string name;  // In its certificate. Empty if any node will do.
+};
+
 class RpcClient {
  public:
   explicit RpcClient(Network& network);
@@ -34,7 +47,7 @@ class RpcClient {
 
   // Throws kUnavailable if the connection fails or `timeout` passes. The handler may still have run.
   template <class Request>
-  Task<typename Request::Reply> call(Address to, Request request, Duration timeout,
+  Task<typename Request::Reply> call(Callee to, Request request, Duration timeout,
                                      Lane lane = Lane::kControl) {
     Chain body = encode_chain(request);
     co_return decode<typename Request::Reply>(
@@ -51,7 +64,7 @@ class RpcClient {
 
  private:
   class Channel;
-  Task<Bytes> exchange(Address to, Lane lane, std::string_view method, Chain body, Duration timeout);
+  Task<Bytes> exchange(Callee to, Lane lane, std::string_view method, Chain body, Duration timeout);
 
   Task<> wait_for_turn_to_connect(Duration patience);
   void close_idle_channels();
@@ -64,7 +77,7 @@ class RpcClient {
 };
 
 // Connects as Network::connect() does. Throws kFailed if the node speaks another version of the protocol.
-Task<std::shared_ptr<WireLink>> open_link(Network& network, Address to, Promise<> reached = {});
+Task<std::shared_ptr<WireLink>> open_link(Network& network, Callee to, Promise<> reached = {});
 
 using Roles = std::set<Role>;
 

@@ -6,6 +6,7 @@
 
 #include "base/util/names.h"
 #include "node/admin/older_releases.h"
+#include "protocol/health.h"
 
 namespace varve {
 namespace {
@@ -14,13 +15,25 @@ constexpr size_t kFewestNodes = 2;
 
 std::string removed_key(std::string_view node) { return fmt::format("removed-nodes/{}", node); }
 
-Task<bool> try_to_register(Kv& kv, NodeInfo self) {
+Task<bool> is_running(Network& network, NodeInfo node) {
+  RpcClient rpc(network);
+  try {
+    co_await rpc.call({node.address, node.name}, HealthRequest{}, 2s);
+  } catch (const Error&) {
+    co_return false;  // If it does run, it stops when it sees another address listed.
+  }
+  co_return true;
+}
+
+Task<bool> try_to_register(Kv& kv, Network& network, NodeInfo self) {
   const auto removal = co_await kv.get(removed_key(self.name));
   if (removal && !removal->value.empty()) {
     throw Error(ErrorCode::kDenied, "{0} was removed from the cluster; `varve node add {0}` lets it back in",
                 self.name);
   }
   const auto listed = co_await load<NodeInfo>(kv, node_key(self.name));
+  if (listed.exists() && listed.value.address != self.address && co_await is_running(network, listed.value))
+    throw namesake_at(listed.value);
   self.draining = listed.value.draining;
   if (encode(self) == encode(listed.value)) co_return true;
   const Revision admitted = removal ? removal->revision : Revision{};
@@ -30,8 +43,24 @@ Task<bool> try_to_register(Kv& kv, NodeInfo self) {
   co_return committed.has_value();
 }
 
+// A drain never leaves a group with fewer copies, so it would not end.
+Task<> require_room_for_copies(Kv& kv, NodeName leaving, size_t others) {
+  constexpr size_t kGroupsToName = 10;
+  std::vector<std::string> groups;
+  for (const GroupInfo& group : co_await load_all<GroupInfo>(kv, group_key(""))) {
+    if (group.policy.copies > others) groups.push_back(group.name);
+  }
+  if (groups.empty()) co_return;
+  const bool has_more = groups.size() > kGroupsToName;
+  groups.resize(std::min(groups.size(), kGroupsToName));
+  throw Error(ErrorCode::kFailed,
+              "without {} there would be {} nodes, too few for the copies of {}{}: add one first, or use "
+              "`varve group set GROUP --copies {}`",
+              leaving, others, fmt::join(groups, ", "), has_more ? " and more" : "", others);
+}
+
 // Two changes at once must not each count on the node that the other takes away.
-Task<KvTransaction> require_enough_others(Kv& kv, NodeName leaving) {
+Task<KvTransaction> require_enough_others(Kv& kv, NodeName leaving, NodeChange change) {
   constexpr auto kTurnKey = "node-changes";
   const auto turn = co_await load<uint64_t>(kv, kTurnKey);
   const auto nodes = co_await load_all<NodeInfo>(kv, node_key(""));
@@ -42,6 +71,7 @@ Task<KvTransaction> require_enough_others(Kv& kv, NodeName leaving) {
                 "every write needs {} nodes, and without {} there would be {}: add one first", kFewestNodes,
                 leaving, others);
   }
+  if (change == NodeChange::kDrain) co_await require_room_for_copies(kv, leaving, others);
   co_return KvTransaction{.expect = {{kTurnKey, turn.revision}},
                           .changes = {{kTurnKey, encode(turn.value + 1)}}};
 }
@@ -53,7 +83,7 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
     throw Error(ErrorCode::kNotFound, "there is no node {}: see `varve node list`", node);
   }
   KvTransaction transaction;
-  if (change != NodeChange::kAdmit) transaction = co_await require_enough_others(kv, node);
+  if (change != NodeChange::kAdmit) transaction = co_await require_enough_others(kv, node, change);
   transaction.expect.emplace_back(node_key(node), listed.revision);
   if (change == NodeChange::kRemove) {
     transaction.changes.push_back({node_key(node), std::nullopt});
@@ -70,6 +100,14 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
 
 KvChange admission_of(std::string_view node) { return {removed_key(node), Bytes()}; }
 
+Error namesake_at(const NodeInfo& other) {
+  return {
+      ErrorCode::kExists,
+      "another {} has joined the cluster, at {}: stop one of the two for good, or give it a name of its own "
+      "with `varve node add`",
+      other.name, other.address};
+}
+
 Task<> register_node(Kv& kv, Network& network, NodeInfo self) {
   for (Instant complain_at = now();;) {
     const auto complain = [&](std::string_view about) {
@@ -81,7 +119,7 @@ Task<> register_node(Kv& kv, Network& network, NodeInfo self) {
       if (!co_await try_to_shut_out_older_releases(kv, network, self.name)) {
         complain("the other nodes, most of which run an older release: upgrade them, as the changelog says");
         co_await sleep_for(1s);
-      } else if (co_await try_to_register(kv, self)) {
+      } else if (co_await try_to_register(kv, network, self)) {
         co_return;
       }
     } catch (const Error& error) {

@@ -9,6 +9,9 @@ namespace varve {
 // removed and has not been admitted again.
 Task<> register_node(Kv& kv, Network& network, NodeInfo self);
 
+// Why a node must not run: another of its name has registered there.
+Error namesake_at(const NodeInfo& other);
+
 // Lets the node register, unless it runs an older release.
 KvChange admission_of(std::string_view node);
 

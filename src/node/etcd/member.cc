@@ -11,6 +11,7 @@
 #include "clients/net/rpc.h"
 #include "config/text.h"
 #include "node/etcd/start_rule.h"
+#include "node/etcd/witness.h"
 
 namespace varve {
 namespace {
@@ -108,30 +109,49 @@ class Preparation {
   }
 
  private:
-  void see(size_t member, const EtcdPeerView& view) {
-    if (std::exchange(members_[member], view) != view) changed_at_ = now();
+  void see(size_t member, EtcdPeerView view) {
+    const EtcdPeerView& before = members_[member];
+    const bool has_come_back = view.state == State::kWaiting && before.state != State::kWaiting &&
+                               !has_waited_.insert(member).second;
+    view.failed_starts = before.failed_starts + (has_come_back ? 1 : 0);
+    if (view != before && !keeps_failing(before)) changed_at_ = now();
+    members_[member] = view;
   }
 
-  void heard_from(size_t member, RaftLogEnd log) { see(member, {State::kWaiting, log, log.empty()}); }
+  void heard_from(size_t member, RaftLogEnd log) {
+    last_said_[member] = log;
+    see(member, {State::kWaiting, log, log.empty()});
+  }
 
-  Task<> look_at(size_t member, RpcClient& rpc) {
+  Task<> look_at(size_t member, RpcClient& rpc, Etcd& etcd) {
     const bool running = co_await accepts_connections(config_.endpoints[member]);
+    // One that has just started on its disk may not answer yet, and has what it last said.
+    RaftLogEnd log = running ? last_said_[member] : RaftLogEnd{};
+    if (running) see(member, {State::kRunning, log, members_[member].seen_empty});
     try {
-      if (!running) {
+      if (running) {
+        log.index = std::max(log.index, co_await etcd.committed_index_of(member));
+        last_said_[member] = log;
+      } else {
         const CompareDisksRequest request{config_.member, members_[self_].log};
         co_return heard_from(member, co_await rpc.call(config_.peers[member], request, 2s));
       }
     } catch (const Error& error) {
       spdlog::debug("{}: {}", config_.peers[member], error.what());
     }
-    see(member,
-        {.state = running ? State::kRunning : State::kSilent, .seen_empty = members_[member].seen_empty});
+    see(member, {running ? State::kRunning : State::kSilent, log, members_[member].seen_empty});
   }
 
   Task<> confer() {
     TlsNetwork network(config_.credentials);
     RpcClient rpc(network);
+    Etcd etcd(etcd_options(config_));
     RpcServer server;
+    server.handle<EtcdSeenRequest>({Role::kNode},
+                                   [this](Identity node, EtcdSeenRequest request) -> Task<Done> {
+                                     seen_by_nodes_[node.name] = request.committed_index;
+                                     co_return Done{};
+                                   });
     server.handle<CompareDisksRequest>(
         {Role::kNode}, [this](Identity, CompareDisksRequest request) -> Task<RaftLogEnd> {
           const size_t member = std::ranges::find(config_.peers, request.from) - config_.peers.begin();
@@ -140,15 +160,33 @@ class Preparation {
         });
     server.start(network.listen(listen_address(config_.member)));
     co_await parallel_for(members_.size(), members_.size(), [&](size_t member) -> Task<> {
-      if (member != self_) co_await repeat("looking at etcd", 50ms, [&] { return look_at(member, rpc); });
+      if (member != self_)
+        co_await repeat("looking at etcd", 50ms, [&] { return look_at(member, rpc, etcd); });
     });
     co_await sleep_until(Instant::max());
   }
 
+  static void explain(EtcdMove wait) {
+    if (wait == EtcdMove::kWaitForNodes) {
+      spdlog::info(
+          "a member is missing: waiting for it, even on an empty disk, or for two nodes to confirm that no "
+          "change is lost without "
+          "it");
+    } else {
+      spdlog::warn(
+          "the nodes have seen changes that only the missing member has: start it. If its disk is gone, "
+          "restart "
+          "any other member that runs, and if that does not help, start etcd empty and run `varve adopt`");
+    }
+  }
+
   Task<std::optional<EtcdMove>> await_move() {
-    while (true) {
-      const EtcdMove move = choose_etcd_move(members_, self_, now() - changed_at_);
-      if (move != EtcdMove::kWait) co_return move;
+    for (EtcdMove said = EtcdMove::kWait;;) {
+      std::vector<uint64_t> seen;
+      for (const auto& [node, index] : seen_by_nodes_) seen.push_back(index);
+      const EtcdMove move = choose_etcd_move(members_, self_, now() - changed_at_, seen);
+      if (move == EtcdMove::kFound || move == EtcdMove::kResume) co_return move;
+      if (move != EtcdMove::kWait && std::exchange(said, move) != move) explain(move);
       co_await sleep_for(20ms);
     }
   }
@@ -197,6 +235,9 @@ class Preparation {
   const EtcdConfig& config_;
   size_t self_;
   std::vector<EtcdPeerView> members_;
+  std::map<size_t, RaftLogEnd> last_said_;
+  std::set<size_t> has_waited_;
+  std::map<std::string, uint64_t> seen_by_nodes_;
   Instant changed_at_ = now();
 };
 

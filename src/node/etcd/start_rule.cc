@@ -9,11 +9,24 @@ constexpr Duration kWaitForSilent = 5s;
 // A member that seems to run may be frozen, and then the majority that it is counted in never forms.
 constexpr Duration kWaitForQuorum = 15s;
 
-EtcdMove choose_etcd_move(const std::vector<EtcdPeerView>& members, size_t self, Duration unchanged_for) {
+// One may share its machine, and so its old disk, with a member.
+constexpr size_t kLeastWitnesses = 2;
+
+bool keeps_failing(const EtcdPeerView& member) { return member.failed_starts >= 2; }
+
+EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Duration unchanged_for,
+                          const std::vector<uint64_t>& seen_by_nodes) {
   using State = EtcdPeerView::State;
   if (std::ranges::all_of(members, &EtcdPeerView::seen_empty)) return EtcdMove::kFound;
   const RaftLogEnd& own = members[self].log;
   if (own.empty()) return EtcdMove::kWait;
+
+  // Not if it takes that one to make a majority: it may only have been restarted.
+  const auto is_sound = [](const EtcdPeerView& member) {
+    return member.state != State::kSilent && !keeps_failing(member);
+  };
+  if (static_cast<size_t>(std::ranges::count_if(members, is_sound)) > members.size() / 2)
+    std::ranges::replace_if(members, keeps_failing, EtcdPeerView{});
 
   const size_t majority = members.size() / 2 + 1;
   const size_t silent = std::ranges::count(members, State::kSilent, &EtcdPeerView::state);
@@ -27,7 +40,14 @@ EtcdMove choose_etcd_move(const std::vector<EtcdPeerView>& members, size_t self,
     if (members[other].state == State::kWaiting && (log > own || (log == own && other < self))) ++fresher;
   }
   const bool needed = running + fresher < majority || (fresher == 0 && unchanged_for > kWaitForQuorum);
-  return needed ? EtcdMove::kResume : EtcdMove::kWait;
+  if (!needed) return EtcdMove::kWait;
+  if (silent == 0) return EtcdMove::kResume;
+
+  uint64_t furthest = 0;
+  for (const EtcdPeerView& member : members) furthest = std::max(furthest, member.log.index);
+  if (std::ranges::any_of(seen_by_nodes, [&](uint64_t seen) { return seen > furthest; }))
+    return EtcdMove::kWaitForFresher;
+  return seen_by_nodes.size() < kLeastWitnesses ? EtcdMove::kWaitForNodes : EtcdMove::kResume;
 }
 
 }  // namespace varve

@@ -4,6 +4,7 @@
 // the others have a quorum, a starting member always rejoins as a new one, and this rule is not asked.
 // Without a quorum, some must use their disks. The rule picks a bare majority, with the freshest logs first:
 // a leader then needs the vote of the freshest, and so has every committed entry that any of them has.
+// While a member is silent, those may all be out of date, so the nodes must bear them out (witness.h).
 #pragma once
 
 #include <vector>
@@ -16,14 +17,20 @@ namespace varve {
 struct EtcdPeerView {
   enum class State : uint8_t { kSilent, kWaiting, kRunning };
   State state = State::kSilent;
-  RaftLogEnd log;           // While it is waiting.
+  RaftLogEnd log;  // While it is waiting. While it runs, how far it is known to reach at least.
   bool seen_empty = false;  // It has said that its disk is empty, since we began to wait.
+  int failed_starts = 0;    // How often it has left, and come back to wait.
   bool operator==(const EtcdPeerView&) const = default;
 };
 
-enum class EtcdMove : uint8_t { kWait, kFound, kResume };
+enum class EtcdMove : uint8_t { kWait, kFound, kResume, kWaitForNodes, kWaitForFresher };
 
 // `members` has us at `self`, waiting. `unchanged_for` is how long they have looked like this.
-EtcdMove choose_etcd_move(const std::vector<EtcdPeerView>& members, size_t self, Duration unchanged_for);
+// `seen_by_nodes` has the committed index that each node last saw.
+EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Duration unchanged_for,
+                          const std::vector<uint64_t>& seen_by_nodes);
+
+// Its etcd keeps dying on its disk, so it counts as silent.
+bool keeps_failing(const EtcdPeerView& member);
 
 }  // namespace varve

@@ -126,8 +126,7 @@ class ClusterIndex::Parts {
     if (node == self_) co_return co_await shard_.serve(std::move(request));
     try {
       if (now() >= resting_until_[node]) {
-        co_return co_await client_.call(directory_.address_of(node), std::move(request), kPatience,
-                                        Lane::kHints);
+        co_return co_await client_.call(directory_.callee(node), std::move(request), kPatience, Lane::kHints);
       }
     } catch (const Error& error) {
       spdlog::debug("index shard on {}: {}", node, error.what());

@@ -117,7 +117,7 @@ Task<std::optional<bool>> Refill::pull(NodeName peer, HandOverRequest request) {
     while (parts_.directory.nodes().find(peer) != nullptr) {
       const auto turn = co_await pages_.acquire();
       HandedOver page =
-          co_await parts_.client.call(parts_.directory.address_of(peer), request, kPagePatience, Lane::kBulk);
+          co_await parts_.client.call(parts_.directory.callee(peer), request, kPagePatience, Lane::kBulk);
       was_whole = was_whole.value_or(true) && page.is_whole;
       co_await take(std::move(page.packs));
       if (!page.next) co_return;

@@ -73,6 +73,7 @@ Task<std::vector<Pin>> SegmentPool::open() {
     sealed_bytes_ += segment.file().size();
     pins.push_back(pin(segment));
   }
+  excess_ = sealed_bytes_ - std::min(sealed_bytes_, capacity_);
   co_return pins;
 }
 
@@ -95,6 +96,7 @@ Pin SegmentPool::pin(Segment& segment) {
   return {&segment, [this](const Segment* unpinned) {
             if (!unpinned->info().sealed) return;  // The journal is closing.
             sealed_bytes_ -= unpinned->file().size();
+            excess_ = std::min(excess_, sealed_bytes_ - std::min(sealed_bytes_, capacity_));
             unpinned_.insert(unpinned->info().sequence);
             wake();
           }};
@@ -191,13 +193,28 @@ Task<> SegmentPool::free_unpinned() {
   std::ranges::move(freed, std::back_inserter(free_));
 }
 
-Task<> SegmentPool::prepare_spare(uint64_t size) {
-  if (free_.empty()) {
-    free_.push_back(co_await SegmentFiles::open(disk_, next_file_));
-    ++next_file_;
+// Unlike a failed write, a failure to open leaves nothing in doubt: the process may only be out of
+// descriptors.
+Task<SegmentFiles> SegmentPool::take_files() {
+  for (bool is_first = true; free_.empty(); is_first = false) {
+    try {
+      free_.push_back(co_await SegmentFiles::open(disk_, next_file_));
+      ++next_file_;
+      break;
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kNoSpace) throw;
+      if (is_first) spdlog::warn("the journal cannot grow yet: {}", error.what());
+    }
+    co_await sleep_for(kFullDiskRetry);
+    co_await free_unpinned();
   }
   SegmentFiles files = std::move(free_.back());
   free_.pop_back();
+  co_return files;
+}
+
+Task<> SegmentPool::prepare_spare(uint64_t size) {
+  SegmentFiles files = co_await take_files();
   File& file = *files.batches;
   const bool was_smaller = file.size() < size;
   const SegmentInfo info{

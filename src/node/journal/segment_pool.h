@@ -38,7 +38,9 @@ class SegmentPool {
   // Less than was asked for while the disk is full.
   uint64_t capacity() const { return ceiling_ ? std::min(*ceiling_, capacity_) : capacity_; }
   uint64_t full_capacity() const { return capacity_; }
-  uint64_t emergency_room() const { return ceiling_ ? 0 : capacity_ / 8; }
+
+  // Beyond the capacity. A journal that has been made smaller than what it holds has it too.
+  uint64_t emergency_room() const { return ceiling_ ? 0 : (capacity_ / 8) + excess_; }
 
  private:
   Pin pin(Segment& segment);
@@ -49,6 +51,7 @@ class SegmentPool {
   void disown(const HiddenEnds& hidden);
   Task<> save_manifest();
   Task<> free_unpinned();
+  Task<SegmentFiles> take_files();
   Task<> prepare_spare(uint64_t size);
   Task<> prime();
   Task<> remove_free_file();
@@ -67,6 +70,7 @@ class SegmentPool {
   std::vector<SegmentFiles> free_;
   uint32_t next_file_ = 1;
   uint64_t sealed_bytes_ = 0;
+  uint64_t excess_ = 0;  // What it held beyond its capacity at the start, and still does.
 
   Segment* spare_ = nullptr;
   bool writer_waits_ = false;

@@ -37,7 +37,7 @@ struct LogContext {
   Task<typename Request::Reply> call(NodeName node, Request request, Duration timeout, Lane lane) {
     typename Request::Reply reply;
     const auto exchange = [&]() -> Task<> {
-      reply = co_await rpc.call(directory.address_of(node), std::move(request), timeout, lane);
+      reply = co_await rpc.call(directory.callee(node), std::move(request), timeout, lane);
     };
     co_await race(exchange(), peers.watch_alive(node));
     co_return reply;

@@ -112,6 +112,11 @@ bool Leader::has_room_within(uint64_t bytes) const {
          !is_out_of_room_;
 }
 
+bool Leader::can_commit() const {
+  const auto current = trouble();
+  return current && !current->sealed_at && current->gone.empty();
+}
+
 void Leader::look_at_journals() {
   const bool was_out = std::exchange(is_out_of_room_, pressure().fullness > Copies::kAppendLimit);
   if (was_out && !is_out_of_room_) note_progress();
@@ -343,10 +348,26 @@ Task<> Leader::note_served(Timestamp time) {
   const std::string key = served_key(group_.id);
   while (served_until_ < time) {
     const auto stored = co_await load<Served>(context_.kv, key);
-    const Served served{std::max(stored.value.news, committed_.last_news),
-                        std::max(stored.value.time, committed_.time)};
+    Served served{std::max(stored.value.news, committed_.last_news),
+                  std::max(stored.value.time, committed_.time), stored.value.refusals};
+    if (served.refusals && served.refusals->position <= released_.position) served.refusals.reset();
     if (co_await replace(context_.kv, key, stored.revision, served)) served_until_ = served.time;
   }
+}
+
+bool Leader::has_unnoted_refusals() const {
+  const GroupState& known = noted_ && noted_->position > released_.position ? *noted_ : released_;
+  return known.last_news < committed_.last_news &&
+         (known.gaps != committed_.gaps || known.mistimed != committed_.mistimed);
+}
+
+Task<> Leader::note_refusals() {
+  const auto turn = co_await serving_turn_.acquire();
+  const std::string key = served_key(group_.id);
+  auto [served, revision] = co_await load<Served>(context_.kv, key);
+  require_leading();
+  if (!served.refusals || served.refusals->position < committed_.position) served.refusals = committed_;
+  if (co_await replace(context_.kv, key, revision, served)) noted_ = std::move(served.refusals);
 }
 
 Task<> Leader::send_trim(NodeName node) {

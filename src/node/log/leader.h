@@ -50,6 +50,11 @@ class Leader : public GroupLog {
 
   Task<> note_served(Timestamp time) override;
 
+  // Whether it knows of gaps or mistimed stretches that neither the store nor etcd has yet, and notes them in
+  // etcd.
+  bool has_unnoted_refusals() const;
+  Task<> note_refusals();
+
   // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
 
@@ -73,6 +78,7 @@ class Leader : public GroupLog {
   // For the supervisor. Once stopped, it commits nothing until it resumes in a new epoch.
   std::optional<Replicator::Trouble> trouble() const;  // Not set while it is stopped.
   const std::optional<LostTail>& loss() const { return loss_; }
+  bool can_commit() const;
   void look_at_journals();
   LogTail stop();
   void resume(const NewEpoch& next);
@@ -100,6 +106,7 @@ class Leader : public GroupLog {
   std::map<NodeName, double> laps_at_release_;  // Of the open epoch's journals.
   Instant released_at_ = now();
   std::optional<Instant> passed_at_;  // The first release of another log that was seen well after that.
+  std::optional<GroupState> noted_;   // By note_refusals().
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;

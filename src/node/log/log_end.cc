@@ -86,9 +86,12 @@ bool splitters_agree(const GroupState& state, const Placement& placement, const 
   return state.attachments == placement.attachments &&
          std::ranges::all_of(state.volumes, [&](const auto& entry) {
            const auto& [id, volume] = entry;
-           const auto said = testimonies.find(id);
-           return !volume.attached || (said != testimonies.end() && said->second.session == volume.session &&
-                                       said->second.acknowledged <= volume.last_write);
+           if (!volume.attached) return true;
+           const auto host = testimonies.find(volume.host);
+           if (host == testimonies.end()) return false;
+           const auto said = host->second.find(id);
+           return (said != host->second.end() && said->second.session == volume.session &&
+                   said->second.acknowledged <= volume.last_write);
          });
 }
 

@@ -22,8 +22,8 @@ struct LogEnd {
   Timestamp served_until;  // No later record may have a time before it.
 };
 
-// What splitters have told this process, by volume.
-using Testimonies = std::map<VolumeId, Testimony>;
+// What splitters have told this process, by host and volume. Only a volume's own host is believed.
+using Testimonies = std::map<std::string, std::map<VolumeId, Testimony>>;
 
 // Throws kUnavailable if the end cannot be known yet.
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,

@@ -8,6 +8,7 @@
 #include "node/log/frame_server.h"
 #include "node/log/read_span.h"
 #include "node/log/witness.h"
+#include "protocol/noted_refusals.h"
 
 namespace varve {
 namespace {
@@ -29,6 +30,7 @@ class RunningLogService : public LogService {
     tasks_.spawn(repeat("freeing the journal", kTidyInterval, [this] { return tidy(); }));
     tasks_.spawn(keep_balanced(context_, supervisor_));
     tasks_.spawn(keep_noting_progress(context_, supervisor_));
+    tasks_.spawn(keep_noting_refusals(supervisor_));
   }
 
   std::vector<std::shared_ptr<GroupLog>> all() const override {
@@ -128,6 +130,10 @@ class RunningLogService : public LogService {
         });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
+    server.handle<NotedRefusalsRequest>(
+        kViewersAndUp, [this](Identity, NotedRefusalsRequest request) -> Task<std::optional<GroupState>> {
+          co_return (co_await load<Served>(context_.kv, served_key(request.group))).value.refusals;
+        });
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
     server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));
     serve_as_leader<AttachRequest>(server, {Role::kHost});
@@ -202,9 +208,9 @@ class RunningLogService : public LogService {
       if (node != nullptr && holder.node == placement->leader()) location.leader = node->address;
     }
     if (caller.role == Role::kHost && !location.leads) {
-      for (const Testimony& testimony : request.testimony) supervisor_.hear(id, testimony);
+      for (const Testimony& testimony : request.testimony) supervisor_.hear(id, caller.name, testimony);
       if (!location.leader.empty() && request.unreachable == location.leader)
-        supervisor_.take_over_unasked(id);
+        supervisor_.take_over_for(id, caller.name);
     }
     co_return location;
   }

@@ -26,10 +26,11 @@ void Peers::watch(const std::set<NodeName>& nodes) {
 Task<> Peers::ping(NodeName node, Peer& peer) {
   while (true) {
     try {
-      const Address address = directory_.address_of(node);
+      const Callee callee = directory_.callee(node);
+      const Address& address = callee.address;
       const Instant asked = now();
       if (!peer.is_down) peer.packets_resent = rpc_.packets_resent(address);
-      peer.health = co_await (peer.is_down ? ask_twice(address) : ask_health(address));
+      peer.health = co_await (peer.is_down ? ask_twice(callee) : ask_health(callee));
       const bool was_late = peer.is_down || now() - asked >= kLateFromLoss;
       if (was_late && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
       peer.pressure = {peer.health->fullness(), peer.health->group_limit};
@@ -44,19 +45,19 @@ Task<> Peers::ping(NodeName node, Peer& peer) {
 Task<> Peers::watch_alive(NodeName node) {
   while (true) {
     co_await sleep_for(kPingInterval);
-    co_await ask_health(directory_.address_of(node));
+    co_await ask_health(directory_.callee(node));
   }
 }
 
 // Throws if the node is down.
-Task<NodeHealth> Peers::ask_health(Address address) {
-  co_return co_await race(watch_machine(address), ask_twice(address));
+Task<NodeHealth> Peers::ask_health(Callee callee) {
+  co_return co_await race(watch_machine(callee.address), ask_twice(callee));
 }
 
-Task<NodeHealth> Peers::ask_twice(Address address) {
+Task<NodeHealth> Peers::ask_twice(Callee callee) {
   for (int tries = 1;; ++tries) {
     try {
-      co_return co_await rpc_.call(address, HealthRequest{}, kPingTimeout);
+      co_return co_await rpc_.call(callee, HealthRequest{}, kPingTimeout);
     } catch (const Error&) {
       if (tries == kPingsToBeDown) throw;
     }
@@ -131,8 +132,8 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
     awaited += weight;
     asking.spawn([&, node, weight]() -> Task<> {
       try {
-        NodeHealth health = co_await rpc_.call(directory_.address_of(node), request, kProbeTimeout);
-        if (health.name == node) answers.push_back(std::move(health));
+        NodeHealth health = co_await rpc_.call(directory_.callee(node), request, kProbeTimeout);
+        answers.push_back(std::move(health));
       } catch (const Error&) {  // A node that does not answer is left out.
       }
       awaited -= weight;

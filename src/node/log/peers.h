@@ -48,8 +48,8 @@ class Peers {
   };
 
   Task<> ping(NodeName node, Peer& peer);
-  Task<NodeHealth> ask_health(Address address);
-  Task<NodeHealth> ask_twice(Address address);
+  Task<NodeHealth> ask_health(Callee callee);
+  Task<NodeHealth> ask_twice(Callee callee);
   Task<NodeHealth> watch_machine(Address address);
   void note_loss(Peer& peer);
 

@@ -77,6 +77,7 @@ inline Position wanted_after(const GroupState& released) {
 struct Served {
   Position news;
   Timestamp time;
+  std::optional<GroupState> refusals;  // At the last gap or step of the clock that was not shipped at once.
 };
 
 inline std::string served_key(GroupId group) { return "served/" + id_text(group); }

@@ -60,7 +60,7 @@ void Replicator::feed(Copy& copy) {
   if (copy.gone || sealed_at_ || copy.retry) return;
   try {
     if (copy.node != context_.self) {
-      if (!copy.channel) copy.channel.emplace(context_.paths, context_.directory.address_of(copy.node), copy);
+      if (!copy.channel) copy.channel.emplace(context_.paths, context_.directory.callee(copy.node), copy);
       if (!copy.channel->is_open()) return;
     }
     while (std::exchange(copy.needs_news, false) || (copy.sent < end() && copy.in_flight < kWindow)) {

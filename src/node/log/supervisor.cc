@@ -15,9 +15,18 @@ constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
 constexpr Duration kLongestCalm = 1min;
 constexpr Duration kMirrorIsLate = 50ms;
+constexpr Duration kHaltIsSuspicious = 100ms;  // An ordinary change of epoch is over by then.
 
 // With fewer, a node could not tell at which end a link is bad.
 constexpr size_t kLeastWatched = 3;
+
+// An attachment is announced until it is released, so in this order none is missed.
+Task<bool> has_volume_in(Kv& kv, GroupId group, std::string host) {
+  const auto is_its = [&](const auto& entry) { return entry.second.host == host; };
+  if (std::ranges::any_of((co_await load<Placement>(kv, placement_key(group))).value.announced, is_its))
+    co_return true;
+  co_return std::ranges::any_of((co_await load<GroupState>(kv, released_key(group))).value.volumes, is_its);
+}
 
 GroupId id_from(const std::string& text) { return {std::stoull(text, nullptr, 16)}; }
 
@@ -39,12 +48,15 @@ Supervisor::Supervisor(LogContext& context)
 
 Supervisor::~Supervisor() {
   tasks_.cancel();
-  for (auto& [id, group] : groups_) stop_leading(group);
+  for (auto& [id, group] : groups_) {
+    group.finding_successor.cancel();
+    stop_leading(group);
+  }
 }
 
 Supervisor::Led Supervisor::led(GroupId group) const {
   const auto found = groups_.find(group);
-  return found == groups_.end() ? Led{} : found->second.led;
+  return found == groups_.end() || may_be_replaced(found->second) ? Led{} : found->second.led;
 }
 
 Supervisor::Led Supervisor::find(GroupId group) const {
@@ -65,8 +77,8 @@ size_t Supervisor::groups_followed() const {
   return std::ranges::count_if(concerns_, [&](GroupId id) { return !groups_.at(id).led.leader; });
 }
 
-void Supervisor::hear(GroupId group, const Testimony& testimony) {
-  Testimonies& heard = groups_[group].testimonies;
+void Supervisor::hear(GroupId group, const std::string& host, const Testimony& testimony) {
+  auto& heard = groups_[group].testimonies[host];
   if (heard.size() < kMaxVolumesInGroup || heard.contains(testimony.volume))
     heard[testimony.volume] = testimony;
 }
@@ -77,6 +89,7 @@ Task<> Supervisor::run() {
     if (std::exchange(placements_changed_, false)) follow_placements();
     for (const GroupId id : concerns_) {
       Group& group = groups_.at(id);
+      watch_for_halt(id, group);
       if (group.turn.in_use() > 0) continue;
       if (group.led.leader) {
         review_led(id, group);
@@ -86,6 +99,32 @@ Task<> Supervisor::run() {
     }
     co_await woken_.wait_for(kReviewInterval);
   }
+}
+
+void Supervisor::watch_for_halt(GroupId id, Group& group) {
+  if (!group.led.leader || group.led.leader->can_commit()) return group.halted_since.reset();
+  if (!group.halted_since) group.halted_since = now();
+  if (now() - *group.halted_since >= kHaltIsSuspicious) etcd_pulse_.take();
+  if (may_be_replaced(group) && group.finding_successor.size() == 0)
+    group.finding_successor.spawn(ask_for_successor(id, group.led.leader));
+}
+
+bool Supervisor::may_be_replaced(const Group& group) const {
+  return group.halted_since && now() - *group.halted_since >= kHaltIsSuspicious && etcd_pulse_.is_missing() &&
+         group.led.leader && !group.led.leader->can_commit();
+}
+
+// It answers pings, so nobody else would try. If they lack etcd too, they fail before they seal anything.
+Task<> Supervisor::ask_for_successor(GroupId id, std::shared_ptr<Leader> leader) {
+  const LogSpan open = leader->placement().open;
+  try {
+    const auto chosen = co_await choose_nodes(context_, {1, {}, open.nodes(), {context_.self}});
+    if (!chosen.empty() && chosen.front() != context_.self)
+      co_await pass_on(leader, {id, open.epoch, {}, leader->write_rate()}, chosen.front());
+  } catch (const Error& error) {
+    spdlog::debug("no other node has taken {} over: {}", leader->group().name, error.what());
+  }
+  co_await sleep_for(kImprovementInterval);
 }
 
 void Supervisor::follow_placements() {
@@ -227,13 +266,24 @@ void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement&
                                 .optional = true}));
 }
 
-void Supervisor::take_over_unasked(GroupId group) {
-  const Placement* current = placement(group);
-  Group& entry = groups_[group];
-  if (current == nullptr || entry.turn.in_use() > 0 || now() < entry.next_attempt ||
-      context_.journal.failed())
-    return;
-  attempt(entry, lead_next(group, {.from = current->open.epoch}));
+void Supervisor::take_over_for(GroupId group, std::string host) {
+  if (groups_[group].complainers.insert(host).second)
+    tasks_.spawn(look_into_complaint(group, std::move(host)));
+}
+
+Task<> Supervisor::look_into_complaint(GroupId id, std::string host) {
+  Group& group = groups_.at(id);
+  const auto may_try = [&] {
+    return group.turn.in_use() == 0 && now() >= group.next_attempt && !context_.journal.failed();
+  };
+  try {
+    const Placement* current = placement(id);
+    const Epoch from = current == nullptr ? Epoch{} : current->open.epoch;
+    if (current != nullptr && may_try() && co_await has_volume_in(context_.kv, id, host) && may_try())
+      attempt(group, lead_next(id, {.from = from}));
+  } catch (const Error&) {  // It will complain again.
+  }
+  group.complainers.erase(host);
 }
 
 void Supervisor::attempt(Group& group, Task<> change) {
@@ -291,10 +341,27 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
                                [this, leader] { return repair_spans(context_, *leader); }));
 }
 
-Task<> Supervisor::pass_on(const Leader& leader, std::vector<NodeName> copies) {
-  const TakeOverRequest request{leader.group().id, leader.placement().open.epoch, copies,
-                                leader.write_rate()};
-  co_await context_.call(copies.front(), request, kTakeOverTimeout, Lane::kControl);
+Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies) {
+  const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies,
+                                leader->write_rate()};
+  return pass_on(std::move(leader), request, copies.front());
+}
+
+// Without etcd, the answer is the only news that this node gets of its successor.
+Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, TakeOverRequest request, NodeName to) {
+  const auto step_down = [&] {
+    Group& group = groups_.at(request.group);
+    if (to != context_.self && group.led.leader == leader && leader->placement().open.epoch == request.from) {
+      stop_leading(group);
+    }
+  };
+  try {
+    co_await context_.call(to, request, kTakeOverTimeout, Lane::kControl);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kNotLeader) step_down();
+    throw;
+  }
+  step_down();
 }
 
 Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> stuck) {
@@ -307,7 +374,7 @@ Task<> Supervisor::hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> 
   if (copies.size() < kLeastCopies || std::ranges::find(copies, context_.self) != copies.end()) {
     throw Error(ErrorCode::kUnavailable, "too few other nodes can take {}", leader->group().name);
   }
-  co_await pass_on(*leader, copies);
+  co_await pass_on(leader, copies);
   stop_leading(groups_.at(leader->group().id));
 }
 
@@ -316,7 +383,7 @@ Task<> Supervisor::hand_to_fitter(std::shared_ptr<Leader> leader, NodeName fitte
   const std::vector<NodeName> copies = co_await choose_nodes(
       context_, {leader->group().policy.copies, {fitter}, leader->placement().open.nodes(), {context_.self}});
   if (copies.size() < kLeastCopies) throw Error(ErrorCode::kUnavailable, "no second node can take a copy");
-  co_await pass_on(*leader, copies);
+  co_await pass_on(leader, copies);
   stop_leading(groups_.at(leader->group().id));
 }
 
@@ -339,7 +406,7 @@ Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> co
   if ((co_await context_.peers.probe(copies, wanted)).size() < wanted) {
     throw Error(ErrorCode::kUnavailable, "not all of {} answer", fmt::join(copies, ", "));
   }
-  co_await pass_on(*leader, copies);
+  co_await pass_on(leader, copies);
 }
 
 void Supervisor::stop_leading(Group& group) {

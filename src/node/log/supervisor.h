@@ -1,6 +1,7 @@
 // Decides when this node should lead a log, stop leading it, or change its copies.
 #pragma once
 
+#include "node/log/etcd_pulse.h"
 #include "node/log/relief.h"
 #include "node/log/volume_reports.h"
 #include "node/log/volume_roster.h"
@@ -20,7 +21,8 @@ class Supervisor {
   explicit Supervisor(LogContext& context);
   ~Supervisor();
 
-  // Both pointers are null if this node does not lead the group, where find() throws kNotLeader.
+  // Both pointers are null if this node does not lead the group, where find() throws kNotLeader. So it is
+  // while the log can commit nothing and etcd does not answer: another node may have taken it over unseen.
   Led led(GroupId group) const;
   Led find(GroupId group) const;
   std::vector<std::shared_ptr<Leader>> leaders() const;
@@ -29,13 +31,13 @@ class Supervisor {
   // From a mirror, or null.
   const Placement* placement(GroupId group) const { return placements_.find(id_text(group)); }
 
-  void hear(GroupId group, const Testimony& testimony);
+  void hear(GroupId group, const std::string& host, const Testimony& testimony);
 
   // This node has become a copy of an epoch that may be chosen. It must then watch that epoch's leader.
   void expect_epoch(StreamId stream) { tasks_.spawn(look_for_epoch(stream)); }
 
-  // Begins to take over, because a host cannot reach the leader.
-  void take_over_unasked(GroupId group);
+  // Begins to take over because `host` cannot reach the leader, if it has a volume in the group.
+  void take_over_for(GroupId group, std::string host);
 
   Task<Done> take_over(TakeOverRequest request);
 
@@ -54,12 +56,19 @@ class Supervisor {
     Instant calm_until;      // A copy that is only sluggish stays until then.
     Duration calm{};
     std::optional<Instant> orphaned_at;
+    std::optional<Instant> halted_since;  // It is led here, and can commit nothing.
+    std::set<std::string> complainers;    // Hosts whose complaints are being looked into.
     std::string last_complaint;
     Scope repairing;
+    Scope finding_successor;
   };
 
   Task<> run();
   void follow_placements();
+  Task<> look_into_complaint(GroupId id, std::string host);
+  void watch_for_halt(GroupId id, Group& group);
+  bool may_be_replaced(const Group& group) const;
+  Task<> ask_for_successor(GroupId id, std::shared_ptr<Leader> leader);
   Task<> look_for_epoch(StreamId stream);
   Task<> refresh_placement(GroupId id);
   void review_led(GroupId id, Group& group);
@@ -67,7 +76,8 @@ class Supervisor {
   void relieve_lossy_leader(GroupId id, Group& group, const Placement& placement);
   void attempt(Group& group, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
-  Task<> pass_on(const Leader& leader, std::vector<NodeName> copies);
+  Task<> pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);
+  Task<> pass_on(std::shared_ptr<Leader> leader, TakeOverRequest request, NodeName to);
   Task<> hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> stuck = {});
   Task<> hand_to_fitter(std::shared_ptr<Leader> leader, NodeName fitter);
   bool could_be_in_more_zones(const LogSpan& open) const;
@@ -76,6 +86,7 @@ class Supervisor {
   LogContext& context_;
   Mirror<Placement> placements_;
   Relief relief_{context_};
+  EtcdPulse etcd_pulse_{context_.kv};
   std::map<GroupId, Group> groups_;  // Entries are never erased, so references to them stay good.
   std::set<GroupId> concerns_;       // Those that it holds a copy of, or that have no holder left.
   bool placements_changed_ = true;

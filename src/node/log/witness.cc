@@ -4,6 +4,8 @@ namespace varve {
 namespace {
 
 constexpr Duration kLookEvery = 10ms;
+constexpr Duration kBetweenLooksForGaps = 50ms;
+constexpr size_t kGroupsAtOnce = 4;
 constexpr Duration kBetweenNotes = 200ms;
 constexpr Duration kBetweenAllNodesNotes = 10ms;  // So that a large cluster does not load etcd more.
 
@@ -41,6 +43,15 @@ Task<> keep_noting_progress(LogContext& context, Supervisor& supervisor) {
       const auto nodes = static_cast<int64_t>(context.directory.nodes().all().size());
       co_await sleep_for(std::max(kBetweenNotes, nodes * kBetweenAllNodesNotes));
     }
+  });
+}
+
+Task<> keep_noting_refusals(Supervisor& supervisor) {
+  co_await repeat("noting gaps", kBetweenLooksForGaps, [&]() -> Task<> {
+    std::vector<std::shared_ptr<Leader>> leaders = supervisor.leaders();
+    std::erase_if(leaders, [](const auto& leader) { return !leader->has_unnoted_refusals(); });
+    co_await parallel_for(leaders.size(), kGroupsAtOnce,
+                          [&](size_t index) { return leaders[index]->note_refusals(); });
   });
 }
 

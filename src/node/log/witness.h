@@ -11,4 +11,7 @@ namespace varve {
 // Runs for ever.
 Task<> keep_noting_progress(LogContext& context, Supervisor& supervisor);
 
+// A gap can reach back over moments that are shipped. This tells etcd of it, for readers that find no leader.
+Task<> keep_noting_refusals(Supervisor& supervisor);
+
 }  // namespace varve

@@ -84,7 +84,7 @@ template <class Request>
 Task<std::optional<typename Request::Reply>> PeerCaches::ask(NodeName node, Request request, Lane lane) {
   if (now() < resting_until_[node]) co_return std::nullopt;
   try {
-    co_return co_await peers_.rpc.call(peers_.directory.address_of(node), std::move(request),
+    co_return co_await peers_.rpc.call(peers_.directory.callee(node), std::move(request),
                                        lane == Lane::kHints ? kProbePatience : kPatience, lane);
   } catch (const Error& error) {
     spdlog::debug("the disk cache of {}: {}", node, error.what());

@@ -26,6 +26,7 @@ class WiredNode : public Node {
  public:
   WiredNode(const Parts& parts, std::unique_ptr<Directory> directory, std::unique_ptr<Journal> journal)
       : name_(parts.self.name),
+        address_(parts.self.address),
         kv_(parts.kv),
         directory_(std::move(directory)),
         journal_(std::move(journal)),
@@ -84,12 +85,16 @@ class WiredNode : public Node {
   ~WiredNode() override { server_.stop(); }
 
   Task<> wait_until_removed() override {
-    while (directory_->nodes().find(name_) != nullptr) co_await directory_->nodes().changed().wait();
+    while (const NodeInfo* listed = directory_->nodes().find(name_)) {
+      if (listed->address != address_) throw namesake_at(*listed);
+      co_await directory_->nodes().changed().wait();
+    }
     spdlog::info("{} has been removed from the cluster", name_);
   }
 
  private:
   NodeName name_;
+  Address address_;
   Kv& kv_;
   std::unique_ptr<Directory> directory_;
   std::unique_ptr<Journal> journal_;

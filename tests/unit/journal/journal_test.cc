@@ -205,5 +205,26 @@ TEST_F(JournalTest, ItsIdentityOutlastsARestartButNotAWipe) {
   });
 }
 
+TEST_F(JournalTest, AJournalThatWasMadeSmallerThanWhatItHoldsHasEmergencyRoom) {
+  world.run([&]() -> Task<> {
+    co_await reopen(4 * Journal::kMinCapacity);
+    co_await append(kFirstStream, 1, 32, kMiB);
+    co_await reopen();
+    EXPECT_EQ(co_await failure_of(append(kSecondStream, 1, 1, 100)), ErrorCode::kNoSpace);
+    co_await journal->append(kSecondStream, {record_at(kSecondStream, 1, 100)}, Journal::Room::kEmergency);
+  });
+}
+
+TEST_F(JournalTest, AMomentWithoutDescriptorsIsNoFailure) {
+  world.run([&]() -> Task<> {
+    co_await reopen();
+    disk.fail_opens(true);
+    const auto mending = runtime().at(now() + 5s, [&] { disk.fail_opens(false); });
+    co_await append(kFirstStream, 1, 40, 64 * kKiB);
+    EXPECT_FALSE(journal->failed());
+    co_await expect_records(kFirstStream, 1, 40);
+  });
+}
+
 }  // namespace
 }  // namespace varve

@@ -236,5 +236,35 @@ TEST(Fitness, CopiesReturnToAZoneThatWasDown) {
   });
 }
 
+TEST(Fitness, ALeaderWithoutEtcdIsReplacedAsSoonAsItNeedsAnEpoch) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    co_await move_to(cluster, {"n1", "n2"});
+    TestHost host(cluster);
+    co_await host.attach();
+    cluster.etcd.cut("n1");
+    cluster.kill("n2");
+    co_await cluster.start("n2");
+    co_await with_timeout(3s, "a write", host.write());
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
+TEST(Fitness, ALogGoesOnWithoutEtcdOnceItsFollowerAnswersAgain) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    TestHost host(cluster);
+    co_await host.attach();
+    sim::Process& follower = cluster.machine((co_await cluster.status()).copies[1]).process;
+    cluster.etcd.faults().down = true;
+    host.keep_writing();
+    follower.pause();
+    co_await sleep_for(10s);
+    follower.resume();
+    co_await with_timeout(10s, "a write", host.stop());
+    host.expect_all_in(co_await cluster.read_all());
+  });
+}
+
 }  // namespace
 }  // namespace varve

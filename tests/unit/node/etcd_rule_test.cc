@@ -14,12 +14,15 @@ const EtcdPeerView kEmpty{.state = State::kWaiting, .seen_empty = true};
 
 EtcdPeerView waiting(uint64_t term, uint64_t index) { return {State::kWaiting, {term, index}}; }
 
-// One letter for each member: it Waits, Founds or Resumes; or '-' if it has no choice to make.
-std::string moves(const Members& members, Duration unchanged_for = 0s) {
+// One letter for each member: it Waits, Founds, Resumes, or waits for the Nodes or the Silent one; or '-' if
+// it has no choice to make.
+std::string moves(const Members& members, Duration unchanged_for = 0s,
+                  const std::vector<uint64_t>& seen = {9, 9}) {
   std::string letters;
   for (size_t self = 0; self < members.size(); ++self) {
     const bool chooses = members[self].state == State::kWaiting;
-    letters += chooses ? "WFR"[static_cast<int>(choose_etcd_move(members, self, unchanged_for))] : '-';
+    letters +=
+        chooses ? "WFRNS"[static_cast<int>(choose_etcd_move(members, self, unchanged_for, seen))] : '-';
   }
   return letters;
 }
@@ -50,6 +53,24 @@ TEST(EtcdRule, ASilentMemberIsWaitedForAndThenDoneWithout) {
 TEST(EtcdRule, AFrozenMemberDoesNotBlockTheOthersForEver) {
   EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 6s), "W--");
   EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 20s), "R--");
+}
+
+TEST(EtcdRule, ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
+  const Members two = {waiting(2, 10), waiting(3, 51), kSilent};
+  EXPECT_EQ(moves(two, 1h, {}), "NN-");
+  EXPECT_EQ(moves(two, 1h, {51}), "NN-");
+  EXPECT_EQ(moves(two, 1h, {51, 40}), "RR-");
+  EXPECT_EQ(moves(two, 1h, {51, 40, 52}), "SS-");
+  EXPECT_EQ(moves({waiting(2, 10), {State::kRunning, {0, 51}}, kSilent}, 1h, {51, 51}), "R--");
+  EXPECT_EQ(moves({waiting(2, 10), {State::kRunning, {0, 50}}, kSilent}, 1h, {51, 51}), "S--");
+}
+
+TEST(EtcdRule, AMemberThatKeepsDyingIsDoneWithoutUnlessItIsNeeded) {
+  EtcdPeerView dying = waiting(3, 50);
+  EXPECT_EQ(moves({dying, kRunning, waiting(3, 50)}, 6s).back(), 'W');
+  dying.failed_starts = 2;
+  EXPECT_EQ(moves({dying, kRunning, waiting(3, 50)}, 6s).back(), 'R');
+  EXPECT_EQ(moves({dying, kSilent, waiting(3, 50)}, 6s).back(), 'R');
 }
 
 }  // namespace

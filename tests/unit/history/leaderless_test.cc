@@ -1,0 +1,32 @@
+#include "unit/history/reader.h"
+
+namespace varve {
+namespace {
+
+TEST(Leaderless, AShippedMomentInAGapThatIsNotShippedIsRefused) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Timestamp before = co_await Estate::moment();
+    co_await host.stop();
+    co_await sleep_for(5s);
+    host.primary->tamper(make_write(0, estate.noise(100)));
+    co_await sleep_for(5s);
+    const Timestamp inside = co_await Estate::moment();
+    co_await estate.ship();
+    const std::vector<NodeName> copies =
+        (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).copies;
+    estate.store.faults().down = true;
+    co_await host.protect();
+    EXPECT_NE(find_outage((co_await estate.state()).gaps, inside), nullptr);
+    co_await sleep_for(200ms);
+    for (const NodeName& node : copies) estate.machines.at(node).node.reset();
+    estate.store.faults().down = false;
+    TestReader reader(estate);
+    EXPECT_EQ(co_await failure_of(reader.open(inside)), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(reader.open(before)), std::nullopt);
+  });
+}
+
+}  // namespace
+}  // namespace varve
