@@ -17,7 +17,7 @@ groups:
           since: "{{ $value | humanizeTimestamp }}"
           remedy: "Check the host. varve volume list gives the last clean moment, and varve volume dismiss ends the alert."
       - alert: VarveSplitterDown
-        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"splitter-silent|splitter-stopped|splitter-revoked|volume-failed|host-given-up"})
+        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"splitter-silent|splitter-stopped|splitter-revoked|volume-failed|volume-refused|host-given-up"})
         labels: {severity: critical}
         annotations:
           summary: "The volumes of {{ $labels.subject }} are not protected: {{ $labels.cause }}."

@@ -85,7 +85,9 @@ const Registration kUnits("units", {[](const Bytes& input) {
                                       if (input.text()[0] == 'r') parse_rate(rest);
                                       if (input.text()[0] == 'p') parse_group_point(rest);
                                       if (input.text()[0] == 'd') round_trip(parse_duration, format_duration);
-                                      if (input.text()[0] == 't') round_trip(parse_time, format_time);
+                                      if (input.text()[0] == 't')
+                                        round_trip([](std::string_view text) { return parse_time(text); },
+                                                   format_time);
                                     },
                                     [] {
                                       return std::vector{text("s1.5 GiB"), text("r10Gbit/s"),

@@ -91,6 +91,30 @@ def test_a_volume_that_never_started_needs_attention_until_it_is_mended_or_given
     assert lab.group("db")["state"] == "protected"
 
 
+def test_a_mistyped_group_and_another_hosts_volume_need_attention(lab):
+    lab.create_group("shop")
+    lab.protect("shop/data", "shpo/wal", config=enrol(lab, "first"), wait=False)
+    lab.wait("shop", "protected")
+    (disk := lab.fresh_path("disk")).write_bytes(bytes(MiB))
+    copied = (
+        "protect",
+        "--state",
+        lab.fresh_path("host"),
+        "--listen",
+        f"unix:{lab.sockets}/copy",
+        f"shop/data={disk}",
+    )
+    lab.varve(*copied, config=enrol(lab, "second"), expect=1)
+
+    def refused():
+        entries = [each for each in lab.json("status")["attention"] if each["cause"] == "volume-refused"]
+        return entries and all(name in entries[0]["fact"] for name in ("shpo/wal", "shop/data"))
+
+    wait_until(refused, "both refusals")
+    assert "shpo/wal" in lab.varve("doctor", expect=None).stdout
+    assert lab.group("shop")["state"] == "protected"
+
+
 def test_status_filters_and_group_set_takes_many(lab):
     for group in "db-1", "db-2", "mail":
         lab.create_group(group)

@@ -69,6 +69,9 @@ Task<Inventory> AdminService::inventory(std::string only_group) {
     if (only_group.empty()) inventory.groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
     inventory.bucket_trouble = trouble_of((co_await load<Owner>(parts_.kv, std::string(kOwnerKey))).value);
     inventory.failed_volumes = co_await load_failed_volumes(parts_.kv);
+    if (!only_group.empty())
+      std::erase_if(inventory.failed_volumes,
+                    [&](const FailedVolume& each) { return !each.name.starts_with(only_group + "/"); });
     inventory.etcd_answered = true;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;

@@ -83,6 +83,10 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "Check its link."},
     {kHostTrouble, "host-trouble", kProblem, kNone, "", "The splitter of {} needs an operator",
      "See to it on that host. This ends by itself once it is mended."},
+    {kVolumeRefused, "volume-refused", kWarning, kNone, "",
+     "A host was told to protect {}, but there is no such group, or that volume is another host's",
+     "Its disk is not protected. Mend the name on that host, or create the group, and start its splitter "
+     "again."},
     {kRollingBack, "rolling-back", kWarning, kUnprotects, "rolling-back",
      "A rollback waits for {}, and moments until it ends cannot be restored",
      "It goes on by itself while the splitters run, unless one asks for another. Retire a volume that is "

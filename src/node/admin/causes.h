@@ -38,6 +38,7 @@ enum class Cause : uint8_t {
   kClockWrong,
   kPacketLoss,
   kHostTrouble,
+  kVolumeRefused,
   kRollingBack,
   kFirstCopy,
   kFewCopies,

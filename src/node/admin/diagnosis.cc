@@ -14,6 +14,9 @@ using Symptoms = std::vector<Symptom>;
 
 constexpr Duration kWorstClockError = 1s;
 
+// A splitter that runs says so every five minutes. One that has ended may be of a volume that was moved away.
+constexpr Duration kRefusalLasts = 11min;
+
 // A shipper's error is only a retry, until it has held writes back for this long.
 constexpr Duration kRetriesTake = 8s;
 
@@ -128,12 +131,21 @@ void examine_splitters(GroupReport& group) {
   }
 }
 
-// One that the group has shows in its splitter's silence.
-void examine_failed_volumes(GroupReport& group, const ClusterReport& report) {
-  const std::string prefix = group.group.name + "/";
-  for (const auto& [name, host, reason] : report.failed_volumes) {
-    if (name.starts_with(prefix) && !group.log->state.find_volume(name.substr(prefix.size())))
-      group.symptoms.push_back({kVolumeFailed, name, {}, fmt::format("{} says: {}", host, reason)});
+// One that the group has from that host shows in its splitter's silence.
+void examine_failed_volumes(ClusterReport& report) {
+  for (const auto& [name, host, reason, announced] : report.failed_volumes) {
+    const size_t slash = name.find('/');
+    const auto group = std::ranges::find(report.groups, name.substr(0, slash),
+                                         [](const GroupReport& each) { return each.group.name; });
+    Symptom symptom{kVolumeFailed, name, {}, fmt::format("{} says: {}", host, reason)};
+    if (group != report.groups.end()) {
+      if (!group->log) continue;
+      const std::optional<VolumeId> id = group->state().find_volume(name.substr(slash + 1));
+      if (!id) group->symptoms.push_back(symptom);
+      if (!id || group->state().volumes.at(*id).host == host) continue;
+    }
+    symptom.cause = kVolumeRefused;
+    if (report.time - announced < kRefusalLasts) report.symptoms.push_back(symptom);
   }
 }
 
@@ -184,12 +196,12 @@ void diagnose(ClusterReport& report) {
       group.symptoms.push_back({kNoLeader, group.group.name, {}, group.ship.trouble});
     if (group.splitters) examine_splitters(group);
     if (group.log) {
-      examine_failed_volumes(group, report);
       examine_log(group);
       examine_shipping(group, report);
     }
     examine_drill(group, report);
   }
+  examine_failed_volumes(report);
   examine_damage(report);
   for (const NodeReport& node : report.nodes) examine_node(node, report.time, report.symptoms);
   for (const Address& member : report.silent_etcd_members)

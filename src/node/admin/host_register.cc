@@ -53,7 +53,7 @@ Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv) {
   std::vector<FailedVolume> failed;
   for (const HostRecord& host : co_await load_all<HostRecord>(kv, host_key(""))) {
     for (const auto& [name, reason] : host.announcement.volumes) {
-      if (!reason.empty()) failed.push_back({name, host.name, reason});
+      if (!reason.empty()) failed.push_back({name, host.name, reason, host.announced.value_or(Timestamp{})});
     }
   }
   if (failed.empty()) co_return failed;

@@ -29,6 +29,7 @@ struct FailedVolume {
   std::string name;  // GROUP/VOLUME
   std::string host;
   std::string reason;
+  Timestamp announced;
 };
 Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv);
 

@@ -70,6 +70,8 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
                        .failed_volumes = inventory.failed_volumes};
   if (options.with_groups) {
     for (const GroupInfo& group : inventory.groups) report.groups.push_back({group});
+  } else {
+    report.failed_volumes.clear();
   }
   co_await parallel_for(report.groups.size(), kCallsAtOnce, [&](size_t index) -> Task<> {
     GroupReport& group = report.groups[index];
