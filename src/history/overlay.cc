@@ -14,6 +14,8 @@ namespace {
 // of length zero follows each sync, so a bad entry before it is not torn but damaged.
 constexpr size_t kEntrySize = 24;
 
+constexpr uint64_t kScratchPartSize = 1024 * kGiB;
+
 Bytes make_entry(uint64_t offset, uint64_t length) {
   Buffer entry(kEntrySize);
   boost::endian::store_little_u64(entry.data(), offset);
@@ -26,7 +28,9 @@ Bytes make_entry(uint64_t offset, uint64_t length) {
 
 Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
                  const std::optional<std::filesystem::path>& log)
-    : image_(image, size), size_(size) {
+    : part_size_(log ? UINT64_MAX : kScratchPartSize),
+      image_(image, std::min(size, part_size_)),
+      size_(size) {
   if (!log) return;
   log_.emplace(*log, O_RDWR | O_CREAT);
   log_->sync();  // A flush counts on what is read here, which a kill may have left unsynced.
@@ -58,13 +62,21 @@ std::vector<Range> Overlay::held(uint64_t offset, uint64_t length) const {
 }
 
 Task<Bytes> Overlay::read(Range range) {
-  return offload(Pool::kBlocking, [this, range] { return image_.file().read(range.offset, range.length); });
+  return offload(Pool::kBlocking, [this, range] {
+    Chain parts;
+    for_each_part(range, [&](Image& image, Range part, uint64_t at) {
+      parts.push_back(image.file().read(at, part.length));
+    });
+    return flatten(parts);
+  });
 }
 
 Task<> Overlay::write(uint64_t offset, Bytes content) {
   co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
-    image_.file().write(offset, {content});
+    for_each_part({offset, content.size()}, [&](Image& image, Range part, uint64_t at) {
+      image.file().write(at, {content.slice(part.offset - offset, part.length)});
+    });
     claim({offset, content.size()});
   });
   co_await flush();
@@ -74,7 +86,8 @@ Task<> Overlay::write(uint64_t offset, Bytes content) {
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {
   co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
-    image_.zero(offset, length);
+    for_each_part({offset, length},
+                  [](Image& image, Range part, uint64_t at) { image.zero(at, part.length); });
     claim({offset, length});
   });
   co_await flush();
@@ -136,6 +149,22 @@ Task<> Overlay::fill_zeros(Extents holes) {
 Task<> Overlay::finish_filling() {
   claim({0, size_});
   co_await flush();
+}
+
+void Overlay::for_each_part(Range range, const std::function<void(Image&, Range, uint64_t)>& use) {
+  for (uint64_t at = range.offset; at < range.end();) {
+    const uint64_t number = at / part_size_;
+    const uint64_t offset = at % part_size_;
+    const Range part{at, std::min(range.end() - at, part_size_ - offset)};
+    Image* image = &image_;
+    if (number > 0) {
+      const std::lock_guard lock(making_parts_);
+      image = &later_parts_.try_emplace(number, fmt::format("{}.{}", path().string(), number), part_size_)
+                   .first->second;
+    }
+    use(*image, part, offset);
+    at = part.end();
+  }
 }
 
 void Overlay::claim(Range range) {

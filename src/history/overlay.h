@@ -36,10 +36,15 @@ class Overlay {
   Task<> finish_filling();
 
  private:
+  // Calls `use` for each part of `range`, with the image that holds it and its offset there.
+  void for_each_part(Range range, const std::function<void(Image&, Range part, uint64_t offset)>& use);
   void claim(Range range);
   std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
 
+  uint64_t part_size_;  // Changes that need not last lie in several files, since a file system limits each.
   Image image_;
+  std::map<uint64_t, Image> later_parts_;
+  std::mutex making_parts_;
   uint64_t size_;
   std::optional<Descriptor> log_;
   uint64_t log_size_ = 0;

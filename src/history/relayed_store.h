@@ -15,7 +15,7 @@ class RelayedStore : public ReadingStore {
   static constexpr Duration kPatience = 90s;
 
   Task<std::optional<Bytes>> read(ReadObjectRequest request) override {
-    return cluster_.call_any(std::move(request), kPatience, Lane::kBulk);
+    return cluster_.call_any_able(std::move(request), kPatience, Lane::kBulk);
   }
 
   ClusterClient& cluster_;

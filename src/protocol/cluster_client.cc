@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/health.h"
 #include "protocol/timeouts.h"
@@ -14,6 +15,7 @@ constexpr Duration kFirstPause = 5ms;
 constexpr Duration kLongestPause = 100ms;
 constexpr Duration kPauseForSuccessor = 20ms;
 constexpr size_t kNodesToAsk = 4;
+constexpr Duration kUnableFor = 5s;
 constexpr Duration kLongestBetweenWidenings = 5s;
 
 constexpr Duration kSpeakAfter = 2s;
@@ -215,6 +217,7 @@ Task<Address> ClusterClient::find_live_node() {
   Scope asking;
   for (const Address& node : nodes) {
     asking.spawn([&]() -> Task<> {
+      if (unable_until_.contains(node) && now() < unable_until_.at(node)) co_await sleep_for(kLocateTimeout);
       try {
         co_await rpc_.call(node, HealthRequest{}, 2 * kLocateTimeout);
         first.set(node);
@@ -224,6 +227,22 @@ Task<Address> ClusterClient::find_live_node() {
     });
   }
   co_return co_await first.get();
+}
+
+// A refusal is final once a node has repeated it, since no other was to be had.
+Task<> ClusterClient::try_able_nodes(Duration patience,
+                                     std::function<Task<>(const Address&, Duration)> attempt) {
+  std::set<Address> refusing;
+  co_await try_nodes(patience, [&](const Address& node, Duration left) -> Task<> {
+    try {
+      co_await attempt(node, left);
+    } catch (const Error& error) {
+      const bool is_refused = error.code() == ErrorCode::kDenied;
+      if (is_refused || is_passing(error)) unable_until_[node] = now() + kUnableFor;
+      if (!is_refused || !refusing.insert(node).second) throw;
+      throw Error(ErrorCode::kUnavailable, "{}", error.what());
+    }
+  });
 }
 
 Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt) {

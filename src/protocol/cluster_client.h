@@ -52,6 +52,17 @@ class ClusterClient {
     co_return reply;
   }
 
+  // The same for one that a node may be unable to answer, though it answers pings: after a failure, or a
+  // refusal, the other nodes are preferred.
+  template <class Request>
+  Task<typename Request::Reply> call_any_able(Request request, Duration patience, Lane lane) {
+    typename Request::Reply reply;
+    co_await try_able_nodes(patience, [&](const Address& node, Duration left) -> Task<> {
+      reply = co_await rpc_.call(node, request, left, lane);
+    });
+    co_return reply;
+  }
+
   // Throws kUnavailable as soon as the node stops answering pings, and never returns.
   Task<> watch_alive(Address node);
 
@@ -59,6 +70,7 @@ class ClusterClient {
   Task<> try_leaders(std::string group, Duration patience,
                      std::function<Task<>(const Location&, Duration)> attempt);
   Task<> try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
+  Task<> try_able_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt);
   Task<Address> find_live_node();
   void learn(const std::vector<Address>& nodes);
   std::vector<Address> some_nodes(const std::string& group);
@@ -73,6 +85,7 @@ class ClusterClient {
   size_t first_to_ask_ = 0;  // The same few are asked until they fail, as each takes a connection.
   Instant moved_on_ = Instant::min();
   Address last_live_;
+  std::map<Address, Instant> unable_until_;    // Such a node is pinged later than the others.
   std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.
   std::map<std::string, Semaphore> searches_;
 };

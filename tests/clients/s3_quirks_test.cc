@@ -450,6 +450,25 @@ TEST_F(S3QuirksTest, GivesUpOnARequestThatHangs) {
   });
 }
 
+TEST_F(S3QuirksTest, TriesANewConnectionAfterAStall) {
+  options_.stall = 300ms;
+  run([&](S3Store& store) -> Task<> {
+    script({answer(200, "whole")});
+    co_await parallel_for(4, 4, [&](size_t) -> Task<> { co_await store.get("k", kData); });
+    std::set<int> kept;
+    for (const httplib::Request& request : requests()) kept.insert(request.remote_port);
+    script({[](httplib::Response& response) {
+              response.set_content_provider(100, "text/plain", [](size_t, size_t, httplib::DataSink& sink) {
+                std::this_thread::sleep_for(10ms);
+                return sink.is_writable();
+              });
+            },
+            answer(200, "whole")});
+    co_await store.get("k", kData);
+    EXPECT_FALSE(kept.contains(requests().back().remote_port));
+  });
+}
+
 TEST_F(S3QuirksTest, AnOutageDrawsFewRetries) {
   options_.patience = 2s;
   run([&](S3Store& store) -> Task<> {

@@ -11,10 +11,10 @@ from lab.harness.points import Point
 from lab.harness.programs import VARVE, MiB, wait_until
 
 
-def assert_keeps_its_disk(host, client):
+def assert_keeps_its_disk(host, client, volume):
     def has_heard():
         client.pwrite(b"served", 0)
-        return "IS NOT PROTECTED" in host.log.read_text()
+        return f"{volume} IS NOT PROTECTED" in host.log.read_text()
 
     wait_until(has_heard, "the splitter to hear of it")
     assert client.pread(6, 0) == b"served"
@@ -51,16 +51,19 @@ def test_a_splitter_that_is_replaced_during_the_question_keeps_its_disk(shared_l
         finally:
             os.write(keyboard, b"y\n" * 5)
         assert retire.wait(120) == 0
-    assert_keeps_its_disk(host, client)
+    assert_keeps_its_disk(host, client, "asked/v")
 
 
 def test_a_splitter_keeps_its_disk_through_a_retirement_in_a_failover(lab):
     lab.create_group("g")
-    host = lab.protect("g/v", "g/other", size=MiB)
-    client, leader = host.client("g/v"), lab.group("g")["leader"]
-    lab.varve("volume", "list", "g")  # The splitter begins a new wait for orders.
-    lab.pause(leader)
-    client.pwrite(b"through the next leader", 0)
-    assert "go on serving" in lab.varve("volume", "retire", "g/v", "--yes").stderr
-    assert_keeps_its_disk(host, client)
-    lab.resume(leader)
+    volumes = [f"g/v{number}" for number in range(4)]
+    host = lab.protect(*volumes, "g/other", size=MiB)
+    for volume in volumes:  # The command must ask while the splitter still waits for the old leader.
+        client, leader = host.client(volume), lab.group("g")["leader"]
+        lab.varve("volume", "list", "g")
+        lab.pause(leader)
+        client.pwrite(b"through the next leader", 0)
+        assert "go on serving" in lab.varve("volume", "retire", volume, "--yes").stderr
+        assert_keeps_its_disk(host, client, volume)
+        lab.resume(leader)
+        lab.wait("g", "protected")

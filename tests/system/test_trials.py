@@ -4,6 +4,9 @@ import os
 import resource
 import sys
 
+import pytest
+
+from lab.harness.mounts import CAN_MOUNT
 from lab.harness.programs import VARVE, MiB, run, wait_until
 
 # Its arguments are its exit codes after no write, after one, and so on.
@@ -104,3 +107,16 @@ def test_diff_fails_if_its_list_cannot_be_written(shared_lab):
     count_to_three(lab, "unwritten")
     command = ("sh", "-c", '"$@" > /dev/full', "sh", VARVE, "diff", "unwritten@start", "unwritten@latest")
     assert "cannot write" in run(*command, env=lab.env_with(lab.admin_config), expect=1).stderr
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="mounting needs root")
+def test_a_drill_shows_more_than_128_volumes_as_files(shared_lab):
+    lab = shared_lab
+    lab.create_group("many")
+    lab.protect(*(f"many/v{number}" for number in range(129)), size=4096)
+    wait_until(lambda: len(lab.json("volume", "list", "many")) == 129, "every volume")
+    for state in ("protected", "shipped"):
+        lab.wait("many", state)
+    lab.varve(
+        "drill", "many", "--files", "--", "sh", "-c", 'test $(cat "$VARVE_IMAGES"/*.img | wc -c) = 528384'
+    )

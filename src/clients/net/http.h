@@ -28,6 +28,7 @@ struct HttpRequest {
   Duration stall{};      // It fails when no byte has moved for this long. Zero for never.
   uint8_t priority = 0;  // Under an upload cap, the lowest goes first.
   bool once = false;     // Not resent even when a kept connection turns out to be dead.
+  bool fresh = false;    // It takes no kept connection.
 };
 
 enum class HttpOutcome : uint8_t {

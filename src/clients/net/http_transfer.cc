@@ -60,7 +60,7 @@ CURL* HttpTransfer::start() {
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TCP_KEEPALIVE, 1L);
   // A stream often replaces one whose connection died unseen, as the kept ones then may have.
-  set(CURLOPT_FRESH_CONNECT, long{streaming_});
+  set(CURLOPT_FRESH_CONNECT, long{streaming_ || request_.fresh});
   set(CURLOPT_ERRORBUFFER, problem_.data());
   // A connection for each request: one TCP stream cannot fill a long link.
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});

@@ -143,7 +143,8 @@ HttpRequest S3Store::Session::prepare(const S3Call& call, unsigned stalls) const
       .headers = call.headers,
       .body = call.body,
       .stall = (options_.stall + drain) * (stalls == 0 ? 1 : 2),
-      .priority = static_cast<uint8_t>(call.urgency)};
+      .priority = static_cast<uint8_t>(call.urgency),
+      .fresh = stalls > 0};  // If one kept connection has died unseen, the others may have too.
   request.headers["host"] = host_;
   if (!options_.session_token.empty()) request.headers["x-amz-security-token"] = options_.session_token;
   // The store refuses a request that is signed with a wrong time, so a wrong clock locks nothing for years.

@@ -70,5 +70,16 @@ TEST_F(OverlayLog, AnAcknowledgedChangeOutlastsARestartWithoutAFlush) {
   });
 }
 
+TEST_F(OverlayLog, ScratchForTheLargestVolumeNeedsNoLargeFile) {
+  constexpr uint64_t kTiB = 1024 * kGiB;
+  EventLoop().run([&]() -> Task<> {
+    Overlay overlay(image, kMaxVolumeSize, std::nullopt);
+    co_await overlay.write((17 * kTiB) - 3, Bytes(std::string("across")));
+    co_await overlay.zero((17 * kTiB) - 1, 2);
+    EXPECT_EQ((co_await overlay.read({(17 * kTiB) - 3, 6})).text(), std::string_view("ac\0\0ss", 6));
+  });
+  for (const auto& file : fs::directory_iterator(folder)) EXPECT_LE(file.file_size(), kTiB);
+}
+
 }  // namespace
 }  // namespace varve

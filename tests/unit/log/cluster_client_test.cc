@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "clients/net/address.h"
+#include "protocol/health.h"
+#include "world/failure.h"
 #include "world/sim_network.h"
 
 namespace varve {
@@ -77,6 +79,38 @@ TEST(ClusterClient, VolumesThatWaitForABusyLeaderAskFewOfManyNodes) {
     EXPECT_LE(questions.size(), 17);
     EXPECT_LE(questions[nodes[0]], 60);
   });
+}
+
+TEST(ClusterClient, TurnsFromANodeThatAnswersPingsButCannotReadTheStore) {
+  for (const ErrorCode code : {ErrorCode::kDenied, ErrorCode::kUnavailable}) {
+    sim::World world;
+    world.run([&]() -> Task<> {
+      sim::SimNetwork network(world);
+      const std::vector<Address> nodes = {"one:1", "two:1"};
+      bool all_fail = false;
+      std::vector<std::unique_ptr<Network>> links;
+      std::list<RpcServer> servers;
+      for (const Address& node : nodes) {
+        RpcServer& server = servers.emplace_back();
+        server.handle<HealthRequest>(kEveryone, [&](Identity, HealthRequest) -> Task<NodeHealth> {
+          if (node == nodes[1]) co_await sleep_for(50ms);
+          co_return NodeHealth{};
+        });
+        server.handle<LogStatusRequest>(kEveryone, [&](Identity, LogStatusRequest) -> Task<LogStatus> {
+          if (node == nodes[0] || all_fail) throw Error(code, "its keys are old");
+          co_return LogStatus{};
+        });
+        server.start(links.emplace_back(network.attach({Role::kNode, node.substr(0, 3)}))->listen(node));
+      }
+      const auto link = network.attach({Role::kAdmin, "admin"});
+      RpcClient rpc(*link);
+      ClusterClient client(rpc, nodes);
+      EXPECT_EQ(co_await failure_of(client.call_any_able(LogStatusRequest{}, 30s, Lane::kControl)),
+                std::nullopt);
+      all_fail = true;
+      EXPECT_EQ(co_await failure_of(client.call_any_able(LogStatusRequest{}, 30s, Lane::kControl)), code);
+    });
+  }
 }
 
 }  // namespace
