@@ -85,6 +85,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   const Point bad = parse_end(options.bad, options.group);
   co_await with_history(invocation, options.reading, options.group, [&](Source& source) -> Task<> {
     const Timestamp from = co_await resolve_point(source, good);
+    for (const Timestamp held : {kAllLater, from}) co_await source.hold(held);
     co_await search(invocation, options, source, from, co_await resolve_point(source, bad));
   });
 }

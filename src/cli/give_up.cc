@@ -32,7 +32,9 @@ struct Waiting {
   std::set<std::string> hosts;
 };
 
-std::optional<Waiting> waiting_for(const LogStatus& log, const std::vector<std::string>& hosts) {
+// `earlier` is the log's state kLongestSilence before, if its own time cannot tell who is silent.
+std::optional<Waiting> waiting_for(const LogStatus& log, const GroupState& earlier,
+                                   const std::vector<std::string>& hosts) {
   Waiting waiting{log.group.name, log.state.time};
   const auto add = [&](const std::string& host, Timestamp proven) {
     waiting.proven_until = std::min(waiting.proven_until, proven);
@@ -40,8 +42,10 @@ std::optional<Waiting> waiting_for(const LogStatus& log, const std::vector<std::
   };
   for (const auto& [id, volume] : log.state.volumes) {
     const Timestamp proven = volume.given_up ? volume.doubted_since : volume.settled_until(log.state.time);
+    const bool is_unheard = volume.is_awaited() && earlier.volumes.contains(id) &&
+                            earlier.volumes.at(id).last_write == volume.last_write;
     const bool is_silent =
-        volume.given_up || volume.must_vouch() || proven < log.state.time - kLongestSilence;
+        is_unheard || volume.given_up || volume.must_vouch() || proven < log.state.time - kLongestSilence;
     for (const std::string& host : hosts) {
       if (is_silent && volume.is_of(host)) add(host, proven);
     }
@@ -57,8 +61,14 @@ Task<std::vector<Waiting>> find_waiting_groups(ClusterClient& cluster, const Opt
   const std::vector<GroupInfo> groups = (co_await cluster.call_any(request, kPatience)).groups;
   std::vector<Waiting> found;
   co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
-    const LogStatus log = co_await cluster.call_leader(groups[index].name, LogStatusRequest{}, kPatience);
-    if (auto waiting = waiting_for(log, options.hosts)) found.push_back(std::move(*waiting));
+    LogStatus log = co_await cluster.call_leader(groups[index].name, LogStatusRequest{}, kPatience);
+    GroupState earlier;
+    if (time_stands_still(log.state)) {
+      earlier = log.state;
+      co_await sleep_for(kLongestSilence);
+      log = co_await cluster.call_leader(groups[index].name, LogStatusRequest{}, kPatience);
+    }
+    if (auto waiting = waiting_for(log, earlier, options.hosts)) found.push_back(std::move(*waiting));
   });
   std::ranges::sort(found, {}, &Waiting::group);
   co_return found;

@@ -81,9 +81,14 @@ Task<std::vector<Timestamp>> find_candidates(Source& source, const Catalogue& ca
 Task<Bisection> bisect(Source& source, Timestamp good, Timestamp bad,
                        std::function<Task<Verdict>(Timestamp time, size_t left)> judge) {
   std::set<Timestamp> skipped;
+  const Timestamp whole_since = (co_await source.catalogue())->timeline.all_since;
   while (true) {
     std::vector<Timestamp> times;
     co_await with_fresh_catalogue(source, co_await source.catalogue(), [&](auto catalogue) -> Task<> {
+      if (std::min(catalogue->timeline.all_since, bad) > std::max(whole_since, good)) {
+        throw Error(ErrorCode::kNotRetained,
+                    "retention has thinned the moments of {} that were left to search", source.group());
+      }
       times = co_await find_candidates(source, *catalogue, good, bad);
     });
     const size_t passed_over = std::erase_if(times, [&](Timestamp time) { return skipped.contains(time); });

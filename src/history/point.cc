@@ -287,9 +287,9 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   // In the store, a splitter that runs is always a little behind with its vouches.
   const bool is_stored = std::holds_alternative<LatestStored>(point);
   const bool is_latest = is_stored || std::holds_alternative<Latest>(point);
-  const Timestamp present = source.has_cluster() && !is_stored ? source.present()
-                            : state.is_protected()             ? state.time - kWaitForVouch
-                                                               : state.time;
+  const Timestamp present = source.has_cluster() && !is_stored                  ? source.present()
+                            : state.is_protected() && !time_stands_still(state) ? state.time - kWaitForVouch
+                                                                                : state.time;
   if (is_latest && (time < present || state.outage_at(time + 1ns) != nullptr)) {
     caveats.is_held_back = true;
     caveats.warnings.push_back(

@@ -11,6 +11,9 @@ using PinId = Id<struct PinTag>;  // Random, drawn by the reader.
 // A pin that is not renewed for this long is dropped.
 constexpr Duration kPinLifetime = 5min;
 
+// A pin that holds this as a `point` also holds every moment from its earliest other point on.
+constexpr Timestamp kAllLater = Timestamp::max();
+
 // The newest committed catalogue, with today's bookmarks; an empty one if nothing is shipped yet. Read the
 // log from `state.position + 1`, and ask again if that has been released meanwhile. Throws kNotFound.
 //

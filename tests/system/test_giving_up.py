@@ -1,11 +1,13 @@
-"""A host can be given up after its volume was retired, or the bucket was adopted."""
+"""A host can be given up after a retirement, an adoption, or a step of the clocks."""
 
+import json
+import struct
 import time
 
 import pytest
 
 from lab.harness.points import Point
-from lab.harness.programs import MiB, wait_until
+from lab.harness.programs import BIN, MiB, wait_until
 
 
 @pytest.mark.parametrize("ending", ["retire", "adopt"])
@@ -34,3 +36,33 @@ def test_the_other_hosts_writes_wait_for_that(make_lab, ending):
     lab.varve("give-up", name, "--yes")
     assert lab.json("restore", moment, "--to", lab.dir / "out")["unproven"]
     assert (lab.dir / "out/db.img").read_bytes().startswith(b"wanted")
+
+
+def test_a_dead_host_shows_and_can_be_given_up_while_the_logs_time_stands_still(lab, folder):
+    (step := folder / "step").write_bytes(struct.pack("q", 3600))
+    nodes = lab.names("node")
+    lab.kill(*nodes)
+    for node in nodes:
+        lab.start(
+            node, env=lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
+        )
+    lab.create_group("g", on_overload="gap")
+    lost, healthy = (lab.protect(f"g/{name}", size=MiB) for name in ("app", "db"))
+    with step.open("r+b") as file:
+        file.write(struct.pack("q", 0))
+    wait_until(
+        lambda: "stepped" in lab.try_restore("g@-1ms", lab.fresh_path("x")).stderr, "the step", 120, 0.5
+    )
+    lost.kill()
+    healthy.client("g/db").pwrite(b"saved", 0)
+
+    def warnings_from_the_store():
+        result = lab.varve(
+            "--json", "restore", "g@latest", "--to", lab.fresh_path("x"), "--from-store", lab.kit, expect=None
+        )
+        return json.loads(result.stdout).get("warnings")
+
+    wait_until(lambda: lab.group("g")["gaps"], "the silence to be listed", 120, 0.5)
+    assert "last proven moment" in wait_until(warnings_from_the_store, "shipping", 180, 1)[0]
+    lab.varve("give-up", lab.json("volume", "list", "g")[0]["host"], "--yes")
+    assert (lab.restore("g@latest") / "db.img").read_bytes().startswith(b"saved")

@@ -62,8 +62,12 @@ std::vector<Outage> GroupReport::gaps() const {
   std::vector<Outage> gaps = known.gaps_and_withheld();
   const Timestamp settled = known.settled_until();
   const bool overdue = known.time - settled > std::max<Duration>(group.policy.max_stall, 2s);
+  const auto is_unheard = [&](const VolumeState& volume) {
+    return time_stands_still(known) && splitters &&
+           std::ranges::count(*splitters, volume.name, &SplitterNews::volume) > 0;
+  };
   const bool in_doubt = std::ranges::any_of(known.volumes, [&](const auto& entry) {
-    return entry.second.must_vouch() || (overdue && entry.second.is_awaited());
+    return entry.second.must_vouch() || (entry.second.is_awaited() && (overdue || is_unheard(entry.second)));
   });
   if (!in_doubt || settled == known.time) return gaps;
   Outage open{.from = settled};

@@ -5,6 +5,7 @@
 
 #include "base/runtime/offload.h"
 #include "node/catalogue/stored_points.h"
+#include "node/collect/damage.h"
 #include "node/ship/bookmarks.h"
 
 namespace varve {
@@ -16,6 +17,27 @@ constexpr uint64_t kMaxQueueMemory = 64 * kMiB;
 constexpr uint64_t kWindowWithoutWrites = 16 * kMiB;
 constexpr Duration kNewsWithoutWritesWaits = 2s;
 constexpr Duration kPressedIdlePeriod = 1s;
+
+// History stops ageing where it would lose a moment of a range that a reader holds.
+Timestamp aged_until(Timestamp time, const GroupPolicy& policy, const BookmarkList& list) {
+  for (const auto& [pin, first] : list.held) {
+    if (list.held.contains({pin, kAllLater}) && first < time - policy.keep_all)
+      time = first + policy.keep_all;
+  }
+  return time;
+}
+
+Task<std::vector<Outage>> load_spoiled(Kv& kv, std::string group) {
+  std::vector<Outage> stretches;
+  for (const auto& [object, damage] : co_await load_damage(kv)) {
+    for (const SpoiledPoints& points : damage.spoils) {
+      if (points.group == group)
+        stretches.push_back(
+            {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
+    }
+  }
+  co_return stretches;
+}
 
 }  // namespace
 
@@ -311,10 +333,13 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     Catalogue next = catalogue_.published().value();
     const GroupInfo group = (co_await load<GroupInfo>(kv, group_key(next.group.name))).value;
     if (group.id != next.group.id) throw Error(ErrorCode::kNotFound, "the group has been deleted");
-    const auto pinned = pinned_times((co_await load_bookmarks(kv, group.id)).value);
+    const BookmarkList holds = (co_await load_bookmarks(kv, group.id)).value;
+    const auto pinned = pinned_times(holds);
+    const std::vector<Outage> spoiled = co_await load_spoiled(kv, group.name);
     const Retention kept = co_await load_retention(shared_.catalogue.bucket, next.timeline);
-    const Retention plan = plan_retention(group.policy, next.state, kept, catalogue_.clock(group.policy).now,
-                                          with_pins_of_log(pinned, log_->committed()));
+    const Retention plan = plan_retention(group.policy, next.state, kept,
+                                          aged_until(catalogue_.clock(group.policy).now, group.policy, holds),
+                                          with_pins_of_log(pinned, log_->committed()), spoiled);
     if (plan == kept) co_return next.timeline;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
     if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))

@@ -19,9 +19,19 @@ const Outage* obstacle_at(Timestamp time, const GroupState& state, Naming naming
 
 // A period's point stays until the whole period is too old.
 void keep_first_of_each_period(const RetentionTier& tier, const GroupState& state, const Retention& kept,
-                               Timestamp now, Naming naming, Retention& plan) {
+                               Timestamp now, Naming naming, std::span<const Outage> spoiled,
+                               Retention& plan) {
   if (tier.every <= 0s) return;
-  const auto first_from = [&](Timestamp time) { return point_at_or_after(time, state, kept, naming); };
+  const auto first_from = [&](Timestamp time) -> std::optional<Timestamp> {
+    while (const auto point = point_at_or_after(time, state, kept, naming)) {
+      const auto damage =
+          std::ranges::find_if(spoiled, [&](const Outage& each) { return each.contains(*point); });
+      if (damage == spoiled.end()) return point;
+      if (!damage->to) break;
+      time = *damage->to;
+    }
+    return std::nullopt;
+  };
   auto point = first_from(start_of_period(std::max(now - tier.span, Timestamp{}), tier.every));
   for (; point && *point < plan.all_since;
        point = first_from(start_of_period(*point, tier.every) + tier.every))
@@ -86,7 +96,8 @@ std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const Gro
 }
 
 Retention plan_retention(const GroupPolicy& policy, const GroupState& state, const Retention& kept,
-                         Timestamp now, const std::vector<Timestamp>& pinned) {
+                         Timestamp now, const std::vector<Timestamp>& pinned,
+                         std::span<const Outage> spoiled) {
   const Timestamp settled = std::max(state.settled_until(), state.time - kUnsettledAreKept);
   Retention plan{std::max(kept.all_since, std::min(now - policy.keep_all, settled)), pinned};
 
@@ -107,6 +118,9 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     }
   };
   keep_newest_until(state.time);
+  for (const Outage& damage : spoiled) {
+    if (!damage.to) keep_newest_until(damage.from);  // It may be the newest whole one.
+  }
   for (const auto& [id, volume] : state.volumes) {
     keep_newest_until(volume.settled_until(state.time));
     keep_newest_until(volume.clean_at);  // Its primary may turn out to have been changed since.
@@ -114,9 +128,9 @@ Retention plan_retention(const GroupPolicy& policy, const GroupState& state, con
     if (volume.rechecked_since) keep_newest_until(*volume.rechecked_since);
   }
   for (const RetentionTier& tier : policy.keep) {
-    for (const Naming naming : {Naming::kAny, Naming::kByTime}) {
-      for (const GroupState* view : {&vouched, &lenient})
-        keep_first_of_each_period(tier, *view, kept, now, naming, plan);
+    for (const GroupState* view : {&vouched, &lenient}) {
+      keep_first_of_each_period(tier, *view, kept, now, Naming::kAny, {}, plan);
+      keep_first_of_each_period(tier, *view, kept, now, Naming::kByTime, spoiled, plan);
     }
   }
   std::erase_if(plan.points, [&](Timestamp time) { return time >= plan.all_since || !kept.keeps(time); });

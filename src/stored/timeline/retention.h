@@ -18,6 +18,11 @@ struct Retention {
 
 Task<Retention> load_retention(Bucket bucket, Timeline timeline);
 
+// The clocks have stepped back, so the log's time measures no silence until they have caught up.
+inline bool time_stands_still(const GroupState& state) {
+  return find_outage(state.mistimed, state.time) != nullptr;
+}
+
 // A bookmark or `latest` may name a moment that the clock stepped over, but a time may not.
 enum class Naming : uint8_t { kAny, kByTime };
 
@@ -29,9 +34,10 @@ std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& sta
 
 // What is left of `kept` at `now`: all of the last `keep_all`, the first point in each period of each tier,
 // those of `pinned` that it still has, and always the newest point and the last proven one. `state` is the
-// shipped one.
+// shipped one. A period whose first point is `spoiled` by damage keeps its first whole one too.
 Retention plan_retention(const GroupPolicy& policy, const GroupState& state, const Retention& kept,
-                         Timestamp now, const std::vector<Timestamp>& pinned);
+                         Timestamp now, const std::vector<Timestamp>& pinned,
+                         std::span<const Outage> spoiled = {});
 
 // Adds what the log pins: the targets of unfinished rollbacks, and the last clean moments of volumes that
 // are, or may soon be, suspected of being encrypted. Give it the end of the log, and after reading the other

@@ -1,5 +1,6 @@
 #include "history/activity.h"
 #include "history/bisect.h"
+#include "node/collect/jobs.h"
 #include "reader.h"
 
 namespace varve {
@@ -71,6 +72,41 @@ TEST(Activity, CountsEveryWriteAndFindsTheOnsetAtAnyStep) {
     }
   };
   simulate(body, {}, 1);
+}
+
+TEST(Bisect, KeepsItsRangeFromRetentionOrElseFails) {
+  for (const bool is_held : {true, false}) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost host(estate, 64 * kKiB);
+      co_await host.protect();
+      std::vector<Timestamp> times;
+      for (int count = 0; count < 20; ++count) {
+        co_await host.make(make_write(0, estate.noise(512)));
+        times.push_back(co_await Estate::moment());
+      }
+      TestReader reader(estate);
+      reader.source.pin();
+      co_await reader.source.hold(times.front());
+      if (is_held) co_await reader.source.hold(kAllLater);
+      const auto judge = [&](Timestamp time, size_t) -> Task<Verdict> {
+        co_await sleep_for(1min);
+        co_await host.make(make_write(4 * kKiB, estate.noise(512)));
+        co_await estate.ship();
+        co_await await_job(estate.admin, CollectRequest{}, 15s);
+        co_await reader.source.reload();
+        if (is_held) co_await reader.open(time);
+        co_return time <= times[10] ? Verdict::kGood : Verdict::kBad;
+      };
+      Task<Bisection> search = bisect(reader.source, times.front(), times.back(), judge);
+      if (is_held) {
+        const Bisection found = co_await std::move(search);
+        EXPECT_TRUE(times[9] < found.good && times[10] < found.bad && found.bad < times[11]);
+      } else {
+        EXPECT_EQ(co_await failure_of(std::move(search)), ErrorCode::kNotRetained);
+      }
+    };
+    simulate(body, {.keep_all = 30s, .keep = {}}, 1);
+  }
 }
 
 }  // namespace

@@ -93,5 +93,12 @@ TEST(Retention, APeriodsOnlyPointStaysThoughNoTimeCanNameIt) {
   EXPECT_EQ(plan_retention({.keep_all = 1h, .keep = {{2h, 24h}}}, state, kept, at(6h), {}), kept);
 }
 
+TEST(Retention, APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo) {
+  const std::vector<Outage> spoiled{{at(110min), at(130min)}, {.from = at(230min)}};
+  const Retention plan =
+      plan_retention({.keep_all = 1h, .keep = {{2h, 24h}}}, state_until(6h), {}, at(6h), {}, spoiled);
+  EXPECT_THAT(plan.points, ElementsAre(at(10min), at(2h), at(130min), at(230min), at(4h)));
+}
+
 }  // namespace
 }  // namespace varve
