@@ -1,6 +1,7 @@
 """Primaries and targets that are real block devices: in use, thin, or with large sectors. It needs root."""
 
 import os
+import resource
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -96,13 +97,18 @@ def ram(folder, cleanup):
     return folder / "ram"
 
 
-def test_a_zeroed_range_reaches_a_device_that_cannot_zero(shared_lab, ram, cleanup):
+@pytest.mark.parametrize("group", ["zeroed", "zeroed-without-descriptors"])
+def test_a_zeroed_range_reaches_a_device_that_cannot_zero(shared_lab, ram, cleanup, group):
     expected, hole = bytearray(b"OLD!" * (SIZE // 4)), MiB // 16
     (ram / "disk").write_bytes(expected)
-    host = protect_on(shared_lab, cleanup, "zeroed", loop_over(cleanup, ram / "disk"))
+    host = protect_on(shared_lab, cleanup, group, loop_over(cleanup, ram / "disk"))
     host.stop()  # The last close empties the cache, so that large writes get large folios.
     host.start()
-    client = host.client("zeroed/v")
+    client = host.client(f"{group}/v")
+    if group != "zeroed":
+        limits = resource.prlimit(host.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        cleanup.callback(resource.prlimit, host.pid, resource.RLIMIT_NOFILE, limits)
     for at, clear, skew in ((3 * MiB, client.zero, 0), (5 * MiB, client.trim, 0), (7 * MiB, client.zero, 9)):
         expected[at : at + MiB] = b"NEW!" * (MiB // 4)
         client.pwrite(expected[at : at + MiB], at)

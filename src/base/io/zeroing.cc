@@ -19,6 +19,7 @@ namespace {
 
 constexpr uint64_t kPage = 4 * kKiB;
 constexpr uint64_t kStride = kMiB;
+constexpr uint64_t kLargestFolio = 2 * kMiB;
 
 void write_zeros(const Descriptor& file, Range range) {
   static const Bytes kZeros{std::vector<uint8_t>(kStride)};
@@ -54,6 +55,20 @@ void clear_what_is_there(const Descriptor& file, Range range, const Descriptor* 
     if (range.length > kStride)
       ::posix_fadvise(file.number(), static_cast<off_t>(at), kStride, POSIX_FADV_DONTNEED);
   }
+}
+
+// Only a folio that reaches past an end of the range has stayed in the cache, so without a descriptor to
+// spare it will do to write the ends.
+void clear_behind_the_cache(const Descriptor& device, Range range) {
+  std::optional<Descriptor> direct;
+  try {
+    direct.emplace(fmt::format("/proc/self/fd/{}", device.number()), O_RDONLY | O_DIRECT);
+  } catch (const Error&) {
+    const uint64_t end = std::min(range.length, kLargestFolio);
+    write_zeros(device, {range.offset, end});
+    write_zeros(device, Range::between(std::max(range.offset + end, range.end() - end), range.end()));
+  }
+  clear_what_is_there(device, range, direct ? &*direct : nullptr);
 }
 
 // On other devices a discarded sector may read as zeros now, and as something else later.
@@ -108,8 +123,7 @@ void zero_range(const Descriptor& file, Range range, bool keep_allocated) {
       const std::array<uint64_t, 2> span{whole.offset, whole.length};
       ::ioctl(file.number(), BLKDISCARD, span.data());  // What it leaves is cleared next.
     }
-    const Descriptor direct(fmt::format("/proc/self/fd/{}", file.number()), O_RDONLY | O_DIRECT);
-    clear_what_is_there(file, whole, &direct);
+    clear_behind_the_cache(file, whole);
   } else if (errno == EOPNOTSUPP) {  // A file system says that before it touches anything.
     by_hand(whole);
   } else {

@@ -158,6 +158,9 @@ OutsideChange Proof::change_while_away(bool is_note_outdated, const VolumeView* 
                            view->state.may_start_alone || view->state.vouched_until)) {
     return {clean_.in_log, true};
   }
+  // The change may be the work of a start that the log never heard of, and that the note has forgotten.
+  if (view != nullptr && is_same_primary_ && view->state.may_start_alone && !view->state.given_up)
+    return {clean_.in_log, true};
   Timestamp seen = clean_.in_log;
   if (view != nullptr && (view->state.clean_at > seen || clock_jump(*view) > kDrift))
     seen = view->state.clean_at;

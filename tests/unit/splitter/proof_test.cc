@@ -568,5 +568,26 @@ TEST(Proof, ACopyThatForestallsAComparisonLeavesItsPointsSuspect) {
   });
 }
 
+TEST(Proof, WritesMadeAloneAreRefusedThoughTheNoteHasForgottenThem) {
+  const auto body = [](Story& story) -> Task<> {
+    TestHost& host = story.host;
+    co_await story.remember();
+    co_await host.stop();
+    const auto state = host.state.take_copy();
+    host.cut_off();
+    co_await host.start();
+    co_await story.write(kHot);
+    const Timestamp alone = co_await Estate::moment();
+    co_await sleep_for(10s);
+    co_await story.write(kElsewhere);
+    host.kill();
+    host.state.put_back(state);
+    story.estate.network.heal();
+    co_await host.start();
+    co_await story.expect_gap_at(alone);
+  };
+  tell(body, {Kind::kFile, Kind::kDevice}, kGapPolicy);
+}
+
 }  // namespace
 }  // namespace varve::splitter

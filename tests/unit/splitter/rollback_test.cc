@@ -447,5 +447,20 @@ TEST(Rollback, ThatTheLogLosesBeforeItHasChangedAnythingIsForgotten) {
   });
 }
 
+TEST(Rollback, ClearsWhatTheRoomThatItAddsHolds) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.options.copy_rate = 100 * kKiB;
+    co_await host.protect();
+    const Position good = (co_await estate.state()).position;
+    const Bytes target = host.primary->content();
+    co_await estate.order({.kind = OrderKind::kResize, .size = kMiB});
+    host.primary->grown_to = kSize;
+    host.primary->tamper(make_write(kMiB, estate.noise(kMiB)), sim::SimPrimary::Trace::kNone);
+    co_await roll_volumes_back(estate.admin, "g", {"v"}, good);
+    EXPECT_TRUE(host.primary->content() == target);
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter
