@@ -9,4 +9,6 @@ A log's time never goes back, so it stands still until the clock has caught up, 
 A leader now also notes, by its monotonic clock, when news reached its log. If the oldest unshipped change is in or before a stretch of refused times, the lag is the larger of the two ages. It is unknown if
 this leader did not see that change arrive, or if a gap hides it. Calling it unknown for the whole stretch would have raised an alarm about lag for two hours, on a group that ships well.
 
+`varve status` also said nothing while every restore by time was refused. It now has the cause `times-refused`, with its end.
+
 `Lag.GrowsThoughTheLogsTimeStandsStillAfterTheClocksWereAhead` shows it. It costs 16 bytes for each second of backlog.

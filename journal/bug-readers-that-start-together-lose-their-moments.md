@@ -9,4 +9,8 @@ A group's holds are one value in etcd, changed by compare-and-set. A node gave t
 Now only time without any answer from etcd counts, and a node makes one hold of a group at a time, so at most one for each node compete. A key for each hold would end the race, but a thinning could then no longer expect
 one revision for all that it must spare.
 
-`Holds.ReadersThatStartTogetherAllGetTheirs` shows it. Readers that start together wait for each other, some milliseconds each.
+A reader whose answer did come from the store asks again every 2 s, until its hold is made. It used to renew only its pin.
+
+Reading for the same mistake found another: a hold whose pin had expired was dropped even if its reader made the pin again at that moment. That transaction now expects the pin to be absent.
+
+The tests of `Holds` show these. Readers that start together wait for each other, some milliseconds each.

@@ -8,6 +8,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kPatience = 15s;
+constexpr Duration kPinAgainEvery = 2s;
 
 // How stale the gaps may be that a read is checked against.
 constexpr Duration kAnswerLasts = 100ms;
@@ -24,6 +25,9 @@ void Source::pin() {
   if (cluster_ == nullptr) return;
   pin_ = PinId{runtime().random() | 1};
   tasks_.spawn(repeat("renewing the pin on " + group_, kPinLifetime / 10, [this] { return renew_pin(); }));
+  tasks_.spawn(repeat("pinning " + group_, kPinAgainEvery, [this]() -> Task<> {
+    if (lacks_pin_) co_await reload();
+  }));
 }
 
 Task<> Source::renew_pin() {
@@ -61,7 +65,9 @@ Task<std::shared_ptr<const Catalogue>> Source::reload() {
   if (cluster_ == nullptr) {
     loaded = co_await find_catalogue(archive_.bucket, group_);
   } else {
-    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, held_}, kPatience);
+    const std::optional<Timestamp> held = held_;
+    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, held}, kPatience);
+    if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;
   }
   check_same_group(loaded.group.id);
   if (!catalogue_ || loaded.sequence >= catalogue_->sequence) use(std::move(loaded));

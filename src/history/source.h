@@ -90,6 +90,7 @@ class Source {
   Semaphore looking_{1};
   PinId pin_;
   std::optional<Timestamp> held_;
+  bool lacks_pin_ = false;  // The last answer came from the store, for want of etcd, so nothing is held.
   Scope tasks_;
 };
 

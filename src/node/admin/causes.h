@@ -36,6 +36,7 @@ enum class Cause : uint8_t {
   kEtcdMemberDown,
   kDrillOverdue,
   kClockWrong,
+  kTimesRefused,
   kPacketLoss,
   kHostTrouble,
   kVolumeRefused,

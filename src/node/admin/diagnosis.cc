@@ -113,6 +113,8 @@ void examine_log(GroupReport& group) {
   const std::vector<Outage> gaps = group.gaps();
   if (is_resyncing || (!is_in_doubt && !gaps.empty() && !gaps.back().to))
     found.push_back({kGap, name, gaps.empty() ? std::nullopt : std::optional(gaps.back().from)});
+  if (const Outage* stretch = find_outage(state.mistimed, state.time); stretch != nullptr && stretch->to)
+    found.push_back({kTimesRefused, name, {}, fmt::format("That lasts until {}", format_time(*stretch->to))});
   if (state.volumes.empty()) return;
   // Whatever else keeps the log from calling it protected must not pass for green.
   if (!state.is_protected() && group.is_protected()) found.push_back({kGap, name});

@@ -31,6 +31,8 @@ struct CatalogueRecord {
   Catalogue catalogue;
   std::optional<BookmarkChanges> bookmarks;  // If set, etcd holds these in place of the catalogue's own.
   NewObjects objects;                        // Of the last commit that stored any.
+  std::set<std::string>
+      dropped;  // The names of bookmarks that the catalogue before had, and this one has not.
 };
 
 inline std::string catalogue_key(std::string_view group) { return fmt::format("catalogues/{}", group); }

@@ -3,6 +3,7 @@
 #include "base/util/defer.h"
 #include "base/util/names.h"
 #include "base/util/units.h"
+#include "node/catalogue/stored_points.h"
 #include "node/ship/outage_merge.h"
 #include "protocol/directory.h"
 
@@ -10,6 +11,7 @@ namespace varve {
 namespace {
 
 constexpr size_t kDeletionsRemembered = 32;
+constexpr size_t kHoldsDroppedAtOnce = 100;
 
 // Splitters that may go on alone vouch twice a second, and all reconnect within ten after a restart.
 constexpr Duration kSettlePatience = 12s;
@@ -58,7 +60,8 @@ std::vector<Timestamp> pinned_times(const BookmarkList& list) {
 }
 
 Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
-                         std::function<void(BookmarkList&, const Retention&)> change) {
+                         std::function<void(BookmarkList&, const Retention&)> change,
+                         std::function<Task<>()> before_saving) {
   Timeline timeline;
   Retention kept;
   while (true) {
@@ -69,7 +72,7 @@ Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
       if (record.value.catalogue.group.id == group.id &&
           (current.all_since != timeline.all_since || current.points != timeline.points)) {
         timeline = current;
-        kept = co_await load_retention(bucket_, timeline);
+        kept = co_await recall_retention(kv_, bucket_, group.id, timeline);
         continue;
       }
       transaction.expect.emplace_back(catalogue_key(group.name), record.revision);
@@ -78,12 +81,14 @@ Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
     BookmarkList list = stored.value;
     change(list, kept);
     if (list.bookmarks == stored.value.bookmarks && list.held == stored.value.held) co_return;
+    if (before_saving) co_await before_saving();
     co_await save_bookmarks(kv_, group, stored, std::move(list), transaction);
     if (co_await kv_.commit(std::move(transaction))) co_return;
   }
 }
 
-Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request) {
+Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
+                                 std::function<Task<>()> until_name_is_free) {
   check_name("bookmark", request.name);
   if (request.name == "latest")
     throw Error(ErrorCode::kUsage, "`latest` already names a point: choose another name");
@@ -101,7 +106,8 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request) {
   const bool is_full = (co_await list(group.id)).size() >= kMaxBookmarks;
   Bookmark result;
   co_await update(
-      group, request.pinned || request.time || is_full, [&](BookmarkList& list, const Retention& kept) {
+      group, request.pinned || request.time || is_full,
+      [&](BookmarkList& list, const Retention& kept) {
         auto& bookmarks = list.bookmarks;
         if (const auto same = std::ranges::find(bookmarks, made.name, &Bookmark::name);
             same != bookmarks.end()) {
@@ -126,7 +132,8 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request) {
           bookmarks.erase(spare);
         }
         result = *bookmarks.insert(std::ranges::upper_bound(bookmarks, made.time, {}, &Bookmark::time), made);
-      });
+      },
+      std::move(until_name_is_free));
   // A later leader knows nothing of this call, and may have merged gaps meanwhile.
   if (has_many_outages(log.committed())) {
     co_await log.tick();
@@ -164,14 +171,21 @@ Task<> Bookmarks::remove(GroupInfo group, DeleteBookmarkRequest request) {
 }
 
 Task<> Bookmarks::drop_dead_holds(GroupInfo group) {
-  std::set<PinId> dead;
-  for (const auto& [pin, time] : (co_await load_bookmarks(kv_, group.id)).value.held) {
-    if (!co_await kv_.get(pin_key(pin))) dead.insert(pin);
+  while (true) {
+    const StoredBookmarks stored = co_await load_bookmarks(kv_, group.id);
+    BookmarkList list = stored.value;
+    // A reader may make its pin again at any moment, and would take its hold for sound.
+    KvTransaction transaction;
+    for (const auto& hold : stored.value.held) {
+      if (transaction.expect.size() == kHoldsDroppedAtOnce) break;
+      if (co_await kv_.get(pin_key(hold.first))) continue;
+      transaction.expect.emplace_back(pin_key(hold.first), Revision{});
+      list.held.erase(hold);
+    }
+    if (transaction.expect.empty()) co_return;
+    co_await save_bookmarks(kv_, group, stored, std::move(list), transaction);
+    co_await kv_.commit(std::move(transaction));
   }
-  if (dead.empty()) co_return;
-  co_await update(std::move(group), false, [&](BookmarkList& list, const Retention&) {
-    std::erase_if(list.held, [&](const auto& hold) { return dead.contains(hold.first); });
-  });
 }
 
 Task<> Bookmarks::drop_expired(GroupInfo group) {

@@ -18,7 +18,10 @@ class Bookmarks {
  public:
   Bookmarks(Kv& kv, Bucket bucket) : kv_(kv), bucket_(bucket) {}
 
-  Task<Bookmark> create(GroupLog& log, CreateBookmarkRequest request);
+  // `until_name_is_free` is awaited while the list lacks the name. Nothing has changed it since, when it is
+  // made.
+  Task<Bookmark> create(GroupLog& log, CreateBookmarkRequest request,
+                        std::function<Task<>()> until_name_is_free);
   Task<Bookmark> pin(GroupInfo group, PinBookmarkRequest request);
   Task<> remove(GroupInfo group, DeleteBookmarkRequest request);
   Task<std::vector<Bookmark>> list(GroupId group);
@@ -39,7 +42,8 @@ class Bookmarks {
   // Applies `change` to the newest list. It is also given what the committed catalogue retains, if
   // `needs_retention`, and then takes effect only if no thinning came between.
   Task<> update(GroupInfo group, bool needs_retention,
-                std::function<void(BookmarkList&, const Retention&)> change);
+                std::function<void(BookmarkList&, const Retention&)> change,
+                std::function<Task<>()> before_saving = {});
 
   Kv& kv_;
   Bucket bucket_;

@@ -16,6 +16,16 @@ NewObjects newest_of(NewObjects objects, uint64_t sequence) {
   return objects;
 }
 
+std::set<std::string> names_dropped(const std::vector<Bookmark>& before, const std::vector<Bookmark>& after) {
+  std::set<std::string_view> kept;
+  for (const Bookmark& bookmark : after) kept.insert(bookmark.name);
+  std::set<std::string> dropped;
+  for (const Bookmark& bookmark : before) {
+    if (!kept.contains(bookmark.name)) dropped.insert(bookmark.name);
+  }
+  return dropped;
+}
+
 }  // namespace
 
 Task<Versioned<GroupInfo>> CatalogueWriter::load_group() {
@@ -98,6 +108,7 @@ Task<> CatalogueWriter::fence(std::function<Task<>(const Catalogue&)> meanwhile)
       const Timestamp time = parts_.logs.cluster_time();
       record.bookmarks.reset();
       record.objects = {};
+      record.dropped = names_dropped(record.catalogue.bookmarks, {});
       record.catalogue = {.sequence = next_sequence(record.catalogue.sequence, era_),
                           .group = group.value,
                           .clock = {time, time, {}, time}};
@@ -153,7 +164,8 @@ Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents, Rules st
 
     next.clock = clock(next.group.policy);
     const auto clock_read_before = std::exchange(clock_read_, now());
-    CatalogueRecord record{log_.term(), next, list.changes, objects};
+    CatalogueRecord record{log_.term(), next, list.changes, objects,
+                           names_dropped(published_->bookmarks, next.bookmarks)};
     const auto committed = co_await parts_.kv.commit(
         {.expect = {{key, revision_},
                     {group_key(next.group.name), group.revision},

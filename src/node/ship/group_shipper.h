@@ -55,8 +55,8 @@ class GroupShipper {
   Task<Timeline> thin(bool dry_run);
   Task<Mended> mend();
 
-  // Returns once the store has no bookmark of that name that has been deleted, so that a name which is used
-  // again never gives its old moment. Throws kUnavailable if that takes long.
+  // For a name that the list of bookmarks lacks. Returns once the store neither has it nor will get it, so
+  // that a name which is used again never gives its old moment. Throws kUnavailable if that takes long.
   Task<> wait_until_name_is_free(std::string name);
 
   std::set<ObjectId> open_objects() const { return timeline_.drawn(); }

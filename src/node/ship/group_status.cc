@@ -86,16 +86,12 @@ Task<ShipStatus> GroupShipper::status() {
 }
 
 Task<> GroupShipper::wait_until_name_is_free(std::string name) {
-  Kv& kv = shared_.catalogue.kv;
-  const GroupInfo group = log_->group();
+  const CatalogueRecord record = (co_await load_record(shared_.catalogue.kv, log_->group().name)).value;
+  // The store has the committed catalogue, or else has the one before and will get that one.
   const auto& published = catalogue_.published();
-  // A new leader does not know yet what the store has, but that is the committed catalogue or the one before.
-  const bool is_in_store =
-      published ? published->find_bookmark(name) != nullptr
-                : (co_await load_record(kv, group.name)).value.catalogue.find_bookmark(name) != nullptr;
-  if (!is_in_store) co_return;
-  const auto list = co_await load_bookmarks(kv, group.id);
-  if (std::ranges::count(list.value.bookmarks, name, &Bookmark::name) > 0) co_return;
+  const bool may_be_behind = !published || published->sequence < record.catalogue.sequence;
+  if (record.catalogue.find_bookmark(name) == nullptr && !(may_be_behind && record.dropped.contains(name)))
+    co_return;
   try {
     co_await wait_shipped(Timestamp{}, kFencePatience);
   } catch (const Error& error) {

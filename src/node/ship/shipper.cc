@@ -196,8 +196,8 @@ class NodeShipper : public Shipper, Sender {
         kOperatorsAndUp, [this](Identity, CreateBookmarkRequest request) -> Task<Bookmark> {
           const auto group = find(request.group);
           require_not_superseded((co_await load_owner(parts_.kv)).value);
-          co_await group->wait_until_name_is_free(request.name);
-          Bookmark bookmark = co_await bookmarks_.create(group->log(), request);
+          Bookmark bookmark = co_await bookmarks_.create(
+              group->log(), request, [&] { return group->wait_until_name_is_free(request.name); });
           co_await publish_soon(*group);
           co_return bookmark;
         });

@@ -25,6 +25,35 @@ TEST(Bookmarks, ANameThatIsUsedAgainNeverGivesItsOldMomentFromTheStore) {
   });
 }
 
+// The store is down from before a commit, so it has the catalogue before that one, and will get that one.
+TEST(Bookmarks, ANameIsNotFreeWhileEitherCatalogueThatTheStoreMayShowHasIt) {
+  for (const bool is_in_the_stuck_one : {true, false}) {
+    for (const bool leader_dies : {false, true}) {
+      simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+        co_await site.create("g");
+        co_await site.ship("g");
+        const auto ask = [&](auto request) { return site.admin.call_leader("g", request, 20s); };
+        co_await ask(CreateBookmarkRequest{.name = "b"});
+        if (!is_in_the_stuck_one) co_await site.ship("g");
+        store.faults().down = true;
+        if (is_in_the_stuck_one) co_await sleep_for(4s);
+        co_await ask(DeleteBookmarkRequest{.name = "b", .token = 1});
+        co_await sleep_for(4s);
+        if (leader_dies) site.kill(co_await site.leader("g"));
+        EXPECT_EQ(co_await failure_of(ask(CreateBookmarkRequest{.name = "b", .token = 5})),
+                  ErrorCode::kUnavailable)
+            << is_in_the_stuck_one << leader_dies;
+        co_await ask(CreateBookmarkRequest{.name = "fresh"});
+
+        store.faults().down = false;
+        co_await site.ship("g");
+        co_await ask(CreateBookmarkRequest{.name = "b", .token = 5});
+        EXPECT_EQ((co_await ask(ListBookmarksRequest{})).size(), 2);
+      });
+    }
+  }
+}
+
 TEST(Bookmarks, OnlyAnAdministratorDeletesOne) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");

@@ -27,5 +27,43 @@ TEST(Holds, ReadersThatStartTogetherAllGetTheirs) {
   });
 }
 
+TEST(Holds, OneThatEtcdCouldNotTakeIsMadeOnceItCan) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const Timestamp time = (co_await site.fill("g", 1)).time;
+    const auto direct = store.attach("reader");
+    Archive archive({*direct, site.key}, 8 * kMiB);
+    Source source(archive, "g", &site.admin);
+    source.pin();
+    co_await source.catalogue();
+    site.hook = [](Request request) -> Task<> {
+      if (request.what.starts_with("commit pins/")) throw Error(ErrorCode::kUnavailable, "no quorum");
+      co_return;
+    };
+    co_await source.hold(time);
+    site.hook = {};
+    co_await sleep_for(10s);
+    EXPECT_EQ(co_await count_holds(site), 1);
+  });
+}
+
+TEST(Holds, OneWhosePinComesBackWhileItIsBeingDroppedStays) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const CatalogueRequest hold{"g", PinId{1}, (co_await site.fill("g", 1)).time};
+    co_await site.admin.call_any(hold, kPatience);
+    co_await site.admin.call_any(ReleasePinRequest{hold.pin}, kPatience);
+    site.hook = gate.before("commit bookmarks/");
+    Scope collecting;
+    collecting.spawn([&]() -> Task<> { co_await site.collect(); });
+    co_await gate.reached();
+    co_await site.admin.call_any(hold, kPatience);
+    gate.open();
+    co_await collecting.join();
+    EXPECT_EQ(co_await count_holds(site), 1);
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig

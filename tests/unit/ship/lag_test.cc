@@ -1,3 +1,4 @@
+#include "node/admin/report.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -71,6 +72,7 @@ TEST(Lag, GrowsThoughTheLogsTimeStandsStillAfterTheClocksWereAhead) {
       co_await sleep_for(10s);
       co_await site.fill("g", 2);
     }
+    EXPECT_TRUE((co_await survey(site.admin, {})).groups.at(0).has(Cause::kTimesRefused));
     EXPECT_EQ(co_await lag(site), 0);
 
     store.faults().down = true;

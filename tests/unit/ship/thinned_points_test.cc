@@ -70,5 +70,16 @@ TEST(ThinnedPoints, AListThatEtcdHasNoCopyOfKeepsThePinsThoughKeepAllHasGrown) {
   });
 }
 
+TEST(ThinnedPoints, PinningNeedsNoStore) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await make_thinned_history(site);
+    store.faults().down = true;
+    const auto ask = [&](auto request) { return site.admin.call_leader("g", request, 5s); };
+    EXPECT_TRUE((co_await ask(CreateBookmarkRequest{.name = "now", .pinned = true})).pinned);
+    for (const bool pinned : {false, true})
+      EXPECT_EQ((co_await ask(PinBookmarkRequest{.name = "b", .pinned = pinned})).pinned, pinned);
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig
