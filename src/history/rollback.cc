@@ -16,7 +16,7 @@ Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source) {
   // The log's time stands still after the clocks have stepped back, so the name may be taken.
   for (auto stamp = floor<std::chrono::milliseconds>(live.time);; ++stamp) {
     const CreateBookmarkRequest request{
-        .name = std::string(kUndoPrefix) + date::format("%Y%m%dT%H%M%SZ", stamp),
+        .name = std::string(kUndoNameBegins) + date::format("%Y%m%dT%H%M%SZ", stamp),
         .pinned = true,
         .token = runtime().random(),
         .time = live.is_rolling_back() ? point_at_or_before(live.time, live, {}) : std::nullopt};

@@ -69,7 +69,7 @@ struct WaitShippedRequest {
 };
 
 // Of the bookmark that a rollback makes.
-constexpr std::string_view kUndoPrefix = "before-rollback-";
+constexpr std::string_view kUndoNameBegins = "before-rollback-";
 
 // Names the present moment, after every write acknowledged before the call. Throws kExists if the name
 // is taken by a request with another `token`, and kInGap or kNotRetained if the present cannot be restored.

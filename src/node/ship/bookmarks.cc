@@ -121,7 +121,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
         if (!kept.keeps(made.time))
           throw Error(request.time ? ErrorCode::kNotRetained : ErrorCode::kUnavailable,
                       "the moment expired before it was named");
-        const bool is_for_undo = made.name.starts_with(kUndoPrefix);
+        const bool is_for_undo = made.name.starts_with(kUndoNameBegins);
         if (bookmarks.size() >= kMaxBookmarks + (is_for_undo ? kMoreForRollbacks : 0)) {
           const auto spare = std::ranges::find_if(bookmarks, [&](const Bookmark& old) {
             return !old.pinned && (old.scheduled || !kept.keeps(old.time));
