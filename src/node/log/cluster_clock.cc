@@ -23,43 +23,12 @@ constexpr Duration kLongestWait = 1min;
 // A survey calls every node, so those that follow each other come further and further apart.
 constexpr Duration kLongestBetweenSurveys = 1min;
 
-// Past this, the closest two stretches become one.
-constexpr size_t kMaxMistimed = 100;
-
 Duration own_offset() { return runtime().wall_time().time_since_epoch() - now().time_since_epoch(); }
 
 // A tie goes to the earlier clock: a log never comes back from the future.
 Duration median_of(std::vector<Duration> offsets) {
   std::ranges::sort(offsets);
   return offsets[(offsets.size() - 1) / 2];
-}
-
-std::vector<Outage> without(const std::vector<Outage>& stretches, const Outage& cut) {
-  std::vector<Outage> rest;
-  for (const Outage& stretch : stretches) {
-    if (stretch.from < cut.from) rest.push_back({stretch.from, std::min(*stretch.to, cut.from)});
-    if (stretch.to > cut.to) rest.push_back({std::max(stretch.from, *cut.to), stretch.to});
-  }
-  return rest;
-}
-
-std::vector<Outage> with(std::vector<Outage> stretches, Outage added) {
-  std::erase_if(stretches, [&](const Outage& other) {
-    if (other.to < added.from || added.to < other.from) return false;
-    added = {std::min(added.from, other.from), std::max(added.to, other.to)};
-    return true;
-  });
-  stretches.insert(std::ranges::lower_bound(stretches, added.from, {}, &Outage::from), added);
-  if (stretches.size() > kMaxMistimed) {
-    const auto distance = [](auto earlier) { return std::next(earlier)->from - *earlier->to; };
-    auto closest = stretches.begin();
-    for (auto earlier = closest; std::next(earlier) != stretches.end(); ++earlier) {
-      if (distance(earlier) < distance(closest)) closest = earlier;
-    }
-    closest->to = std::next(closest)->to;
-    stretches.erase(std::next(closest));
-  }
-  return stretches;
 }
 
 }  // namespace
@@ -133,13 +102,19 @@ Task<> ClusterClock::survey() {
   // Silent nodes and ties count for a time that most have backed, so only most of all nodes can move it.
   if (backed_by_most_) offsets.resize(listed | 1, offset_);
   const Duration median = median_of(std::move(offsets));
-  const auto agrees = [&](const Reading& one) { return std::chrono::abs(one.offset - median) < kLargeStep; };
-  backed_by_most_ |= static_cast<size_t>(std::ranges::count_if(readings, agrees)) * 2 > listed;
+  const auto agrees = [&](const Reading& one) { return abs(one.offset - median) < kLargeClockStep; };
+  const size_t agreeing = std::ranges::count_if(readings, agrees);
+  backed_by_most_ |= agreeing * 2 > listed;
   const Duration patience = std::min(static_cast<int>(listed) * kWaitForEachNode, kLongestWait);
   if (!backed_by_most_ && readings.size() < listed && now() - started_ < patience) co_return;
 
   move_to(median);
   surveyed_offset_ = offset_;
+  dispute_.reset();
+  if (!backed_by_most_ && agreeing * 2 <= readings.size()) {
+    const auto distance = [own = own_offset()](const Reading& other) { return abs(own - other.offset); };
+    dispute_ = own_offset() - std::ranges::max(readings, {}, distance).offset;
+  }
   readings.pop_back();
   choose_witnesses(std::move(readings));
   checked_ = true;
@@ -161,20 +136,27 @@ void ClusterClock::move_to(Duration offset) {
   const Timestamp before = time();
   const Duration own = own_offset();
   offset_ = std::chrono::abs(own - offset) <= kAgreement ? own : offset;
-  if (checked_ && time() - before > kLargeStep) skipped_ = Outage{before, time()};
+  if (checked_ && time() - before > kLargeClockStep) skipped_ = ClockStep{before, time()};
 }
 
-std::optional<std::vector<Outage>> ClusterClock::mistimed_after(const GroupState& log, Timestamp time) const {
-  if (skipped_ && log.time < *skipped_->to - kLargeStep && time >= *skipped_->to - kLargeStep) {
-    // If the log was ahead, this step undoes a step back, and the times before that were right after all.
-    const Outage undone{skipped_->from, std::max(log.time, skipped_->from)};
-    return with(without(log.mistimed, undone), {*undone.to, skipped_->to});
-  }
-  if (log.time - time <= kLargeStep || !backed_by_most_) return std::nullopt;
-  const Outage* known = find_outage(log.mistimed, time + 1ns);
-  if (known != nullptr && known->contains(log.time)) return std::nullopt;
-  // Until the clock catches up, each record moves the log on by a nanosecond.
-  return with(log.mistimed, {time, log.time + kLargeStep});
+ClockReading ClusterClock::read_since(Duration& offset) const {
+  const Duration moved = offset_ - std::exchange(offset, offset_);
+  ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
+  if (abs(moved) > kLargeClockStep) reading.step = {reading.time - moved, reading.time};
+  // An idle log hears of it late.
+  if (reading.step && skipped_ && abs(skipped_->to - skipped_->from - moved) < kLargeClockStep)
+    reading.step = skipped_;
+  return reading;
 }
+
+ClockReading ClusterClock::read_after(Timestamp last_record) const {
+  ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
+  if (skipped_ && last_record < skipped_->to - kLargeClockStep &&
+      reading.time >= skipped_->to - kLargeClockStep)
+    reading.step = skipped_;
+  return reading;
+}
+
+Duration ClusterClock::own_error() const { return dispute_.value_or(own_offset() - offset_); }
 
 }  // namespace varve

@@ -5,17 +5,14 @@
 #pragma once
 
 #include "clients/net/rpc.h"
+#include "node/log/mistiming.h"
 #include "protocol/directory.h"
 #include "protocol/health.h"
-#include "stored/format/group_state.h"
 
 namespace varve {
 
 class ClusterClock {
  public:
-  // A smaller step leaves times less exact, but usable.
-  static constexpr Duration kLargeStep = 1s;
-
   ClusterClock(NodeName self, Directory& directory, RpcClient& rpc);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
@@ -23,9 +20,17 @@ class ClusterClock {
   // Returns once other nodes' clocks have been compared. Until then time() is this node's word alone.
   Task<> wait_until_checked();
 
-  // What `log.mistimed` must become if a record is added at `time`, unless it stays as it is. It gains the
-  // times that the last large step skipped, or those by which the log is ahead.
-  std::optional<std::vector<Outage>> mistimed_after(const GroupState& log, Timestamp time) const;
+  // From the monotonic clock.
+  Duration offset() const { return offset_; }
+
+  // For a log whose last record this node made, at `offset`. It brings that up to date.
+  ClockReading read_since(Duration& offset) const;
+
+  // For one that it takes over.
+  ClockReading read_after(Timestamp last_record) const;
+
+  // This node's wall clock, less the cluster's. In a dispute, less the one that is furthest from it.
+  Duration own_error() const;
 
  private:
   struct Reading {
@@ -43,13 +48,14 @@ class ClusterClock {
   NodeName self_;
   Directory& directory_;
   RpcClient& rpc_;
-  Duration offset_;  // From the monotonic clock.
+  Duration offset_;
   Duration surveyed_offset_{};
   Instant started_ = now();
   bool checked_ = false;
   bool backed_by_most_ = false;  // Most of the listed nodes have once agreed with it.
   std::vector<NodeName> witnesses_;
-  std::optional<Outage> skipped_;
+  std::optional<ClockStep> skipped_;  // The last large step forward.
+  std::optional<Duration> dispute_;   // See own_error().
   Signal adjusted_;
   Scope tasks_;
 };

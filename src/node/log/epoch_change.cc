@@ -43,9 +43,13 @@ void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& pla
 }
 
 Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<LostTail>& loss,
-                        Timestamp cluster_time) {
+                        const ClusterClock& clock) {
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
+  const ClockReading reading = clock.read_after(end_time);
+  const Timestamp cluster_time = reading.time;
+  const std::vector<Outage> mistimed = state.mistimed;
+  note_clock_of_new_epoch(state, reading, end.from_disks);
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end, placement, time);
@@ -56,7 +60,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   state.position = std::max(state.position, placement.open.first) + (unusual ? kPositionJump : 1);
   state.time = time;
   state.attachments = placement.attachments;
-  if (unusual) state.last_news = state.position;
+  if (unusual || state.mistimed != mistimed) state.last_news = state.position;
   if (end.cut_short) state.lose_history(end_time);
   if (loss) state.lose_history(loss->after);
 
@@ -169,7 +173,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   times.note("seal");
 
   NewEpoch next;
-  const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock.time());
+  const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock);
+  next.clock_offset = context.clock.offset();
   LogSpan open{.epoch = epoch_after(change.from),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};

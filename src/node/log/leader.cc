@@ -55,6 +55,7 @@ void Leader::resume(const NewEpoch& next) {
   stopped_tail_.clear();
   loss_.reset();
   laps_at_release_.clear();
+  clock_offset_ = next.clock_offset;
   reader_.forget_read_ahead();
   since_snapshot_ = 0;
   epoch_began_ = now();
@@ -130,34 +131,40 @@ Task<> Leader::wait_for_room(Instant deadline) {
   }
 }
 
-Position Leader::append(Record record) {
-  invariant(replicator_ != nullptr, "an epoch is open");
+void Leader::sequence(Record record, Timestamp clock) {
   // Whole microseconds take fewer bits in a timeline.
-  const Timestamp time = std::chrono::floor<std::chrono::microseconds>(context_.clock.time());
-  const auto sequence = [&](Record next) {
-    next.position = head_.position + 1;
-    next.time = std::max(time, head_.time + 1ns);
-    next.uncommitted = static_cast<uint32_t>(head_.position - committed_.position);
-    if (next.kind == RecordKind::kWrite)
-      next.texture = textures_[next.volume].measure(next, head_.volumes.at(next.volume).size);
-    if (next.kind == RecordKind::kRetire) textures_.erase(next.volume);
-    head_.apply(next);
-    since_snapshot_ += next.footprint();
-    written_.add(next.footprint());
-    just_written_.add(next.footprint());
-    replicator_->append(std::move(next));
-  };
-  const auto mistimed = head_.first_point ? context_.clock.mistimed_after(head_, time) : std::nullopt;
-  sequence(std::move(record));
-  if (mistimed) {
-    spdlog::warn("{}: most clocks have stepped, so the times between are refused", group_.name);
-    GroupState state = head_;
-    state.mistimed = *mistimed;
-    sequence(make_news(std::move(state)));
-  }
+  const Timestamp time = std::chrono::floor<std::chrono::microseconds>(clock);
+  record.position = head_.position + 1;
+  record.time = std::max(time, head_.time + 1ns);
+  record.uncommitted = static_cast<uint32_t>(head_.position - committed_.position);
+  if (record.kind == RecordKind::kWrite)
+    record.texture = textures_[record.volume].measure(record, head_.volumes.at(record.volume).size);
+  if (record.kind == RecordKind::kRetire) textures_.erase(record.volume);
+  head_.apply(record);
+  since_snapshot_ += record.footprint();
+  written_.add(record.footprint());
+  just_written_.add(record.footprint());
+  replicator_->append(std::move(record));
+}
+
+// The news of a wrong clock comes before the first record that it labels, so no log ends between them.
+Timestamp Leader::read_clock() {
+  invariant(replicator_ != nullptr, "an epoch is open");
+  const ClockReading clock = context_.clock.read_since(clock_offset_);
+  if (!is_clock_news(head_, clock)) return clock.time;
+  if (clock.step) spdlog::warn("{}: most clocks have stepped, so the times between are refused", group_.name);
+  GroupState state = head_;
+  note_clock(state, clock);
+  sequence(make_news(std::move(state)), clock.time);
+  return clock.time;
+}
+
+Position Leader::append(Record record) {
+  const Timestamp time = read_clock();
+  sequence(std::move(record), time);
   if (since_snapshot_ > kSnapshotEveryBytes) {
     since_snapshot_ = 0;
-    sequence(make_record(RecordKind::kSnapshot, encode(head_)));
+    sequence(make_record(RecordKind::kSnapshot, encode(head_)), time);
   }
   return head_.position;
 }
@@ -180,10 +187,11 @@ Task<Timestamp> Leader::tick() {
 
 Task<> Leader::amend(std::function<bool(GroupState&)> edit) {
   co_await wait_for_room(now() + kTickPatience);
+  const Timestamp time = read_clock();
   GroupState state = head_;
   if (!edit(state)) co_return;
-  co_await with_timeout(kTickPatience, "committing to the group's log",
-                        wait_until_committed(append(make_news(std::move(state)))));
+  sequence(make_news(std::move(state)), time);
+  co_await with_timeout(kTickPatience, "committing to the group's log", wait_until_committed(head_.position));
 }
 
 std::vector<LogSpan> Leader::committed_spans() const {

@@ -86,6 +86,8 @@ class Leader : public GroupLog {
 
  private:
   bool has_room_within(uint64_t bytes) const;
+  void sequence(Record record, Timestamp clock);
+  Timestamp read_clock();
   void note_progress();
   void require_leading() const;
   void require_unreleased(Position position) const;
@@ -116,6 +118,7 @@ class Leader : public GroupLog {
   std::vector<Record> stopped_tail_;
   std::map<VolumeId, TextureMeter> textures_;
   uint64_t since_snapshot_ = 0;
+  Duration clock_offset_{};  // Of the cluster's clock, at the last record.
   Instant epoch_began_;
   RateMeter written_{10s};
   RateMeter just_written_{2s};

@@ -162,10 +162,9 @@ class RunningLogService : public LogService {
 
   NodeHealth health() {
     const auto leaders = supervisor_.leaders();
-    const Timestamp wall_time = runtime().wall_time();
     NodeHealth health{.name = context_.self,
-                      .wall_time = wall_time,
-                      .clock_error = wall_time - context_.clock.time(),
+                      .wall_time = runtime().wall_time(),
+                      .clock_error = context_.clock.own_error(),
                       .journal_used = context_.journal.used(),
                       .journal_capacity = context_.journal.capacity(),
                       .disk_failed = context_.journal.failed(),

@@ -121,6 +121,13 @@ struct Outage {
   bool operator==(const Outage&) const = default;
 };
 
+struct NotedClockStep {
+  Timestamp from;  // What the clock read just before, and just after.
+  Timestamp to;
+  Timestamp last_right;  // The log's times up to here are from before it.
+  std::vector<Outage> mistimed_before;
+};
+
 // The one of `outages`, which are in order and disjoint, that contains `time`; or null.
 inline const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
   const auto later = std::ranges::lower_bound(outages, time, {}, &Outage::from);
@@ -158,6 +165,10 @@ struct GroupState {
   // Parts of `first_copies`. A moment that is in some of these is refused for those volumes only.
   std::vector<FirstCopy> copying;
   std::map<std::string, Timestamp> retired;  // When each of the last names to be retired was.
+
+  // These two are what a later step of the clock is judged by: see node/log/mistiming.h.
+  std::optional<NotedClockStep> last_clock_step;
+  std::optional<Outage> last_restart;  // Of every copy: from the record before it to the one after.
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);

@@ -108,6 +108,138 @@ TEST(Log, ClocksThatGoBackAndReturnLeaveEarlierTimesUsable) {
   });
 }
 
+// A host writes every second to a log on n1 and n2, while clocks step and nodes restart.
+struct Spells {
+  explicit Spells(LogCluster& in) : cluster(in), host(in) {}
+
+  Task<> begin() {
+    co_await cluster.begin(3);
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+    co_await host.attach();
+    before = co_await pass();
+  }
+
+  // Returns the true time in the middle of half a minute of writes.
+  Task<Timestamp> pass() {
+    Timestamp middle;
+    for (int second = 0; second < 30; ++second) {
+      co_await host.write();
+      if (second == 15) middle = cluster.world.true_time() + 500ms;
+      co_await sleep_for(1s);
+    }
+    co_return middle;
+  }
+
+  Task<Timestamp> step(Duration by) {
+    for (const NodeName& node : nodes) cluster.machine(node).process.shift_wall_clock(by);
+    return pass();
+  }
+
+  Task<Timestamp> restart(Duration by, Duration down = 1s) {
+    for (const NodeName& node : nodes) cluster.kill(node);
+    co_await sleep_for(down);
+    for (const NodeName& node : nodes) cluster.machine(node).process.shift_wall_clock(by);
+    for (const NodeName& node : nodes) co_await cluster.start(node);
+    co_return co_await pass();
+  }
+
+  Task<bool> refuses(Timestamp time) {
+    co_return find_outage((co_await cluster.status()).state.mistimed, time) != nullptr;
+  }
+
+  LogCluster& cluster;
+  TestHost host;
+  std::vector<NodeName> nodes = {"n1", "n2", "n3"};
+  Timestamp before;
+};
+
+void with_spells(const std::function<Task<>(Spells&)>& body) {
+  simulate(
+      [&](LogCluster& cluster) -> Task<> {
+        Spells test(cluster);
+        co_await test.begin();
+        co_await body(test);
+      },
+      2);
+}
+
+TEST(Log, ClocksThatWereWrongSinceARestartAreRefusedOnceTheyAreMended) {
+  for (const Duration error : {Duration(10min), Duration(5s), Duration(-20s), Duration(-10min)}) {
+    SCOPED_TRACE(to_seconds(error));
+    with_spells([&](Spells& test) -> Task<> {
+      const Timestamp wrong = co_await test.restart(error, 1min);
+      co_await test.step(-error);
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_FALSE(co_await test.refuses(test.before));
+    });
+  }
+}
+
+TEST(Log, ClocksThatARestartMendsAreRefusedUntilThen) {
+  for (const Duration error : {Duration(-10min), Duration(-1000 * 24h), Duration(10min)}) {
+    SCOPED_TRACE(to_seconds(error));
+    with_spells([&](Spells& test) -> Task<> {
+      const Timestamp wrong = co_await test.step(error);
+      const Timestamp right = co_await test.restart(-error);
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_EQ(co_await test.refuses(right), error > 0s);
+      EXPECT_EQ(co_await test.refuses(test.before), error == -10min);
+    });
+  }
+}
+
+TEST(Log, EverySpellOfWrongClocksStaysRefused) {
+  for (const auto& [first, second] :
+       {std::pair<Duration, Duration>{10min, 10min}, {10min, 1h}, {-1h, -1h}, {5s, -5s}, {-5s, 10min}}) {
+    SCOPED_TRACE(fmt::format("{} s, {} s", to_seconds(first), to_seconds(second)));
+    const std::vector<Duration> errors = {first, second};
+    with_spells([&](Spells& test) -> Task<> {
+      std::vector<Timestamp> wrong;
+      for (const Duration error : errors) {
+        wrong.push_back(co_await test.step(error));
+        co_await test.step(-error);
+      }
+      for (const Timestamp time : wrong) EXPECT_TRUE(co_await test.refuses(time));
+      EXPECT_FALSE(co_await test.refuses(test.before));
+    });
+  }
+}
+
+TEST(Log, ABadStepSoonAfterARestartCostsOnlyItsOwnSpell) {
+  with_spells([](Spells& test) -> Task<> {
+    const Timestamp right = co_await test.restart(0s);
+    const Timestamp wrong = co_await test.step(10min);
+    co_await test.step(-10min);
+    EXPECT_TRUE(co_await test.refuses(wrong));
+    EXPECT_FALSE(co_await test.refuses(right));
+  });
+}
+
+TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
+  for (const Duration error : {Duration(-20s), Duration(-1000 * 24h), Duration(1000 * 24h), Duration(0s)}) {
+    SCOPED_TRACE(to_seconds(error));
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      test.nodes.pop_back();
+      test.cluster.machine("n2").process.shift_wall_clock(error);
+      co_await test.restart(0s, 20s);
+      const Timestamp disputed = co_await test.pass();
+      const Timestamp labelled = (co_await test.cluster.status()).state.time;
+      EXPECT_EQ(co_await test.refuses(labelled), error != 0s);
+      for (const NodeName& node : test.nodes) {
+        const NodeHealth health = co_await test.cluster.admin_rpc.call(node + ":1", HealthRequest{}, 1s);
+        EXPECT_EQ(abs(health.clock_error) > 1s, error != 0s);
+      }
+      co_await test.cluster.start("n3");
+      co_await test.pass();
+      co_await test.pass();
+      EXPECT_FALSE(co_await test.refuses(co_await test.pass()));
+      EXPECT_EQ(co_await test.refuses(disputed), error != 0s);
+      EXPECT_FALSE(co_await test.refuses(test.before));
+    });
+  }
+}
+
 class ClusterOf : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Log, ClusterOf, testing::Values(3, 4, 5));
 

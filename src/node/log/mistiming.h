@@ -1,0 +1,38 @@
+// Which times no longer say when a write was made, after the cluster's clock has stepped or was in dispute.
+//
+// The clock is taken to be right now. So a step casts doubt on the times back to whatever may have put it
+// wrong, and a step that undoes the last one lifts the doubt that this had cast. All that it takes to judge
+// that is in the log, so it outlasts restarts and changes of leader.
+#pragma once
+
+#include "stored/format/group_state.h"
+
+namespace varve {
+
+// A smaller step leaves times less exact, but usable.
+constexpr Duration kLargeClockStep = 1s;
+
+// What the clock read just before, and just after.
+struct ClockStep {
+  Timestamp from;
+  Timestamp to;
+};
+
+// What a leader knows of the clock when it adds a record.
+struct ClockReading {
+  Timestamp time;
+  std::optional<ClockStep> step;  // A large one since the log's last record.
+  bool is_disputed = false;       // The nodes' clocks disagree, and no majority backs any.
+};
+
+// Whether note_clock() may have anything to do.
+bool is_clock_news(const GroupState& log, const ClockReading& clock);
+
+// Brings `log.mistimed` up to date for a record at `clock.time`.
+void note_clock(GroupState& log, const ClockReading& clock);
+
+// The same for the snapshot that opens an epoch. After a restart of every copy, nobody saw what the clocks
+// did.
+void note_clock_of_new_epoch(GroupState& log, ClockReading clock, bool after_restart);
+
+}  // namespace varve
