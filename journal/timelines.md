@@ -55,8 +55,8 @@ Both came from one idea: when a reader finds its tail released, it opens the mom
 - A write in the journals is one extent, but shipping turns its runs of zeros into holes. Looked up again, those bytes were
   dropped, which is right in a sparse image and left old bytes on a used device. The simulator's target is now filled with junk.
 
-## Not solved
+## Not solved at first
 
-A damaged pack is healed, but a damaged segment or layer is not: later moments are built on it. Starting a new stack with
+[healing.md](healing.md) has how this was solved later. A damaged pack was healed, but a damaged segment or layer was not: later moments are built on it. Starting a new stack with
 everything marked as unknown, and copying the volumes again, would do it. One false "not found" from a store would then cost
 a full copy and a stretch of refused points, so it was not made automatic.

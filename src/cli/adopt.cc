@@ -61,7 +61,7 @@ std::string outcome_of(const AdoptReport& report) {
     return "The bucket is labelled again. Run `varve check` to find and heal whatever else it has lost.";
   std::string text =
       "Adopted. Each group is in a gap until `varve protect` has copied its volumes again, so `latest` is\n"
-      "refused. These restore the newest points:";
+      "held back. These restore the newest points:";
   for (const AdoptedGroup& group : report.groups) {
     if (group.newest_point)
       text += fmt::format("\n  varve restore {0}@{1} --to {0}", group.name, format_time(*group.newest_point));
