@@ -5,45 +5,26 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 27 | 30 |
-| [Wrong answers](#wrong-answers) | 32 | 13 |
-| [Access](#access) | 6 | 8 |
-| [Hangs and outages](#hangs-and-outages) | 31 | 12 |
-| [The rest](#the-rest) | 19 | 5 |
+| [Lost data](#lost-data) | 7 | 56 |
+| [Wrong answers](#wrong-answers) | 3 | 45 |
+| [Access](#access) | 2 | 15 |
+| [Hangs and outages](#hangs-and-outages) | 15 | 35 |
+| [The rest](#the-rest) | 8 | 18 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
-| address-of-dead-node-reused | Open |
-| clock-step-strands-a-fill | Open |
-| copies-stay-in-one-rack | Open |
-| etcd-recovery-takes-an-added-volume-away | Open |
-| failed-state-disk-drops-saved-writes | Open |
-| failed-write-back-is-taken-for-an-outside-write | Open |
-| fill-is-stranded-by-a-handover | Open |
-| fill-trusts-its-state-folder | Open |
-| finished-fill-cuts-a-grown-volume | Open |
-| grown-device-is-not-rolled-forward | Open |
-| late-etcd-member-loses-saved-writes | Open |
-| lost-state-directory-drops-saved-writes | Open |
-| mend-spoils-points-though-the-object-returns | Open |
-| new-cluster-collects-an-unlabelled-bucket | Open |
-| node-reverted-with-its-memory-overwrites-packs | Open |
-| one-node-ships-to-the-old-bucket | Open |
-| power-cut-in-first-copy-loses-saved-writes | Open |
-| readers-that-start-together-lose-their-moments | Open |
-| relisted-points-drop-pinned-bookmark | Open |
-| replaced-primary-is-only-a-log-line | Open |
-| roll-forward-over-a-direct-write | Open |
-| rollback-over-damaged-history-cannot-be-undone | Open |
-| shrink-in-a-gap-cuts-what-no-point-has | Open |
-| start-over-discards-a-busy-groups-history | Open |
-| start-over-drops-writes-of-a-host-that-is-off | Open |
-| thinning-keeps-a-spoiled-point-and-drops-whole-ones | Open |
-| writes-shipped-to-a-briefly-empty-store-are-lost | Open |
+| dead-clients-late-proof-lands-over-a-standbys | Open |
+| disk-that-wrote-alone-is-called-stale | Open |
+| fill-takes-the-old-disk-for-its-target | Open |
+| filled-device-is-called-stale | Open |
+| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | Open |
+| rebuild-deletes-a-sound-pack-that-the-store-withheld | Open |
+| [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Open |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
+| [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |
 | [adopt-as-of-destroys-plain-bucket](bug-adopt-as-of-destroys-plain-bucket.md) | Fixed |
 | [adopt-as-of-takes-older-history](bug-adopt-as-of-takes-older-history.md) | Fixed |
 | [adopt-drops-group-whose-catalogues-are-away](bug-adopt-drops-group-whose-catalogues-are-away.md) | Fixed |
@@ -51,170 +32,210 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
+| [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
+| [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
 | [dead-clients-write-lands-over-a-later-one](bug-dead-clients-write-lands-over-a-later-one.md) | Fixed |
+| [dead-tcp-clients-write-lands-over-a-standbys](bug-dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bug-default-export-becomes-another-volume.md) | Fixed |
+| [etcd-recovery-takes-an-added-volume-away](bug-etcd-recovery-takes-an-added-volume-away.md) | Fixed |
+| [failed-state-disk-drops-saved-writes](bug-failed-state-disk-drops-saved-writes.md) | Fixed |
+| [failed-write-back-is-taken-for-an-outside-write](bug-failed-write-back-is-taken-for-an-outside-write.md) | Fixed |
+| [fill-is-stranded-by-a-handover](bug-fill-is-stranded-by-a-handover.md) | Fixed |
+| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed |
 | [fill-undoes-writes-of-a-client-that-reconnects](bug-fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
+| [finished-fill-cuts-a-grown-volume](bug-finished-fill-cuts-a-grown-volume.md) | Fixed |
 | [gc-deletes-a-base-of-a-new-commit](bug-gc-deletes-a-base-of-a-new-commit.md) | Fixed |
+| [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
+| [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [longer-keep-all-drops-thinned-points](bug-longer-keep-all-drops-thinned-points.md) | Fixed |
+| [lost-state-directory-drops-saved-writes](bug-lost-state-directory-drops-saved-writes.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bug-maintenance-page-is-taken-for-an-upload.md) | Fixed |
 | [mount-replays-the-live-journal](bug-mount-replays-the-live-journal.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bug-move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
+| [new-cluster-collects-an-unlabelled-bucket](bug-new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
+| [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
+| [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
-| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed |
+| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
+| [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-replaces-sound-pack-with-misfit](bug-rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
+| [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
+| [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
 | [resize-zeroes-a-grown-device-unasked](bug-resize-zeroes-a-grown-device-unasked.md) | Fixed |
 | [restoring-a-host-voids-a-pinned-bookmark](bug-restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bug-retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
+| [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
+| [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
+| [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
+| [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [unpin-in-a-script-drops-the-point](bug-unpin-in-a-script-drops-the-point.md) | Fixed |
+| [writes-shipped-to-a-briefly-empty-store-are-lost](bug-writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
 | [zeroed-range-comes-back-on-a-device](bug-zeroed-range-comes-back-on-a-device.md) | Fixed |
 
 ## Wrong answers
 
 | Bug | State |
 | --- | --- |
-| bisect-loses-its-range-to-retention | Open |
-| bisect-names-a-moment-that-never-passed | Open |
-| change-in-the-upgrades-stop-opens-its-gap-too-late | Open |
-| clocks-wrong-across-a-restart-mislabel-history | Open |
-| dead-gap-host-goes-unseen-after-a-clock-correction | Open |
-| deposed-leader-hides-a-gap-from-readers | Open |
-| diff-leaves-out-ranges | Open |
-| drill-passes-on-an-old-point | Open |
-| fenced-cluster-without-etcd-restores-the-adopters-bytes | Open |
-| frozen-bookmark-skips-a-replaced-splitter | Open |
-| gap-is-too-short-after-a-clock-correction | Open |
-| half-rolled-back-primary-is-served | Open |
-| lag-forgets-writes-lost-with-journals | Open |
-| lag-stays-zero-after-clocks-were-ahead | Open |
-| leaderless-restore-ignores-an-unshipped-gap | Open |
-| lost-catalogue-while-deletes-fail | Open |
-| mount-calls-damage-no-file-system | Open |
-| native-aio-write-goes-unseen | Open |
-| one-primary-on-btrfs-blinds-the-splitter | Open |
-| one-slow-clock-of-two-mislabels-history | Open |
-| outside-write-in-a-cut-gets-a-late-gap | Open |
 | point-served-without-etcd-changes-later | Open |
-| recopy-hides-an-outside-write | Open |
-| relisted-points-bring-back-collected-moments | Open |
-| reused-bookmark-name-gives-the-deleted-moment | Open |
-| rollback-keeps-foreign-bytes | Open |
-| rollback-tears-a-group | Open |
-| running-old-splitter-becomes-latest-at-failback | Open |
-| second-clock-jump-unrefuses-wrong-times | Open |
-| skipped-rollback-leaves-a-torn-group-protected | Open |
-| slow-clocks-mended-by-a-reboot-give-later-writes | Open |
-| write-through-the-whole-disk-goes-unseen | Open |
+| [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Open |
+| touched-stale-disk-becomes-latest | Open |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
+| [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
+| [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
+| [change-in-the-upgrades-stop-opens-its-gap-too-late](bug-change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
+| [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
+| [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
+| [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed |
+| [diff-leaves-out-ranges](bug-diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
+| [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
+| [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
+| [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
+| [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
-| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed |
+| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
+| [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
+| [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
+| [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
+| [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
+| [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
+| [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
+| [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
+| [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
+| [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
+| [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
+| [rollback-keeps-a-regrown-devices-leftovers](bug-rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
+| [rollback-keeps-foreign-bytes](bug-rollback-keeps-foreign-bytes.md) | Fixed |
+| [rollback-tears-a-group](bug-rollback-tears-a-group.md) | Fixed |
+| [running-old-splitter-becomes-latest-at-failback](bug-running-old-splitter-becomes-latest-at-failback.md) | Fixed |
+| [second-clock-jump-unrefuses-wrong-times](bug-second-clock-jump-unrefuses-wrong-times.md) | Fixed |
+| [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
+| [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
+| [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
+| [writes-made-alone-lose-their-gap](bug-writes-made-alone-lose-their-gap.md) | Fixed |
 
 ## Access
 
 | Bug | State |
 | --- | --- |
-| denied-lock-rule-reads-as-no-lock | Open |
-| host-calls-reach-other-groups | Open |
 | host-voids-old-history | Open |
-| operator-deletes-bookmarks | Open |
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Open |
-| rolling-lock-leaves-objects-unlocked | Open |
+| [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
+| [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
+| [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [lock-pass-erases-hidden-base](bug-lock-pass-erases-hidden-base.md) | Fixed |
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
+| [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
+| [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
 | [restore-spills-into-tmpdir](bug-restore-spills-into-tmpdir.md) | Fixed |
+| [revocation-in-a-store-outage-is-forgotten](bug-revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bug-revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
 | [revoked-name-still-gets-in](bug-revoked-name-still-gets-in.md) | Fixed |
+| [rolling-lock-leaves-objects-unlocked](bug-rolling-lock-leaves-objects-unlocked.md) | Fixed |
 | [token-outlives-its-maker](bug-token-outlives-its-maker.md) | Fixed |
 
 ## Hangs and outages
 
 | Bug | State |
 | --- | --- |
-| bad-sector-wedges-a-rollback | Open |
+| client-of-a-starting-volume-is-dropped | Open |
 | dead-rollback-keeps-clients-out-while-time-stands-still | Open |
-| drain-never-ends-when-every-node-has-a-copy | Open |
-| ended-volume-gives-up-after-two-seconds | Open |
-| epochs-use-up-the-emergency-room | Open |
-| failed-epochs-fill-journal-for-good | Open |
-| failed-replacement-opens-a-gap | Open |
-| full-primary-keeps-a-volume-from-starting | Open |
-| full-state-disk-fails-writes-after-a-stall | Open |
+| fill-refuses-its-own-device-after-a-reboot | Open |
+| freeze-outlives-its-crashed-splitter | Open |
+| gap-group-hangs-after-a-large-write | Open |
 | gc-takes-minutes-under-faults | Open |
-| idle-clients-fail-the-journal | Open |
 | large-write-then-a-minute-of-waiting | Open |
 | large-writes-deadlock-two-logs | Open |
-| leader-without-etcd-stops-at-a-followers-restart | Open |
 | move-after-healed-cut-stalls | Open |
-| one-bad-etcd-disk-keeps-cluster-down | Open |
 | one-hung-primary-keeps-the-host-from-starting | Open |
-| one-node-without-store-stops-all | Open |
-| replace-without-etcd-freezes-the-host | Open |
-| serve-never-stops-for-a-paused-client | Open |
+| retire-waits-for-a-successor-that-left-the-volume-out | Open |
+| second-rollback-is-undone-by-a-volume-it-left-out | Open |
 | slow-disks-leave-etcd-leaderless | Open |
 | slow-store-stops-quiet-group | Open |
-| splitter-takes-orders-from-a-deposed-leader | Open |
-| start-over-in-a-rollback-never-serves-again | Open |
-| store-outage-fails-a-running-fills-reads | Open |
-| store-refuses-and-the-volume-is-left-out | Open |
-| switch-to-gap-does-not-free-hosts | Open |
-| three-copies-wait-for-one-hung-disk | Open |
-| two-nodes-of-one-name-stop-shipping | Open |
 | used-names-fill-one-etcd-value | Open |
-| verify-never-ends-without-the-store | Open |
+| [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [dead-splitter-is-taken-for-a-live-one](bug-dead-splitter-is-taken-for-a-live-one.md) | Fixed |
+| [drain-never-ends-when-every-node-has-a-copy](bug-drain-never-ends-when-every-node-has-a-copy.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [ended-volume-gives-up-after-two-seconds](bug-ended-volume-gives-up-after-two-seconds.md) | Fixed |
+| [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
+| [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
+| [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
+| [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
+| [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
+| [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |
+| [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
+| [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
+| [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
+| [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
+| [serve-never-stops-for-a-paused-client](bug-serve-never-stops-for-a-paused-client.md) | Fixed |
 | [small-read-of-a-stuck-disk-stops-the-host](bug-small-read-of-a-stuck-disk-stops-the-host.md) | Fixed |
 | [small-zstd-files-take-gigabytes](bug-small-zstd-files-take-gigabytes.md) | Fixed |
+| [splitter-takes-orders-from-a-deposed-leader](bug-splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
+| [start-over-in-a-rollback-never-serves-again](bug-start-over-in-a-rollback-never-serves-again.md) | Fixed |
+| [store-outage-fails-a-running-fills-reads](bug-store-outage-fails-a-running-fills-reads.md) | Fixed |
+| [store-refuses-and-the-volume-is-left-out](bug-store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
+| [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bug-thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
+| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed |
+| [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
+| [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
+| [verify-never-ends-without-the-store](bug-verify-never-ends-without-the-store.md) | Fixed |
 
 ## The rest
 
 | Bug | State |
 | --- | --- |
-| archived-packs-show-protected | Open |
 | console-shows-untrue-details | Open |
 | doctor-passes-useless-kit | Open |
-| drill-from-store-needs-a-cluster | Open |
-| files-stop-at-128-volumes | Open |
 | full-journals-are-blamed-on-nodes | Open |
-| no-memory-is-called-damage | Open |
-| one-serve-stops-all-expiry | Open |
-| pinning-needs-the-store | Open |
 | plan-ignores-the-nodes-cores | Open |
-| regular-gc-turns-scrub-off | Open |
+| [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Open |
 | renewal-not-installed-silences-warning | Open |
-| restore-killed-while-naming-cannot-go-on | Open |
-| rollback-refused-after-a-device-grew | Open |
-| rotten-object-is-never-healed | Open |
 | scheduled-bookmarks-fail-in-silence | Open |
 | status-blames-etcd-for-one-nodes-link | Open |
-| untrue-words-in-the-manual | Open |
-| upgrade-copies-every-volume-inside-a-gap | Open |
+| [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
+| [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |
+| [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
+| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
+| [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
+| [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |
+| [report-misses-an-outage-across-two-minutes](bug-report-misses-an-outage-across-two-minutes.md) | Fixed |
 | [report-says-met-without-protection](bug-report-says-met-without-protection.md) | Fixed |
+| [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
+| [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
+| [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [untrue-words-in-the-manual](bug-untrue-words-in-the-manual.md) | Fixed |
+| [upgrade-copies-every-volume-inside-a-gap](bug-upgrade-copies-every-volume-inside-a-gap.md) | Fixed |

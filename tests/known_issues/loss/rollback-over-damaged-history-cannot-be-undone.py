@@ -1,10 +1,7 @@
-"""The pack with a volume's newest writes is lost, and `verify` has said so: the group is `verify-failed`, and
-the primary has the only copy. `rollback` asks nothing, overwrites the primary, and says that "the state
-before is pinned". That bookmark exits 6, healing has nothing left to copy from, and those saved writes are
-lost for good.
+"""The pack with a volume's newest writes is lost, and nobody has noticed, so the primary has the only copy.
+`rollback` overwrites it, and says that the state before is pinned. That bookmark exits with 6.
 
-Right: "While ... the group is not fully protected, it changes nothing", or it stores the present again first.
-CONTROL=1 runs `verify --repair` before the rollback.
+Right: it changes nothing, or stores the present again first. CONTROL=1 runs `verify --repair` beforehand.
 """
 
 import json
@@ -41,8 +38,8 @@ def scenario():
         lab.varve("wait", "g", "--protected")
         for pack in newest:
             pack.unlink()
-        done = lab.varve("verify", "g", *["--repair"] * bool(os.environ.get("CONTROL")), check=False)
-        say(f"verify: exit {done.returncode}: {done.stdout.strip()}; the group is", lab.show("g")["state"])
+        if os.environ.get("CONTROL"):
+            lab.varve("verify", "g", "--repair", check=False)
         done = lab.varve("rollback", "g@old", "--json", check=False)
         say(f"rollback: exit {done.returncode}:", " ".join(done.stdout.split()))
         if done.returncode:
