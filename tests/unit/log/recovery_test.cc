@@ -405,7 +405,7 @@ TEST(Recovery, DamageBeforeAnEpochsLastRecordCastsNoStrongDoubtOnIt) {
 }
 
 // etcd is down, so it has no note of the last write.
-TEST(Recovery, TwoDamagedTailsSettleNothingLaterAndBecomeAGap) {
+TEST(Recovery, TwoDamagedTailsSettleNothingLaterAndStayRefusedAfterARetirement) {
   for (const uint64_t offset : {3, 40, 2000}) {
     simulate([&](LogCluster& cluster) -> Task<> {
       co_await cluster.begin(2);
@@ -430,7 +430,10 @@ TEST(Recovery, TwoDamagedTailsSettleNothingLaterAndBecomeAGap) {
       co_await sleep_for(1min);
       EXPECT_LE((co_await cluster.status()).state.settled_until(), before);
       co_await cluster.admin.call_leader("g", ReassignVolumeRequest{.volume = "v"}, 5s);
-      EXPECT_TRUE((co_await cluster.status()).state.gaps.at(0).contains(lost));
+      const GroupState retired = (co_await cluster.status()).state;
+      EXPECT_TRUE(retired.gaps_and_withheld().at(0).contains(lost));
+      EXPECT_NE(retired.outage_at(lost), nullptr);
+      EXPECT_NE(find_outage(retired.unproven_stretches(), lost), nullptr);
     });
   }
 }
