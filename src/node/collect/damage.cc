@@ -28,6 +28,18 @@ Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
   co_return groups;
 }
 
+Task<std::vector<Outage>> load_spoiled(Kv& kv, std::string group) {
+  std::vector<Outage> stretches;
+  for (const auto& [object, damage] : co_await load_damage(kv)) {
+    for (const SpoiledPoints& points : damage.spoils) {
+      if (points.group == group)
+        stretches.push_back(
+            {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
+    }
+  }
+  co_return stretches;
+}
+
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
   const auto before = co_await load<DamageRecord>(kv, key_of(pack));
   damage.is_checked = damage.is_checked || before.value.second.is_checked;

@@ -5,7 +5,6 @@
 
 #include "base/runtime/offload.h"
 #include "node/catalogue/stored_points.h"
-#include "node/collect/damage.h"
 #include "node/ship/bookmarks.h"
 
 namespace varve {
@@ -25,18 +24,6 @@ Timestamp aged_until(Timestamp time, const GroupPolicy& policy, const BookmarkLi
       time = first + policy.keep_all;
   }
   return time;
-}
-
-Task<std::vector<Outage>> load_spoiled(Kv& kv, std::string group) {
-  std::vector<Outage> stretches;
-  for (const auto& [object, damage] : co_await load_damage(kv)) {
-    for (const SpoiledPoints& points : damage.spoils) {
-      if (points.group == group)
-        stretches.push_back(
-            {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
-    }
-  }
-  co_return stretches;
 }
 
 }  // namespace
@@ -335,7 +322,7 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     if (group.id != next.group.id) throw Error(ErrorCode::kNotFound, "the group has been deleted");
     const BookmarkList holds = (co_await load_bookmarks(kv, group.id)).value;
     const auto pinned = pinned_times(holds);
-    const std::vector<Outage> spoiled = co_await load_spoiled(kv, group.name);
+    const std::vector<Outage> spoiled = co_await shared_.load_spoiled(group.name);
     const Retention kept = co_await load_retention(shared_.catalogue.bucket, next.timeline);
     const Retention plan = plan_retention(group.policy, next.state, kept,
                                           aged_until(catalogue_.clock(group.policy).now, group.policy, holds),

@@ -6,6 +6,7 @@
 #include "node/ship/catalogue_writer.h"
 #include "node/ship/commit_rate.h"
 #include "node/ship/news_ages.h"
+#include "node/ship/shipper.h"
 #include "node/ship/timeline_draft.h"
 #include "node/ship/window_queue.h"
 #include "protocol/ship_messages.h"
@@ -21,6 +22,7 @@ class GroupShipper {
     Uploader& uploader;
     Reducer& reducer;
     TimelineBudget budget;
+    LoadSpoiled load_spoiled;
     ShipCounters counters;
     std::vector<std::shared_ptr<Window>> taken;  // With writes, for the next batch.
     Signal wake_batcher;

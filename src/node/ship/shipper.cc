@@ -60,7 +60,8 @@ class NodeShipper : public Shipper, Sender {
             parts_.directory,
             uploader_,
             reducer_,
-            {.span_segments = parts_.options.span_segments, .block_entries = parts_.options.block_entries}},
+            {.span_segments = parts_.options.span_segments, .block_entries = parts_.options.block_entries},
+            parts_.load_spoiled},
         batcher_(shared_, groups_, parts_.options) {
     parts_.link.set_sender(this);
     handle_shipping();

@@ -24,6 +24,9 @@ struct ShipOptions {
   size_t block_entries = 1024;
 };
 
+// The stretches of a group's history that are known to be damaged, for thinning to keep whole points instead.
+using LoadSpoiled = std::function<Task<std::vector<Outage>>(std::string group)>;
+
 class Shipper {
  public:
   struct Parts {
@@ -39,6 +42,7 @@ class Shipper {
     RpcServer&
         server;  // Gets the handlers of protocol/ship_messages.h. Stop it before destroying the shipper.
     ShipOptions options;
+    LoadSpoiled load_spoiled;
   };
 
   static std::unique_ptr<Shipper> start(Parts parts);

@@ -9,6 +9,7 @@
 #include "node/admin/store_watch.h"
 #include "node/admin/trend.h"
 #include "node/catalogue/catalogue_service.h"
+#include "node/collect/damage.h"
 #include "node/history/drills.h"
 #include "node/history/recent_uploads.h"
 #include "node/history/service.h"
@@ -52,7 +53,8 @@ class WiredNode : public Node {
                                  parts.index_disk,
                                  rpc_,
                                  server_,
-                                 parts.ship})),
+                                 parts.ship,
+                                 std::bind_front(load_spoiled, std::ref(kv_))})),
         splitters_(
             *logs_, [this](const std::string& host) { return credentials_.is_host_revoked(host); }, server_),
         orders_(*logs_, splitters_, server_),
