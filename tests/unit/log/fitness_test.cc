@@ -138,6 +138,7 @@ TEST(Fitness, TriesAtAnEpochThatFailDoNotPileUp) {
         co_await cluster.begin(2);
         TestHost host(cluster);
         co_await host.attach();
+        co_await move_to(cluster, {"n1", "n2"});
         co_await host.write();
         cluster.kill("n2");
         cluster.machine("n2").disk.wipe();
