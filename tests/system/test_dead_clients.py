@@ -1,20 +1,27 @@
 """A change of a client that has gone never lands over what another client has read or written since."""
 
+import fcntl
+import os
 import socket
 import struct
+import sys
+import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import nbd
 import pytest
 
+from lab.harness.estate import Lab
 from lab.harness.exports import free_port
-from lab.harness.programs import KiB, MiB, wait_until
+from lab.harness.programs import KiB, MiB, run, wait_until
 
 SIZE, PIECE = 16 * MiB, 64 * KiB
 OLD, NEW = b"OLD!" * (PIECE // 4), b"NEW!" * (SIZE // 4)
 WRITE, DISCONNECT = 1, 2
 SO_MAX_PACING_RATE = 47
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
 def protect(lab, group, over_tcp):
@@ -97,6 +104,56 @@ def test_writes_that_are_still_on_their_way(shared_lab, group):
     second.shutdown()
     wait_until_no_client(shared_lab, group)
     assert_holds(shared_lab, host, group, NEW[: 2 * PIECE])
+
+
+def die_while_the_proof_is_on_its_way(folder):
+    """In a network namespace of its own. What is sent to 10.9.0.2 comes back from it, through a wire."""
+    wire = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(wire, TUNSETIFF, struct.pack("16sH", b"wire", TUN_WITHOUT_HEADER))
+    run("sh", "-ec", "ip link set lo up; ip address add 10.9.0.1/24 dev wire; ip link set wire up")
+    Path("/proc/sys/net/ipv4/conf/wire/route_localnet").write_text("1")
+    run(
+        "nft",
+        "table ip t { chain c { type nat hook prerouting priority -100; iifname wire dnat to 127.0.0.1; }; }",
+    )
+    is_armed, is_stuck, held = threading.Event(), threading.Event(), []
+
+    def carry():
+        while packet := os.read(wire, 65536):
+            if packet[0] != 0x45:
+                continue
+            packet = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
+            to_server = packet[22:24] == struct.pack(">H", host.address)
+            if not to_server and is_armed.is_set() and len(packet) > 20 + 4 * (packet[32] >> 4):
+                is_armed.clear()
+                is_stuck.set()
+            held.append(packet) if to_server and is_stuck.is_set() else os.write(wire, packet)
+
+    with Lab(folder, journal_size="64MiB") as lab:
+        host = protect(lab, "g", over_tcp=True)
+        threading.Thread(target=carry, daemon=True).start()
+        first = open_export(socket.create_connection(("10.9.0.2", host.address)), "g/v")
+        host.client("g/v").shutdown()  # So that the next write needs a proof.
+        is_armed.set()
+        first.sendall(request(WRITE, 0, OLD[: 4 * KiB]))
+        assert first.recv(16)
+        first.close()
+        second = host.client("g/v")
+        second.pwrite(NEW[:PIECE], 0)
+        second.shutdown()
+        is_stuck.clear()
+        for packet in held:
+            os.write(wire, packet)
+        wait_until_no_client(lab, "g")
+        assert_holds(lab, host, "g", NEW[:PIECE])
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/net/tun"), reason="it needs root, and TUN")
+def test_a_proof_of_life_that_comes_after_the_death(folder):
+    script = (
+        f"from tests.system.test_dead_clients import *; die_while_the_proof_is_on_its_way(Path('{folder}'))"
+    )
+    run("unshare", "--net", sys.executable, "-c", script, cwd=Path(__file__).parents[2], timeout=500)
 
 
 def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab):

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace varve::nbd {
 namespace {
 
@@ -36,10 +38,7 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
     put(kStructuredReplyMagic, kLastChunk, kind, request.cookie, static_cast<uint32_t>(length));
   };
   const bool returns_data = request.command == Command::kRead || request.command == Command::kBlockStatus;
-  const bool is_begun = is_next_begun_;
-  if (is_begun) {
-    put(status, request.cookie);
-  } else if (!returns_data || !are_structured_) {
+  if (!returns_data || !are_structured_) {
     put(kSimpleReplyMagic, status, request.cookie);
   } else if (status != Status::kOk) {
     constexpr uint16_t kMessageLength = 0;
@@ -51,15 +50,19 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
   } else {
     chunk(kStatusChunk, reply.body.size());
   }
+  const uint8_t sent = sent_early_;
+  std::shift_left(reply.head.begin(), reply.head.end(), sent);
+  reply.head_size -= sent;
   wire_->queue(std::move(reply));
-  if (is_begun) is_next_begun_ = false;
+  if (sent > 0) sent_early_ = 0;
   --owed_;
 }
 
-void Replies::begin_next_early() {
-  if (is_next_begun_.exchange(true)) return;
-  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic))});
+bool Replies::send_byte_early() {
+  if (sent_early_ >= sizeof kSimpleReplyMagic) return false;
+  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic).substr(sent_early_++, 1))});
   send_answers();
+  return true;
 }
 
 void Replies::add_failure(const Request& request, const Error& error) {

@@ -17,12 +17,12 @@ struct Request {
 
 class Replies : public Writer {
  public:
-  // `is_next_begun` is as in ClientState.
-  Replies(std::shared_ptr<Wire> wire, std::string export_name, bool are_structured, bool is_next_begun)
+  // `sent_early` is as in ClientState.
+  Replies(std::shared_ptr<Wire> wire, std::string export_name, bool are_structured, uint8_t sent_early)
       : wire_(std::move(wire)),
         export_name_(std::move(export_name)),
         are_structured_(are_structured),
-        is_next_begun_(is_next_begun) {}
+        sent_early_(sent_early) {}
 
   // Each request that is expected gets one reply, which waits for a send.
   void expect() { ++owed_; }
@@ -38,10 +38,10 @@ class Replies : public Writer {
   bool is_any_owed() const { return owed_ > 0; }
   Task<> wait_until_none_is_owed();
 
-  // While none is owed: sends the magic number that the next reply starts with, unless that has been done.
+  // While none is owed: sends a byte of the magic number that the next reply starts with, if one is left.
   // That reply must be to a change.
-  void begin_next_early();
-  bool is_next_begun() const { return is_next_begun_; }
+  bool send_byte_early();
+  uint8_t sent_early() const { return sent_early_; }
 
  private:
   void queue(const Request& request, Status status, Wire::Reply reply);
@@ -49,7 +49,7 @@ class Replies : public Writer {
   const std::shared_ptr<Wire> wire_;
   const std::string export_name_;
   const bool are_structured_;
-  std::atomic<bool> is_next_begun_;
+  std::atomic<uint8_t> sent_early_;
   std::atomic<size_t> owed_ = 0;
   std::mutex complaining_;  // Guards the next.
   std::string last_complaint_;

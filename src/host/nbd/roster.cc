@@ -19,8 +19,8 @@ Task<> poll_until(std::function<bool()> is_so) {
 }  // namespace
 
 Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted)
-    : roster_(roster), wire_(wire), replies_(replies), has_successor_(is_doubted) {
-  for (Seat* older : roster.seats_) older->has_successor_ = true;
+    : roster_(roster), wire_(wire), replies_(replies), followed_at_(is_doubted ? alive_at_ : Instant()) {
+  for (Seat* older : roster.seats_) older->followed_at_ = now();
   place_ = roster.seats_.insert(roster.seats_.end(), this);
 }
 
@@ -43,11 +43,14 @@ bool Roster::Seat::may_change() {
   const bool is_open = require_peer() == Wire::Peer::kOpen;
   if (wire_.is_tcp()) {
     hear_acknowledgements();
-    return is_open && !has_successor_ && overtaken_at_ <= alive_at_ + kQuickestTakeover;
+    return is_open && has_outlived_others();
   }
-  has_successor_ = false;
   alive_at_ = now();
   return true;
+}
+
+bool Roster::Seat::has_outlived_others() const {
+  return followed_at_ < alive_at_ && overtaken_at_ <= alive_at_ + kQuickestTakeover;
 }
 
 void Roster::Seat::hear_acknowledgements() {
@@ -63,13 +66,18 @@ void Roster::Seat::note_change() {
   }
 }
 
+// An acknowledgement shows life only when its byte was sent. So if another client has acted since, the next
+// byte is sent. One that outlasts them all is taken for a connection of that same client, on a long link.
 Task<> Roster::Seat::confirm() {
   co_await replies_.wait_until_none_is_owed();
-  replies_.begin_next_early();
-  co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
-  require_peer();
-  has_successor_ = false;
-  alive_at_ = now();
+  for (bool has_sent = true; has_sent;) {
+    const Instant sent_at = now();
+    has_sent = replies_.send_byte_early();
+    co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
+    require_peer();
+    alive_at_ = sent_at;
+    if (has_outlived_others()) co_return;
+  }
 }
 
 }  // namespace varve::nbd

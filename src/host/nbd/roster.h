@@ -32,18 +32,19 @@ class Roster {
     void note_change();
 
     // Whether another client has come or written since this one was last known to be there.
-    bool is_doubted() const { return has_successor_ || overtaken_at_ > alive_at_; }
+    bool is_doubted() const { return std::max(followed_at_, overtaken_at_) >= alive_at_; }
 
    private:
     Wire::Peer require_peer() const;
     void hear_acknowledgements();
+    bool has_outlived_others() const;
 
     Roster& roster_;
     Wire& wire_;
     Replies& replies_;
     std::list<Seat*>::iterator place_;
-    bool has_successor_;
     Instant alive_at_ = now();
+    Instant followed_at_;   // By the last newer client.
     Instant overtaken_at_;  // By another client's last change.
     uint64_t marked_ = 0;   // Over TCP, so many bytes had been sent at `marked_at_`.
     Instant marked_at_ = alive_at_;

@@ -58,7 +58,7 @@ Transmission::Transmission(Stream& stream, Terms terms, Budget& budget, Roster& 
       terms_(std::move(terms)),
       share_(budget, terms_.name),
       replies_(std::make_shared<Replies>(stream.wire(), terms_.name, terms_.structured_replies,
-                                         inherited.is_next_begun)),
+                                         inherited.sent_early)),
       seat_(roster, *stream.wire(), *replies_, inherited.is_doubted),
       dropped_(inherited.dropped) {}
 
@@ -76,7 +76,7 @@ Task<> Transmission::receive() {
 
 ClientState Transmission::describe() const {
   ClientState state{terms_.name, terms_.structured_replies, terms_.block_status, stream_.untaken(), dropped_};
-  state.is_next_begun = replies_->is_next_begun();
+  state.sent_early = replies_->sent_early();
   state.is_doubted = seat_.is_doubted();
   if (!arriving_) return state;
   const auto& [request, refusal, memory, received] = *arriving_;
@@ -94,7 +94,7 @@ Task<> Transmission::receive_requests() {
   co_await seat_.wait_for_leavers();
   while (true) {
     if (!arriving_) {
-      if (replies_->is_next_begun()) {  // No other reply may come before that one.
+      if (replies_->sent_early() > 0) {  // No other reply may come before that one.
         pass_on();
         co_await settle();
       }
