@@ -67,3 +67,14 @@ def test_a_splitter_keeps_its_disk_through_a_retirement_in_a_failover(lab):
         assert_keeps_its_disk(host, client, volume)
         lab.resume(leader)
         lab.wait("g", "protected")
+
+
+def test_a_volume_that_a_successor_leaves_out_holds_nothing_back(shared_lab):
+    lab = shared_lab
+    lab.create_group("fewer", on_overload="gap")
+    host = lab.protect("fewer/kept", "fewer/dropped", size=MiB)
+    host.replace(*(word for word in host.command if not word.startswith("fewer/dropped=")))
+    host.client("fewer/kept").pwrite(b"saved", 0)
+    moment = Point.at("fewer", time.time_ns())
+    assert "give-up" not in lab.varve("volume", "retire", "fewer/dropped", "--yes").stderr
+    assert (lab.restore(moment) / "kept.img").read_bytes().startswith(b"saved")

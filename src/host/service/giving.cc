@@ -153,7 +153,7 @@ class Handover {
 
   Task<nbd::Connections> let_go() {
     try {
-      co_await with_timeout(kStopLimit, "it", station_.volumes->stop_for_successor());
+      co_await with_timeout(kStopLimit, "it", station_.volumes->stop_for_successor(wish_.kept));
     } catch (const Error& error) {
       spdlog::warn("its volumes will start as after a crash, as they did not stop: {}", error.what());
     }

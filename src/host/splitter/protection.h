@@ -22,8 +22,12 @@ class Protection {
   // Leaves everything so that the next start has nothing to do, as far as the cluster answers.
   Task<> stop();
 
-  // Call it before stop(), and the log is told that the stop is a handover.
-  void expect_successor() { is_replaced_ = true; }
+  // Call it before stop(), and the log is told that the stop is a handover. A volume that is not kept will
+  // not start alone, so that it holds back no moment of its group.
+  void expect_successor(bool is_kept) {
+    is_replaced_ = is_kept;
+    if (!is_kept) stays_until_ = Instant::max();
+  }
 
   // Returns once the log knows that this splitter will not go on alone, whatever its group allows. That lasts
   // for a few seconds, in which its volume can be retired or moved with no moment left in doubt.

@@ -124,8 +124,8 @@ Task<> Splitter::thaw() {
   for (auto& [group, freezer] : freezers_) co_await freezer.release();
 }
 
-Task<> Splitter::stop_for_successor() {
-  for (Volume& volume : volumes_) volume.expect_successor();
+Task<> Splitter::stop_for_successor(const std::set<std::string>& kept) {
+  for (Volume& volume : volumes_) volume.expect_successor(kept.contains(volume.name().text()));
   return stop();
 }
 

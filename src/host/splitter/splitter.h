@@ -63,8 +63,9 @@ class Splitter {
   // Call it once no client can reach the exports.
   Task<> stop();
 
-  // The same, before its clients are handed over to another splitter.
-  Task<> stop_for_successor();
+  // The same, before its clients are handed over to another splitter, which takes the volumes that are
+  // `kept`.
+  Task<> stop_for_successor(const std::set<std::string>& kept);
 
  private:
   Task<> run(Volume& volume);

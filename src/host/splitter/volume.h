@@ -13,7 +13,7 @@ class Volume : public nbd::Export {
   Task<> start();
   Task<> stop();
   Task<> promise_to_stay() { return protection_.promise_to_stay(); }
-  void expect_successor() { protection_.expect_successor(); }
+  void expect_successor(bool is_kept) { protection_.expect_successor(is_kept); }
   Task<Error> wait_for_failure() { return protection_.wait_for_failure(); }
 
   // Any order but kFreeze and kThaw. Fills in `status` as it goes.
