@@ -13,7 +13,7 @@ namespace varve {
 namespace {
 
 constexpr SealedKind kPlanKind{"varve fill", 1};
-constexpr size_t kSampleLength = 512;
+constexpr size_t kSampleLength = 4 * kKiB;
 constexpr size_t kMostSamples = 256;
 
 }  // namespace

@@ -17,6 +17,7 @@ constexpr const char* kPlan = "plan";
 constexpr Duration kPatience = 15s;
 constexpr Duration kSampleEvery = 1s;
 constexpr size_t kSamplesOfMoment = 32;
+constexpr size_t kSamplesFollowed = 16;
 
 std::string log_name(const std::string& volume) { return volume + ".changed"; }
 
@@ -83,7 +84,7 @@ Task<> Filling::go_on(const Questions& ask) {
       }
       unknown[name] = path;
     } else if (plan_.targets.contains(name)) {
-      const Recognition found = recognise(path, plan_.targets.at(name), has_changes, plan_.has_ended);
+      const Recognition found = recognise(path, co_await telling_samples(name), has_changes, plan_.has_ended);
       if (found == Recognition::kUnknown) unknown[name] = path;
       if (found == Recognition::kOther) ask.is_the_same_target(path);
     }
@@ -91,30 +92,51 @@ Task<> Filling::go_on(const Questions& ask) {
   if (!unknown.empty()) co_await begin(unknown, ask);
 }
 
-uint64_t Filling::size_of(const std::string& volume) const {
+VolumeId Filling::id_of(const std::string& volume) const {
   const auto is_named = [&](const auto& entry) { return entry.second.name == volume; };
-  return std::ranges::find_if(moment_.volumes(), is_named)->second.size;
+  return std::ranges::find_if(moment_.volumes(), is_named)->first;
 }
 
 std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   if (!paths_.contains(volume.name)) return nullptr;
   auto overlay =
       std::make_unique<Overlay>(paths_.at(volume.name), volume.size, folder_ / log_name(volume.name));
-  overlay->on_written = std::bind_front(&Filling::note_written, this, volume.name);
+  overlay->before_write = std::bind_front(&Filling::note_write, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
     if (shape.name == volume.name) overlays_[id] = overlay.get();
   }
   return overlay;
 }
 
-Task<> Filling::note_written(std::string volume, uint64_t offset, Bytes content) {
-  const auto next = next_sample_.find(volume);
-  if (next != next_sample_.end() && now() < next->second) co_return;
+// A write that covers a sample is sampled too. That is saved first, so the target has the one or the other.
+Task<> Filling::note_write(std::string volume, uint64_t offset, Bytes content) {
+  Sampling& sampling = sampling_[volume];
+  const uint64_t end = offset + content.size();
+  const size_t covered =
+      std::erase_if(sampling.intact, [&](Range range) { return range.offset < end && offset < range.end(); });
+  if (covered == 0 && !sampling.intact.empty() && now() < sampling.next) co_return;
   const auto sample = ContentSample::of(offset, content);
   if (!sample) co_return;
-  next_sample_[volume] = now() + kSampleEvery;
+  sampling.next = now() + kSampleEvery;
+  sampling.intact.push_back(sample->range);
+  if (sampling.intact.size() > kSamplesFollowed) sampling.intact.pop_front();
   plan_.targets.at(volume).add_written(*sample);
   co_await save_plan();
+}
+
+// The volume's old disk has the moment's bytes, so a write that left them as they were proves nothing.
+Task<FilledTarget> Filling::telling_samples(std::string volume) {
+  FilledTarget target = plan_.targets.at(volume);
+  if (target.written.empty() || identity_of(paths_.at(volume)) == target.identity) co_return target;
+  const std::vector<ContentSample> written = std::exchange(target.written, {});
+  target.copied.clear();
+  co_await parallel_for(written.size(), kSamplesFollowed, [&](size_t i) -> Task<> {
+    const Range range = written[i].range;
+    const Bytes before =
+        co_await moment_.read(id_of(volume), range.offset, range.length, Fetching::kLeastBytes);
+    if (checksum(before) != written[i].checksum) target.written.push_back(written[i]);
+  });
+  co_return target;
 }
 
 Task<> Filling::note_end() {

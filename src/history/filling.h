@@ -1,6 +1,8 @@
 // What `serve --fill` keeps in its state folder, so that its clients' writes outlast a crash.
 #pragma once
 
+#include <deque>
+
 #include "base/io/local_disk.h"
 #include "history/fill.h"
 #include "history/fill_plan.h"
@@ -38,15 +40,22 @@ class Filling {
   Task<> flush();
 
  private:
+  struct Sampling {
+    Instant next;
+    std::deque<Range> intact;  // The newest samples that no write has touched since.
+  };
+
   Task<> begin(const Paths& paths, const Questions& ask);
   Task<> go_on(const Questions& ask);
-  Task<> note_written(std::string volume, uint64_t offset, Bytes content);
+  Task<> note_write(std::string volume, uint64_t offset, Bytes content);
+  Task<FilledTarget> telling_samples(std::string volume);
   Task<> note_end();
   Task<> save_plan();
   Task<> pin();
   Task<> unpin();
   std::string bookmark() const { return fmt::format("fill-{:016x}", plan_.token); }
-  uint64_t size_of(const std::string& volume) const;
+  VolumeId id_of(const std::string& volume) const;
+  uint64_t size_of(const std::string& volume) const { return moment_.volumes().at(id_of(volume)).size; }
 
   Moment& moment_;
   std::filesystem::path folder_;
@@ -54,7 +63,7 @@ class Filling {
   Paths paths_;
   FillPlan plan_;
   Semaphore saving_{1};
-  std::map<std::string, Instant> next_sample_;
+  std::map<std::string, Sampling> sampling_;
   std::map<VolumeId, Overlay*> overlays_;
 };
 

@@ -72,6 +72,7 @@ Task<Bytes> Overlay::read(Range range) {
 }
 
 Task<> Overlay::write(uint64_t offset, Bytes content) {
+  if (before_write) co_await before_write(offset, content);
   co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
     for_each_part({offset, content.size()}, [&](Image& image, Range part, uint64_t at) {
@@ -80,7 +81,6 @@ Task<> Overlay::write(uint64_t offset, Bytes content) {
     claim({offset, content.size()});
   });
   co_await flush();
-  if (on_written) co_await on_written(offset, content);
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {

@@ -29,8 +29,8 @@ class Overlay {
   Task<> fill(std::vector<Filled> parts);
   Task<> fill_zeros(Extents holes);
 
-  // If set, it is awaited after each write is durable, before that is acknowledged.
-  std::function<Task<>(uint64_t offset, Bytes content)> on_written;
+  // If set, it is awaited before each write begins.
+  std::function<Task<>(uint64_t offset, Bytes content)> before_write;
 
   // The moment has been copied, so the image holds everything.
   Task<> finish_filling();

@@ -3,6 +3,7 @@
 import os
 import shutil
 import struct
+import time
 
 import pytest
 
@@ -28,7 +29,11 @@ class Fill:
         self.lab.set_store(bandwidth="200KB/s")
         self.options += source
         self.server = self.lab.serve(f"g@{self.time}", *self.options)
-        self.server.client("g/v").pwrite(b"mine", 5000)
+        client = self.server.client("g/v")
+        client.pwrite(self.content[:4096], 0)  # It changes nothing, so the volume's old disk has it too.
+        time.sleep(1.1)  # A write is sampled each second.
+        for content in (b"over", b"and ", b"over", b"mine"):
+            client.pwrite(content, 5000)
         self.content = self.content[:5000] + b"mine" + self.content[5004:]
 
     def finish(self):
