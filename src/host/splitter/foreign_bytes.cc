@@ -48,9 +48,9 @@ Task<std::vector<VolumeRun>> find_lacking(Primary& primary, const DirtyMap& dirt
   co_return lacking;
 }
 
-Task<> ForeignBytes::examine(const VolumeRuns& changes) {
+Task<> ForeignBytes::examine(const DirtyMap& dirty, const VolumeRuns& changes) {
   if (!changes.exact) co_return;
-  for (const VolumeRun& part : co_await find_lacking(replica_.primary, replica_.ledger.dirty(), changes)) {
+  for (const VolumeRun& part : co_await find_lacking(replica_.primary, dirty, changes)) {
     if (after_floor_ && after_floor_->parts_in({part.offset, part.length}).empty()) proof_.set();
     keep_in_sample(part);
   }

@@ -23,7 +23,7 @@ class ForeignBytes {
         after_floor_(std::move(after_floor)) {}
 
   // Call it with all of the changes, before any is made.
-  Task<> examine(const VolumeRuns& changes);
+  Task<> examine(const DirtyMap& dirty, const VolumeRuns& changes);
 
   // Whether the primary lacks a write that it had flushed, or holds a byte that the log has never had there.
   Task<bool> are_proven();

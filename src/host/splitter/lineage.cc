@@ -19,7 +19,9 @@ Task<bool> lacks_later_writes(Primary& primary, const Succession& succession) {
   co_return 2 * lacking > marks.size();
 }
 
-// Without its note, nothing tells a power cut's work from a restore's, so it is not rolled forward.
+// Without its note, nothing tells a power cut's work from a restore's, so it is not rolled forward. One
+// with bytes that the log has not had there since is no power cut's work: it was restored, or used without
+// the log.
 Task<bool> lacks_last_writes(Replica& replica, const VolumeView& view, Duration patience) {
   const VolumeState& volume = view.state;
   if (!volume.attached || volume.succession.primary != fingerprint(replica.primary)) co_return false;
@@ -29,16 +31,18 @@ Task<bool> lacks_last_writes(Replica& replica, const VolumeView& view, Duration 
                                   .at = view.position,
                                   .end = replica.primary.size()};
   const DirtyMap nothing(0, 1, 1);
+  ForeignBytes foreign(replica, request, request.since, std::nullopt);
   bool lacks = false;
   try {
     co_await replica.host.read_history(request, patience, [&](const VolumeRuns& changes) -> Task<> {
       lacks = lacks || !(co_await find_lacking(replica.primary, nothing, changes)).empty();
+      co_await foreign.examine(nothing, changes);
     });
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable) throw;
     lacks = true;
   }
-  co_return lacks;
+  co_return lacks && !co_await foreign.are_proven();
 }
 
 // A file that was changed after history's last write has been restored, or written on purpose.
@@ -102,12 +106,13 @@ Task<> claim_lineage(Replica& replica, const VolumeView& view, Duration patience
     co_return;
   const bool has_consent = replica.host.supersedes_until >= view.state.clean_at;
   if (const auto why = has_consent ? std::nullopt : co_await why_stale(replica, view, patience)) {
-    throw Error(
-        ErrorCode::kUsage,
-        "this disk looks stale: {}. Protecting it would make it {}@latest.\nTo go on from the newest data, "
-        "restore that, and protect it with an empty --state. To go on from this disk, add `--supersede {}`: "
-        "earlier points stay",
-        *why, replica.name.group, format_time(view.time));
+    throw Error(ErrorCode::kUsage,
+                "this disk looks stale: {}. Protecting it would make it {}@latest.\nIf nothing on it is "
+                "newer, restore "
+                "that, and protect it with an empty --state. If it has writes that history lacks, or to go "
+                "on from it "
+                "anyway, add `--supersede {}`: earlier points stay",
+                *why, replica.name.group, format_time(view.time));
   }
   if (note.lineage != 0) begin_anew(replica);
   note.lineage = runtime().random() | 1;

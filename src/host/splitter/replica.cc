@@ -239,7 +239,7 @@ Task<bool> Replica::has_foreign_bytes(const std::optional<JournalTail>& tail, Re
   if (floor > (tail ? tail->since() : changes.since))
     after_floor = co_await changed_after(floor, tail, changes, patience);
   ForeignBytes foreign(*this, changes, floor, std::move(after_floor));
-  const auto examine = std::bind_front(&ForeignBytes::examine, &foreign);
+  const auto examine = std::bind_front(&ForeignBytes::examine, &foreign, std::cref(ledger.dirty()));
   co_await (tail ? tail->read(examine) : host.read_history(changes, patience, examine));
   co_return co_await foreign.are_proven();
 }

@@ -168,9 +168,12 @@ Task<> Rollback::follow_log() {
 // The primary, or the group, may be half rolled back while the log does not know it: it has lost its end, or
 // the note is older than such records. Returns whether that was so.
 Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
+  const auto may_be_torn = [&] {
+    const RollbackPromise* begun = find_begun();
+    return begun != nullptr && begun->is_shared && !log.part && find_promise(log.last_rollback) != begun;
+  };
+  const bool is_group_torn = may_be_torn() && co_await has_log_lost_records() && may_be_torn();
   RollbackPromise* promise = find_begun();
-  const bool is_group_torn =
-      promise != nullptr && promise->is_shared && !log.part && find_promise(log.last_rollback) != promise;
   if (!is_group_torn && (!note_.rolling_back_to || (log.part && !log.part->is_done))) co_return false;
   if (promise == nullptr) {
     promise = &note_.rollback_promises.emplace_back(RollbackPromise{.token = runtime().random() | 1,
@@ -189,6 +192,13 @@ Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
   co_await replica_.ledger.save();
   co_await replica_.host.cluster.call_leader(replica_.name.group, request, kLogPatience);
   co_return true;
+}
+
+// If not, a rollback that the log no longer shows has given way to a later one.
+Task<bool> Rollback::has_log_lost_records() {
+  const VolumeView view = co_await describe_volume(replica_);
+  co_return !protection_.is_protected() || view.state.phase != VolumePhase::kProtected ||
+      object_to_log(note_, view, true).has_value();
 }
 
 // Returns whether it has told the log that the part is done.

@@ -41,6 +41,7 @@ class Rollback {
   Task<> follow_log();
   Task<RollbackView> ask_log(bool quick);
   Task<bool> declare_if_lost(const RollbackView& log);
+  Task<bool> has_log_lost_records();
   Task<bool> do_part(RollbackPart part);
   Task<> drop_promises(const RollbackView& log);
   Task<> note_beginning(uint64_t token);

@@ -106,5 +106,22 @@ TEST(Lineage, APrimaryThatLostSavedWritesWithItsStateDirectoryIsRefusedUntilItHa
   }
 }
 
+TEST(Lineage, ADeviceWithNewerWritesThanHistoryIsNotStale) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, sim::SimPrimary::Kind::kDevice);
+    co_await host.protect();
+    co_await host.scribble(20);
+    co_await host.volume().write(kMiB, estate.noise(8 * kKiB));
+    host.kill();
+    host.state.wipe();
+    host.primary->tamper(make_write(kMiB, estate.noise(4 * kKiB)));
+    const Bytes newer = host.primary->content();
+    co_await host.protect();
+    EXPECT_TRUE(host.primary->content() == newer);
+    co_await host.expect_mirrored();
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter

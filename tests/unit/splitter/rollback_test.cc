@@ -293,6 +293,30 @@ TEST(Rollback, LeavesNoMixInHistoryIfTheLogLosesItHalfWay) {
   });
 }
 
+TEST(Rollback, ThatALaterOneHasReplacedIsNotDeclaredAgainByAVolumeLeftOut) {
+  simulate([](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.other.protect();
+    const Timestamp early = co_await Estate::moment();
+    const Bytes target = hosts.other.primary->content();
+    co_await hosts.one.protect();
+    const Timestamp late = co_await Estate::moment();
+    co_await hosts.scribble();
+    co_await hosts.begin_rollback(late);
+    hosts.other.kill();
+    hosts.other.state.wipe();
+    hosts.other.primary->slowest = 1ms;
+    hosts.other.options.supersedes_until = Timestamp::max();
+    co_await hosts.other.start();
+    co_await sleep_for(1min);
+    co_await hosts.roll_back(early);
+    co_await sleep_for(1min);
+    EXPECT_TRUE((co_await estate.state()).is_protected());
+    EXPECT_TRUE(admits_clients(hosts.one.volume()));
+    EXPECT_TRUE(hosts.other.primary->content() == target);
+  });
+}
+
 TEST(Rollback, APrimaryThatCannotFinishItIsRefused) {
   simulate([](Estate& estate) -> Task<> {
     TwoHosts hosts(estate);
