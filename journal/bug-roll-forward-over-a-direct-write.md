@@ -20,6 +20,9 @@ The first proof needs no store. The second finds each write by halving the range
 The first version objected wrongly after a gap: a lost write had uncovered bytes that had been written alone, which history never had at the checkpoint. An existing test of power cuts showed it. Such writes are
 [now synced](bug-power-cut-in-first-copy-loses-saved-writes.md), and a copy ends with a checkpoint.
 
+The simulator then found one more way. A copy leaves out the bytes of writes that are on their way, so history never gets what those replace. If the range became clean before such a write reached a slow primary, the write
+was not synced, and a power cut uncovered the unknown bytes. A range now stays dirty until those writes have ended. `FirstCopy.APowerCutJustAfterItUncoversNothingThatLooksForeign` shows that.
+
 ## The cost, and what is left
 
 A start after a crash reads the ranges that it replays, and fetches them twice. With the store down it can take 2 s longer. A few foreign pages among many that a power cut took can escape the sample.

@@ -131,14 +131,20 @@ Task<bool> Copier::copy_piece(Range piece) {
       append_zeros(watch, alike);
       continue;
     }
-    for (const Range& part : watch.untouched_parts(alike))
+    for (const Range& part : parts_to_send(watch, alike))
       append(make_write(part.offset, content.slice(part.offset - piece.offset, part.length)));
   }
   co_return true;
 }
 
+std::vector<Range> Copier::parts_to_send(const WritePath::Watch& watch, Range range) {
+  std::vector<Range> parts = watch.untouched_parts(range);
+  has_left_out_ = has_left_out_ || parts != std::vector{range};
+  return parts;
+}
+
 void Copier::append_zeros(const WritePath::Watch& watch, Range range) {
-  for (const Range& part : watch.untouched_parts(range)) append(make_zero(part.offset, part.length));
+  for (const Range& part : parts_to_send(watch, range)) append(make_zero(part.offset, part.length));
 }
 
 void Copier::append(Record record) {
@@ -151,6 +157,8 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
   Range copied;
   while (!unsaved_.empty() && (unsaved_bytes_ > allowed || unsaved_.front().last <= log_.progress().saved)) {
     co_await log_.wait_until_saved(unsaved_.front().last);
+    // History never gets what those changes replace, so they must end, and be synced, while it is dirty.
+    if (std::exchange(has_left_out_, false) && cleans_) co_await path_.settle();
     copied = unsaved_.front().covered;
     // Most of the run has been cleared before, so only its part that is still dirty is looked at.
     if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && cleans_ && !is_outdated())

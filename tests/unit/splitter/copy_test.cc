@@ -125,6 +125,23 @@ TEST(FirstCopy, SyncsAWriteToWhatIsNotCopiedYetWhateverTheRetention) {
   });
 }
 
+TEST(FirstCopy, APowerCutJustAfterItUncoversNothingThatLooksForeign) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, 8 * kKiB);
+    host.primary->tamper(make_write(0, estate.noise(8 * kKiB)));
+    co_await host.primary->sync(true);
+    host.primary->slowest = 60ms;
+    co_await host.start();
+    co_await parallel_for(6, 6, [&](size_t) { return host.volume().write(0, estate.noise(8 * kKiB)); });
+    co_await estate.wait_until_protected();
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+  };
+  simulate(body, {}, 40);
+}
+
 TEST(FirstCopy, KeepsSavedWritesThroughAPowerCutThatOutlastsRetention) {
   simulate(
       [](Estate& estate) -> Task<> {
