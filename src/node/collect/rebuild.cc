@@ -4,6 +4,7 @@
 #include "node/catalogue/condemned.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
+#include "node/collect/refusals.h"
 #include "node/collect/roots.h"
 #include "node/collect/salvaged_pack.h"
 #include "node/collect/trace.h"
@@ -76,14 +77,18 @@ class Rebuild {
     co_return true;
   }
 
-  // Returns whether its directory can be read.
+  // Returns whether its directory can be read. A refusal ends the rebuild: readers would go on asking for
+  // that version, and nothing shows that a new one has all that it has.
   Task<bool> keep_own_frames(SalvagedPack& pack) {
     try {
       const auto tail = co_await frames_.tail(pack.id());
       for (const FrameEntry& entry : tail->directory.frames) pack.keep_frame(entry.content);
+    } catch (const PackRefused&) {
+      throw;
     } catch (const PackError&) {
       co_return false;
     }
+    measured_.add(pack.id());
     co_return true;
   }
 
@@ -110,13 +115,14 @@ class Rebuild {
     co_await for_each_object(others, kPacksAtOnce, [&](PackId other) -> Task<> {
       if (!trace.unreadable.contains(other) && co_await leans_on_holes(other, pack)) leaning.insert(other);
     });
-    if (!pack.has_holes()) co_return (lost -= long_lost_).size() == 0;
+    // Without its directory, the pack may lack an end that only an unreadable object knows of.
+    const ObjectSet given_up = pack.has_holes() ? ObjectSet() : long_lost_;
     // Copies lead to older packs.
     for (const auto& [other, why] : trace.unreadable) {
       const bool may_lean = other.writer == pack.id().writer ? other > pack.id() : named.contains(other);
-      if (may_lean && other != kLostPack) leaning.insert(other);
+      if (may_lean && other != kLostPack && !given_up.contains(other)) leaning.insert(other);
     }
-    co_return lost.size() == 0;
+    co_return (lost -= given_up).size() == 0;
   }
 
   // It also keeps the frames that `other` names, so that a read of one needs no more than it did.
@@ -144,14 +150,19 @@ class Rebuild {
     co_return leans;
   }
 
-  // If the old version is only away, it stays until a collection has seen both.
+  // An old version of unknown length stays until a collection has seen both, unless its directory is damaged.
   Task<bool> store(PackId pack, const Chain& object) {
     if (!co_await allot_first_version(parts_.kv, pack)) co_return false;
     ObjectStore& store = parts_.bucket.store;
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
     co_await store.put(pack_key(pack, 1), object, Urgency::kData);
     try {
-      if (!co_await store.get_tail(pack_key(pack), 1, Urgency::kMetadata)) co_return true;
+      if (!measured_.contains(pack)) {
+        co_await fetch_tail(parts_.bucket, pack, Urgency::kMetadata);
+        co_return true;
+      }
+    } catch (const PackRefused&) {
+      co_return true;
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
     }
     co_await store.remove(std::vector(1, pack_key(pack)));
@@ -162,6 +173,7 @@ class Rebuild {
   const ObjectSet& long_lost_;
   FrameSource frames_;
   ObjectSet planned_;
+  ObjectSet measured_;  // Those whose directories were read.
   uint64_t bytes_ = 0;
   std::vector<std::pair<PackId, Chain>> ready_;  // Each after those that lean on its holes.
 };

@@ -2,7 +2,6 @@
 
 #include "clients/s3/object_refused.h"
 #include "node/collect/ledger_store.h"
-#include "stored/pack/pack_error.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve {
@@ -15,7 +14,7 @@ Task<std::optional<Bytes>> RefusalsAsDamage::read(std::string key, Task<std::opt
     if (key.starts_with("timelines/"))
       throw Error(ErrorCode::kDamaged, "{} cannot be read: {}", key, refusal.what());
     if (const auto pack = parse_pack_key(key.substr(0, key.find('.'))))
-      throw PackError(*pack, fmt::format("it cannot be read: {}", refusal.what()));
+      throw PackRefused(*pack, fmt::format("it cannot be read: {}", refusal.what()));
     throw;
   }
 }

@@ -4,8 +4,15 @@
 #pragma once
 
 #include "clients/s3/object_store.h"
+#include "stored/pack/pack_error.h"
 
 namespace varve {
+
+// The pack may be sound, so nothing may delete it on the strength of this.
+class PackRefused : public PackError {
+ public:
+  using PackError::PackError;
+};
 
 class RefusalsAsDamage : public ObjectStore {
  public:

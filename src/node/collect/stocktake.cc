@@ -2,6 +2,7 @@
 
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
+#include "node/collect/refusals.h"
 #include "stored/catalogue/writer_id.h"
 #include "stored/pack/pack_file.h"
 
@@ -37,6 +38,8 @@ Task<bool> is_longer(Bucket bucket, StoredObject lower, PackDirectory higher) {
   try {
     const PackTail tail = co_await fetch_tail(bucket, lower.id, Urgency::kBackground);
     co_return tail.directory.frames.back().content.end() > higher.frames.back().content.end();
+  } catch (const PackRefused&) {
+    throw;
   } catch (const PackError&) {
     co_return false;
   }
@@ -160,6 +163,9 @@ Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report)
       } else {
         keys.push_back(lower.key());
       }
+    } catch (const PackRefused& refusal) {
+      report.problems.push_back(
+          fmt::format("{} is kept beside {}: {}", lower.key(), higher.key(), refusal.what()));
     } catch (const PackError&) {
       report.problems.push_back(
           fmt::format("{} is damaged, so {} is kept: delete the first", higher.key(), lower.key()));

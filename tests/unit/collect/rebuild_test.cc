@@ -56,6 +56,29 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
   }
 }
 
+TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {
+  for (const bool was_rebuilt_before : {false, true}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.write("g", 0, noise(100 * kKiB, 1));
+      const KnownPoint point = co_await site.point("g");
+      Objects packs = co_await added_by(site.ship("g"), store, "packs/");
+      const std::string key = packs.begin()->first;
+      if (was_rebuilt_before) {
+        take_away(store, packs);
+        co_await site.check();
+        store.objects().merge(packs);
+      }
+      store.faults().archived = {key};
+      co_await site.check();
+      co_await site.collect();
+      EXPECT_TRUE(store.objects().contains(key));
+      store.faults().archived.clear();
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
 // Both groups' writes are in one pack, and those of the second come last.
 TEST(Rebuild, WaitsForATimelineObjectThatMayNameMoreOfThePack) {
   for (const bool pack_comes_back : {true, false}) {
