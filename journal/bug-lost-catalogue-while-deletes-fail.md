@@ -18,3 +18,6 @@ The list of groups had the same mistake, and uses the same function.
 
 It costs one request for each commit, where there was one for each node in 5 s. While deletions fail it costs a PUT, and while they hang, 3 s. A first PUT of the old copy that lands after its deletion
 still brings it back until the next collection; hiding a loss then takes that and both objects.
+
+As first built, a bucket that refused both deletions and overwrites took no commit at all, which a model reviewer noticed. Shipping now goes on there. No commit can destroy anything in such a bucket, so
+the loss of both objects stays unseen in it.

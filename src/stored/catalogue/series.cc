@@ -162,7 +162,12 @@ Task<> Series::supersede(uint64_t sequence) const {
   } catch (const Error& error) {
     spdlog::debug("{} is emptied, and left to a collection: {}", copy, error.what());
   }
-  co_await bucket_.store.put(copy, {}, Urgency::kMetadata);
+  try {
+    co_await bucket_.store.put(copy, {}, Urgency::kMetadata);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) throw;
+    spdlog::debug("{} stays, in a bucket that only takes new objects: {}", copy, error.what());
+  }
 }
 
 Task<> Series::bridge(uint64_t sequence, Bytes content) const {

@@ -278,7 +278,9 @@ bool puts_a_version(const Request& request) {
 TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    co_await make_sparse_packs(site);
+    KnownPoint point = co_await make_sparse_packs(site);
+    const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
+    point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
     std::set<std::string> hollowers;
     site.hook = gate.hook([&](const Request& request) {
       return puts_a_version(request) && hollowers.insert(request.node).second && hollowers.size() == 2;
@@ -290,7 +292,7 @@ TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
     co_await collector.join();
     for (int twice = 0; twice < 2; ++twice) co_await site.collect();
     EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 12 / 10);
-    co_await site.expect_exact(co_await site.ship("g"));  // The earlier moment may have expired.
+    co_await site.expect_exact(point);
   });
 }
 

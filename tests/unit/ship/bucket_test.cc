@@ -158,6 +158,20 @@ TEST(Bucket, ANodeThatNamesACopyOfItShipsNothing) {
   });
 }
 
+TEST(Bucket, OneThatRefusesBothDeletionsAndOverwritesStillTakesCommits) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    site.hook = [&](Request request) -> Task<> {
+      const bool overwrites = request.what.starts_with("put catalogues/") && !request.is_done &&
+                              store.objects().contains(request.what.substr(4));
+      if (overwrites || request.what.starts_with("remove "))
+        throw Error(ErrorCode::kDenied, "only new objects");
+      co_return;
+    };
+    co_await site.create("g");
+    for (uint64_t seed = 1; seed <= 3; ++seed) co_await site.expect_exact(co_await site.fill("g", seed));
+  });
+}
+
 TEST(Bucket, LosingBothObjectsOfTheNewestCatalogueShowsAsSoonAsItIsCalledShipped) {
   for (const bool deletes : {true, false}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
