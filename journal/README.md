@@ -5,22 +5,17 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 7 | 56 |
+| [Lost data](#lost-data) | 2 | 61 |
 | [Wrong answers](#wrong-answers) | 3 | 45 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 15 | 35 |
+| [Hangs and outages](#hangs-and-outages) | 12 | 38 |
 | [The rest](#the-rest) | 8 | 18 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
-| dead-clients-late-proof-lands-over-a-standbys | Open |
-| disk-that-wrote-alone-is-called-stale | Open |
-| fill-takes-the-old-disk-for-its-target | Open |
-| filled-device-is-called-stale | Open |
 | [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | Open |
-| rebuild-deletes-a-sound-pack-that-the-store-withheld | Open |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Open |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
@@ -34,15 +29,19 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
 | [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
+| [dead-clients-late-proof-lands-over-a-standbys](bug-dead-clients-late-proof-lands-over-a-standbys.md) | Fixed |
 | [dead-clients-write-lands-over-a-later-one](bug-dead-clients-write-lands-over-a-later-one.md) | Fixed |
 | [dead-tcp-clients-write-lands-over-a-standbys](bug-dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bug-default-export-becomes-another-volume.md) | Fixed |
+| [disk-that-wrote-alone-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [etcd-recovery-takes-an-added-volume-away](bug-etcd-recovery-takes-an-added-volume-away.md) | Fixed |
 | [failed-state-disk-drops-saved-writes](bug-failed-state-disk-drops-saved-writes.md) | Fixed |
 | [failed-write-back-is-taken-for-an-outside-write](bug-failed-write-back-is-taken-for-an-outside-write.md) | Fixed |
 | [fill-is-stranded-by-a-handover](bug-fill-is-stranded-by-a-handover.md) | Fixed |
-| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed |
+| [fill-takes-the-old-disk-for-its-target](bug-fill-takes-the-old-disk-for-its-target.md) | Fixed |
+| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [fill-undoes-writes-of-a-client-that-reconnects](bug-fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
+| [filled-device-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [finished-fill-cuts-a-grown-volume](bug-finished-fill-cuts-a-grown-volume.md) | Fixed |
 | [gc-deletes-a-base-of-a-new-commit](bug-gc-deletes-a-base-of-a-new-commit.md) | Fixed |
 | [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
@@ -58,11 +57,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [new-cluster-collects-an-unlabelled-bucket](bug-new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
-| [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed |
+| [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
+| [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rebuild-replaces-sound-pack-with-misfit](bug-rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
@@ -83,9 +83,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| point-served-without-etcd-changes-later | Open |
+| [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Open |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Open |
-| touched-stale-disk-becomes-latest | Open |
+| [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Open |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
@@ -93,7 +93,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
-| [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed |
+| [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [diff-leaves-out-ranges](bug-diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
@@ -107,7 +107,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
-| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed |
+| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
@@ -136,7 +136,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| host-voids-old-history | Open |
+| [host-voids-old-history](bug-host-voids-old-history.md) | Open |
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Open |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -158,21 +158,18 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| client-of-a-starting-volume-is-dropped | Open |
-| dead-rollback-keeps-clients-out-while-time-stands-still | Open |
-| fill-refuses-its-own-device-after-a-reboot | Open |
-| freeze-outlives-its-crashed-splitter | Open |
-| gap-group-hangs-after-a-large-write | Open |
-| gc-takes-minutes-under-faults | Open |
-| large-write-then-a-minute-of-waiting | Open |
-| large-writes-deadlock-two-logs | Open |
-| move-after-healed-cut-stalls | Open |
-| one-hung-primary-keeps-the-host-from-starting | Open |
-| retire-waits-for-a-successor-that-left-the-volume-out | Open |
-| second-rollback-is-undone-by-a-volume-it-left-out | Open |
-| slow-disks-leave-etcd-leaderless | Open |
-| slow-store-stops-quiet-group | Open |
-| used-names-fill-one-etcd-value | Open |
+| [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Open |
+| [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Open |
+| [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Open |
+| [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Open |
+| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Open |
+| [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Open |
+| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Open |
+| [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Open |
+| [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Open |
+| [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
+| [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
+| [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [dead-splitter-is-taken-for-a-live-one](bug-dead-splitter-is-taken-for-a-live-one.md) | Fixed |
 | [drain-never-ends-when-every-node-has-a-copy](bug-drain-never-ends-when-every-node-has-a-copy.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -180,6 +177,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
 | [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
+| [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
@@ -194,6 +192,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
+| [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
+| [second-rollback-is-undone-by-a-volume-it-left-out](bug-second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
 | [serve-never-stops-for-a-paused-client](bug-serve-never-stops-for-a-paused-client.md) | Fixed |
 | [small-read-of-a-stuck-disk-stops-the-host](bug-small-read-of-a-stuck-disk-stops-the-host.md) | Fixed |
 | [small-zstd-files-take-gigabytes](bug-small-zstd-files-take-gigabytes.md) | Fixed |
@@ -204,7 +204,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
 | [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bug-thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
-| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed |
+| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
 | [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
 | [verify-never-ends-without-the-store](bug-verify-never-ends-without-the-store.md) | Fixed |
@@ -213,14 +213,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| console-shows-untrue-details | Open |
-| doctor-passes-useless-kit | Open |
-| full-journals-are-blamed-on-nodes | Open |
-| plan-ignores-the-nodes-cores | Open |
+| [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Open |
+| [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Open |
+| [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Open |
+| [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Open |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Open |
-| renewal-not-installed-silences-warning | Open |
-| scheduled-bookmarks-fail-in-silence | Open |
-| status-blames-etcd-for-one-nodes-link | Open |
+| [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Open |
+| [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Open |
+| [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Open |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |

@@ -8,7 +8,6 @@ follower off before the write reaches it.
 """
 
 import os
-import socket
 import subprocess
 import threading
 import time
@@ -19,9 +18,6 @@ from case_lab import Lab, MiB, main, say, sh
 
 @main
 def scenario():
-    assert [name for _, name in socket.if_nameindex()].count("lo") == 1 and os.readlink(
-        "/proc/self/ns/net"
-    ) != os.readlink(f"/proc/{os.getppid()}/ns/net")
     sh("ip", "link", "set", "lo", "up")
     with Lab("--store-latency", "5ms") as lab:
         leader, cut = lab.nodes[:2]
