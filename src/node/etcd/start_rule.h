@@ -17,7 +17,7 @@ namespace varve {
 struct EtcdPeerView {
   enum class State : uint8_t { kSilent, kWaiting, kRunning };
   State state = State::kSilent;
-  RaftLogEnd log;  // While it is waiting. While it runs, how far it is known to reach at least.
+  RaftLogEnd log;           // While it is waiting. While it runs, how far it is known to reach at least.
   bool seen_empty = false;  // It has said that its disk is empty, since we began to wait.
   int failed_starts = 0;    // How often it has left, and come back to wait.
   bool operator==(const EtcdPeerView&) const = default;

@@ -72,7 +72,7 @@ class TestHost {
   Task<> start();
   Task<> protect();  // Starts, and waits until the group is protected.
   Task<> stop();
-  Task<> stop_for_successor() { return running_->splitter.stop_for_successor(); }
+  Task<> stop_for_successor() { return running_->splitter.stop_for_successor({"g/" + volume_name}); }
   void kill() { running_.reset(); }
   void power_cut();
   void cut_off();
