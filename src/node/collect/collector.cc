@@ -12,6 +12,7 @@
 #include "node/collect/locker.h"
 #include "node/collect/lost_commits.h"
 #include "node/collect/mark.h"
+#include "node/collect/overtaken.h"
 #include "node/collect/pace.h"
 #include "node/collect/pack_queue.h"
 #include "node/collect/read_back.h"
@@ -25,6 +26,7 @@ namespace {
 constexpr std::string_view kStatusKey = "collection/status";
 
 constexpr Duration kLeastPause = 3s;
+constexpr int kMostAttempts = 4;
 constexpr int kPausesPutOff = 3;
 constexpr Duration kScrubCycle = 30 * 24h;
 constexpr uint64_t kAssumedLink = 400'000'000;
@@ -179,7 +181,7 @@ class NodeCollector : public Collector {
                                             std::string& doing) {
     std::optional<Error> refusal;
     try {
-      co_return co_await collect(settings, status, doing);
+      co_return co_await collect_in_the_end(settings, status, doing);
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kDamaged) throw;
       refusal = error;
@@ -199,6 +201,18 @@ class NodeCollector : public Collector {
     whole.deleted_objects = std::max(whole.deleted_objects, report.deleted_objects);
     whole.deleted_bytes = std::max(whole.deleted_bytes, report.deleted_bytes);
     co_return whole;
+  }
+
+  // A node that has lost its turn in a pause goes on with its collection, and may end it under this one.
+  Task<CollectReport> collect_in_the_end(Collection::Settings settings, CollectorStatus& status,
+                                         std::string& doing) {
+    for (int attempt = 1;; ++attempt) {
+      try {
+        co_return co_await collect(settings, status, doing);
+      } catch (const Overtaken&) {
+        if (settings.kind != Collection::Kind::kOrdered || attempt == kMostAttempts) throw;
+      }
+    }
   }
 
   // The next ledger that is saved deletes what this leaves.

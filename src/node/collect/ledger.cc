@@ -4,6 +4,7 @@
 
 #include "clients/etcd/table.h"
 #include "node/collect/ledger_store.h"
+#include "node/collect/overtaken.h"
 
 namespace varve {
 namespace {
@@ -24,7 +25,7 @@ Task<> Ledger::load(uint32_t era) {
   loaded_sheets_ = encode(root.sheets);
   if (found && co_await load_table()) co_return;
   if ((co_await varve::load<std::string>(kv_, std::string(kLedgerKey))).revision != revision_)
-    throw Error(ErrorCode::kUnavailable, "another collection has overtaken this one");
+    throw Overtaken();
   table = {};
   root.parts.clear();
 }
@@ -47,13 +48,13 @@ Task<> Ledger::save() {
 
 Task<> Ledger::save_new_sheets() {
   if (encode(root.sheets) == loaded_sheets_) co_return co_await fence();
-  if (!co_await commit()) throw Error(ErrorCode::kUnavailable, "another collection has overtaken this one");
+  if (!co_await commit()) throw Overtaken();
   batch_ = ledger_batch(era_, revision_);
 }
 
 Task<> Ledger::fence() {
   const auto saved = co_await replace(kv_, std::string(kLedgerKey), revision_, root_key_);
-  if (!saved) throw Error(ErrorCode::kUnavailable, "another collection has overtaken this one");
+  if (!saved) throw Overtaken();
   revision_ = *saved;
   batch_ = ledger_batch(era_, revision_);
 }

@@ -5,6 +5,7 @@
 #include "node/collect/hollow.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
+#include "node/collect/overtaken.h"
 
 namespace varve {
 namespace {
@@ -87,7 +88,7 @@ Task<std::vector<SheetRef>> Needs::mark_with_sheets(const History& history, Shee
   for (bool had_sheets = true;; had_sheets = false) {
     std::vector<SheetRef> sheets = (co_await ask(history, request, turn, counts)).sheets;
     if (co_await read_summaries(sheets, counts)) co_return sheets;
-    if (!had_sheets) throw Error(ErrorCode::kUnavailable, "another collection has overtaken this one");
+    if (!had_sheets) throw Overtaken();
     request.sheets.clear();
   }
 }

@@ -156,6 +156,27 @@ TEST(Ledger, ACollectionWithNothingToFreeAsksNoMoreOfALargerStore) {
   });
 }
 
+TEST(Ledger, AnOrderedCollectionThatIsOvertakenBeginsAgain) {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g", kShort);
+    for (uint64_t seed = 1; seed <= 4; ++seed) co_await site.fill("g", seed);
+    co_await sleep_for(3s);
+    site.hook = gate.before("commit collection/ledger");
+    Scope collector;
+    collector.spawn([&]() -> Task<> { EXPECT_EQ(co_await failure_of(site.collect()), std::nullopt); });
+    co_await gate.reached();
+    const auto kv = site.kv.attach();
+    const auto direct = store.attach();
+    Ledger other(*kv, {*direct, site.key});
+    co_await other.load(0);
+    co_await other.fence();
+    gate.open();
+    co_await collector.join();
+    EXPECT_LT(bytes_under(store, "packs/"), 2 * kVolumeSize);
+  });
+}
+
 TEST(Ledger, APinHoldsWhatASheetWouldForget) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);
