@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import MiB, run, wait_until
+from lab.harness.programs import BIN, MiB, run, wait_until
 
 pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
 SIZE = 16 * MiB
@@ -99,6 +99,8 @@ def ram(folder, cleanup):
 
 @pytest.mark.parametrize("group", ["zeroed", "zeroed-without-descriptors"])
 def test_a_zeroed_range_reaches_a_device_that_cannot_zero(shared_lab, ram, cleanup, group):
+    if group != "zeroed" and "asan" in str(BIN):
+        pytest.skip("the sanitizer's check of virtual calls needs descriptors of its own")
     expected, hole = bytearray(b"OLD!" * (SIZE // 4)), MiB // 16
     (ram / "disk").write_bytes(expected)
     host = protect_on(shared_lab, cleanup, group, loop_over(cleanup, ram / "disk"))
