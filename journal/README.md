@@ -8,8 +8,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 2 | 61 |
 | [Wrong answers](#wrong-answers) | 3 | 45 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 12 | 38 |
-| [The rest](#the-rest) | 8 | 18 |
+| [Hangs and outages](#hangs-and-outages) | 13 | 38 |
+| [The rest](#the-rest) | 8 | 19 |
 
 ## Lost data
 
@@ -165,6 +165,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Open |
 | [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Open |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Open |
+| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Open |
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
@@ -225,6 +226,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |
 | [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
+| [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
