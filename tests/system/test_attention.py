@@ -47,10 +47,16 @@ class Surfaces(Console):
             self.see(text, f"[data-cause={cause}]")
         return line
 
+    def is_clear(self):
+        return (
+            self.lab.json("status")["attention"] == []
+            and self.lab.group("g")["state"] == "protected"
+            and "varve_attention_since" not in self.metrics()
+        )
+
     def show_nothing(self):
-        wait_until(lambda: self.lab.json("status")["attention"] == [], "all to be mended")
-        assert self.lab.group("g")["state"] == "protected"
-        assert "varve_attention_since" not in self.metrics()
+        """Each look asks the nodes anew, so one surface can be clear before the next."""
+        wait_until(self.is_clear, "all to be mended")
         self.wait(lambda: not self.browser.find_elements(By.CLASS_NAME, "concern"))
 
 
