@@ -221,6 +221,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Open |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Open |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Open |
+| [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Open |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Open |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
