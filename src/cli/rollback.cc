@@ -11,6 +11,11 @@ namespace {
 struct Options {
   std::string point;
   bool yes = false;
+
+  // Saves shipping the backlog and downloading what has changed, and needs no store. Off, since damage that
+  // nobody has found would then cost the present for good. It is for an outage of the store, or a present
+  // that is worth nothing: see journal/bug-rollback-over-damaged-history-cannot-be-undone.md.
+  bool skips_undo_check = false;
 };
 
 Task<> run(Invocation& invocation, const Options& options) {
@@ -35,9 +40,15 @@ Task<> run(Invocation& invocation, const Options& options) {
     for (const std::string& name : scope.added)
       spdlog::warn("{} was added after that point, and stays as it is", name);
     std::optional<Progress> progress;
+    UndoCheck check(moment, scope.volumes);
+    check.on_progress = [&](uint64_t read, uint64_t found) {
+      if (!progress) progress.emplace("Checking that it can be undone");
+      progress->update(read, found);
+    };
     const auto [undo, bytes] = co_await roll_group_back(
-        invocation.cluster(), moment, scope,
+        invocation.cluster(), moment, scope, options.skips_undo_check ? nullptr : &check,
         [&](const Bookmark& before) {
+          progress.reset();
           spdlog::info("to undo this: varve rollback {}@{}", group, before.name);
           progress.emplace("Rolling back " + group);
         },
@@ -63,6 +74,8 @@ const Registration kRollback([](CLI::App& varve) {
       add_command(varve, "rollback", "Take a group's live volumes back to a moment", run);
   command.add_option("GROUP@POINT", options.point, kPointHelp)->required();
   command.add_flag("-y,--yes", options.yes, "Don't ask about volumes that have been retired since");
+  command.add_flag("--no-undo-check", options.skips_undo_check,
+                   "Overwrite the present without reading it back from the store. It may be lost for good");
   add_examples(command, {"varve rollback shop@before-upgrade"});
 });
 

@@ -5,12 +5,10 @@
 #include "base/util/units.h"
 #include "protocol/rollback.h"
 #include "protocol/ship_messages.h"
-#include "stored/timeline/retention.h"
 
 namespace varve {
 namespace {
 
-// During an unfinished rollback the present is no point, and what can be undone is the state before that one.
 Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source) {
   const GroupState live = (co_await source.status()).state;
   // The log's time stands still after the clocks have stepped back, so the name may be taken.
@@ -19,7 +17,8 @@ Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source) {
         .name = std::string(kUndoNameBegins) + date::format("%Y%m%dT%H%M%SZ", stamp),
         .pinned = true,
         .token = runtime().random(),
-        .time = live.is_rolling_back() ? point_at_or_before(live.time, live, {}) : std::nullopt};
+        .time =
+            live.is_rolling_back() ? std::optional(moment_to_undo_to(source.group(), live)) : std::nullopt};
     try {
       co_return co_await cluster.call_leader(source.group(), request, kOrderPatience);
     } catch (const Error& error) {
@@ -57,11 +56,18 @@ Task<RollbackScope> scope_of_rollback(Moment& moment) {
 }
 
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 std::function<void(const Bookmark&)> on_marked, OrderProgress on_progress) {
+                                 UndoCheck* check, std::function<void(const Bookmark&)> on_marked,
+                                 OrderProgress on_progress) {
   Source& source = moment.source();
   RolledBack result;
+  // It may take longer than a promise lasts, so it comes first, but after all that refuses at once.
+  if (check != nullptr) {
+    co_await rehearse_rollback(cluster, source.group(), scope.volumes, moment.position());
+    co_await check->catch_up();
+  }
   // Clients are kept away first, so that the bookmark holds all that the rollback replaces.
   const auto mark = [&]() -> Task<> {
+    if (check != nullptr) co_await check->catch_up();
     result.undo = co_await mark_for_undo(cluster, source);
     if (on_marked) on_marked(result.undo);
   };

@@ -1,7 +1,7 @@
 // Takes a group's live volumes back to a moment, in a way that can be undone.
 #pragma once
 
-#include "history/moment.h"
+#include "history/undo_check.h"
 #include "protocol/orders.h"
 
 namespace varve {
@@ -20,9 +20,10 @@ struct RolledBack {
   uint64_t bytes = 0;
 };
 
-// The caller holds the moment. `on_marked` is called with the undo bookmark, before anything changes.
+// The caller holds the moment. `on_marked` is called with the undo bookmark, before anything changes. Without
+// a `check`, nothing shows that this bookmark can be restored.
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 std::function<void(const Bookmark&)> on_marked = {},
+                                 UndoCheck* check, std::function<void(const Bookmark&)> on_marked = {},
                                  OrderProgress on_progress = {});
 
 }  // namespace varve

@@ -20,20 +20,30 @@ Task<BeginRollbackRequest> draft(ClusterClient& cluster, std::string group, std:
       .rollback = std::move(rollback), .deadline = state.time + kTimeToBegin, .follows = state.last_rollback};
 }
 
+Order order_for(OrderKind kind, const BeginRollbackRequest& begin) {
+  return {.kind = kind,
+          .size = begin.rollback.volumes.size(),
+          .position = begin.rollback.target,
+          .token = begin.rollback.token,
+          .deadline = begin.deadline};
+}
+
 }  // namespace
+
+Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
+                         Position target) {
+  const auto begin = co_await draft(cluster, group, volumes, {runtime().random() | 1, target});
+  const Round promised = co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin));
+  co_await order_all(cluster, group, volumes, order_for(OrderKind::kRelease, begin));
+  promised.rethrow();
+}
 
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
                                  Position target, RollbackOptions options) {
   const uint64_t token = runtime().random() | 1;
   const auto begin = co_await draft(cluster, group, volumes, {token, target, options.target_time});
   const auto order = [&](OrderKind kind, OrderProgress on_progress = {}) {
-    return order_all(cluster, group, volumes,
-                     {.kind = kind,
-                      .size = volumes.size(),
-                      .position = target,
-                      .token = token,
-                      .deadline = begin.deadline},
-                     std::move(on_progress));
+    return order_all(cluster, group, volumes, order_for(kind, begin), std::move(on_progress));
   };
   std::exception_ptr refusal;
   try {

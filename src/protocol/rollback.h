@@ -15,6 +15,10 @@ struct RollbackOptions {
   OrderProgress on_progress;
 };
 
+// Throws what would refuse that rollback now. It has the splitters promise it, and releases them.
+Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
+                         Position target);
+
 // Returns the bytes that it changed, once the volumes are served again. It changes none unless all of them
 // are protected and free of clients.
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,

@@ -2,7 +2,7 @@
 
 import os
 
-from lab.harness.programs import MiB
+from lab.harness.programs import MiB, wait_until
 
 
 def test_the_question_names_the_moment_and_its_warnings(lab, folder):
@@ -19,3 +19,38 @@ def test_the_question_names_the_moment_and_its_warnings(lab, folder):
         assert f"{target} with g@{held_back['time']}" in question and held_back["warnings"][0] in question
     assert target.read_bytes() == newer
     assert f"varve rollback g@{held_back['time']}" in lab.varve("rollback", "g@latest", expect=4).stderr
+
+
+def test_a_rollback_does_not_overwrite_what_the_store_has_lost(make_lab):
+    lab = make_lab(store_latency="2ms-10ms", store_errors=0)
+    lab.create_group("g")
+    host = lab.protect("g/v", size=MiB)
+    point, good = lab.bookmark("g", "good"), lab.primary("g/v").read_bytes()
+    packs = lab.data_dir(lab.names("store")[0]) / "objects/varve/packs"
+
+    def write_and_lose():
+        lab.wait("g", "shipped")
+        earlier = set(packs.glob("*"))
+        client = host.client("g/v")
+        client.pwrite(content := os.urandom(MiB), 0)
+        client.shutdown()
+        lab.wait("g", "shipped")
+        for pack in set(packs.glob("*")) - earlier:
+            pack.unlink()
+        return content
+
+    present = write_and_lose()
+    wait_until(lambda: lab.varve("rollback", point, expect=None).returncode != 1, "the client to be gone")
+    assert "varve verify g --repair" in lab.varve("rollback", point, expect=6).stderr
+    assert lab.primary("g/v").read_bytes() == present
+    lab.varve("verify", "g", "--repair")
+    undo = lab.json("rollback", point)["undo"]
+    assert lab.primary("g/v").read_bytes() == good
+    lab.varve("rollback", f"g@{undo}")
+    assert lab.primary("g/v").read_bytes() == present
+
+    write_and_lose()
+    wait_until(
+        lambda: lab.varve("rollback", point, "--no-undo-check", expect=None).returncode == 0, "a rollback"
+    )
+    assert lab.primary("g/v").read_bytes() == good

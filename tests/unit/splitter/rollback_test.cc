@@ -50,12 +50,12 @@ struct TwoHosts {
     while (!admits_clients(one.volume()) || !admits_clients(other.volume())) co_await sleep_for(100ms);
   }
 
-  // What `varve rollback` does.
+  // What `varve rollback` does once it has checked that it can be undone.
   Task<RolledBack> roll_back(Timestamp time) {
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     Source source(archive, "g", &estate.admin);
     const auto moment = co_await Moment::open(source, {co_await resolve_point(source, time)});
-    co_return co_await roll_group_back(estate.admin, *moment, co_await scope_of_rollback(*moment));
+    co_return co_await roll_group_back(estate.admin, *moment, co_await scope_of_rollback(*moment), nullptr);
   }
 
   // Returns once the log has decided it, and the command then dies. The other host's primary is slow.
