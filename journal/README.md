@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 1 | 62 |
 | [Wrong answers](#wrong-answers) | 3 | 45 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 13 | 38 |
+| [Hangs and outages](#hangs-and-outages) | 12 | 39 |
 | [The rest](#the-rest) | 8 | 19 |
 
 ## Lost data
@@ -162,7 +162,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Open |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Open |
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Open |
-| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Open |
 | [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Open |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Open |
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
@@ -183,6 +182,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
+| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |

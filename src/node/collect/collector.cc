@@ -138,7 +138,22 @@ class NodeCollector : public Collector {
 
   Task<> in_turn(std::function<Task<>()> work) {
     const auto alone = co_await collecting_.acquire();
-    co_await with_turn(parts_.kv, "collection/turn", parts_.self, std::move(work));
+    co_await turn_.take();
+    co_await turn_.use(std::move(work));
+  }
+
+  // Only its first try is hurried, or two people could take the turn from each other for ever.
+  Task<> in_turn_for_person(std::function<Task<>()> work) {
+    const auto alone = co_await collecting_.acquire();
+    co_await turn_.take(Turn::kLapsesForPeople);
+    while (!co_await turn_.use_until_lost(work)) co_await turn_.take();
+  }
+
+  // It never waits for another node, since a person's collection would queue behind it.
+  Task<bool> if_turn_is_free(std::function<Task<>()> work) {
+    const auto alone = co_await collecting_.acquire();
+    if (!co_await turn_.try_to_take()) co_return false;
+    co_return co_await turn_.use_until_lost(std::move(work));
   }
 
   Task<CheckReport> check(CheckRequest request, Role asked_by, std::string& doing) {
@@ -203,7 +218,7 @@ class NodeCollector : public Collector {
     co_return whole;
   }
 
-  // A node that has lost its turn in a pause goes on with its collection, and may end it under this one.
+  // A node that has lost its turn in a pause may end its collection under this one before it notices.
   Task<CollectReport> collect_in_the_end(Collection::Settings settings, CollectorStatus& status,
                                          std::string& doing) {
     for (int attempt = 1;; ++attempt) {
@@ -290,10 +305,11 @@ class NodeCollector : public Collector {
     co_await hear_of_last();
     if (!is_due()) co_return;
     std::optional<Findings> findings;
-    co_await in_turn([&]() -> Task<> {
+    const bool had_turn = co_await if_turn_is_free([&]() -> Task<> {
       co_await hear_of_last();
       if (is_due()) findings = co_await collect_routinely(last_.value);
     });
+    if (!had_turn) co_return;
     co_await hear_of_last();
     if (findings) co_await heal(*std::move(findings));
     co_await hear_of_last();
@@ -355,12 +371,13 @@ class NodeCollector : public Collector {
   Condemned condemned_;
   PackQueue pack_queue_;
   Semaphore collecting_{1};
+  Turn turn_{parts_.kv, "collection/turn", parts_.self};
   Semaphore marking_{kRoomForMarks};
   Semaphore reading_{1};
   Versioned<CollectorStatus> last_;
   Instant last_seen_ = now();
   Instant routine_seen_ = now();
-  Jobs<CollectReport> collections_{std::bind_front(&NodeCollector::in_turn, this)};
+  Jobs<CollectReport> collections_{std::bind_front(&NodeCollector::in_turn_for_person, this)};
   Jobs<CheckReport> checks_;
   Jobs<AdoptReport> adoptions_;
   std::optional<Locker> locker_;

@@ -133,7 +133,9 @@ Task<> Locker::pass_when_due() {
   const LockRule rule = *rule_;
   look_at_ = now() + std::min(kLongestBetweenLooks, rule.period / kPassesInPeriod / 4);
   if (!co_await is_due(rule)) co_return;
-  co_await with_turn(parts_.kv, kTurnKey, parts_.self, [&]() -> Task<> {
+  Turn turn(parts_.kv, kTurnKey, parts_.self);
+  co_await turn.take();
+  co_await turn.use([&]() -> Task<> {
     if (co_await is_due(rule)) co_await pass(rule);
   });
 }

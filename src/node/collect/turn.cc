@@ -3,44 +3,58 @@
 namespace varve {
 namespace {
 
-constexpr Duration kRenewEvery = 2s;
-constexpr Duration kTurnLapses = 8s;
-
-Task<> take_turn(Kv& kv, const std::string& key, const NodeName& self) {
-  Revision seen;
-  Instant since = now();
-  while (true) {
-    const auto turn = co_await load<NodeName>(kv, key);
-    if (std::exchange(seen, turn.revision) != turn.revision) since = now();
-    if (!turn.exists() || turn.value == self || now() - since >= kTurnLapses) {
-      if (co_await replace(kv, key, turn.revision, self)) co_return;
-    }
-    co_await sleep_for(250ms);
-  }
-}
-
-Task<> renew_turn(Kv& kv, const std::string& key, const NodeName& self) {
-  const auto turn = co_await load<NodeName>(kv, key);
-  if (turn.value == self) co_await replace(kv, key, turn.revision, self);
-}
+constexpr Duration kRenewEvery = 1s;
 
 }  // namespace
 
-Task<> with_turn(Kv& kv, std::string key, NodeName self, std::function<Task<>()> work) {
-  co_await take_turn(kv, key, self);
+Task<bool> Turn::try_to_take(Duration lapses) {
+  // While etcd does not answer nobody can renew, so a failure starts the count again.
+  const Revision before = std::exchange(seen_, {});
+  const Instant asked = now();
+  const auto turn = co_await load<NodeName>(kv_, key_);
+  seen_ = turn.revision;
+  if (seen_ != before || now() - asked > kRenewEvery) seen_since_ = now();
+  if (turn.exists() && turn.value != self_ && now() - seen_since_ < lapses) co_return false;
+  co_return (co_await replace(kv_, key_, turn.revision, self_)).has_value();
+}
+
+Task<> Turn::take(Duration lapses) {
+  while (!co_await try_to_take(lapses)) co_await sleep_for(250ms);
+}
+
+Task<> Turn::renew() {
+  const auto turn = co_await load<NodeName>(kv_, key_);
+  if (turn.value == self_) {
+    co_await replace(kv_, key_, turn.revision, self_);
+  } else {
+    lost_.notify();
+  }
+}
+
+Task<> Turn::use(std::function<Task<>()> work) {
   const Promise<> outcome;
   {
     Scope renewals;
-    renewals.spawn(repeat("renewing " + key, kRenewEvery, [&] { return renew_turn(kv, key, self); }));
+    renewals.spawn(repeat("renewing " + key_, kRenewEvery, [this] { return renew(); }));
     co_await deliver(work(), outcome);
   }
   try {
-    for (auto turn = co_await load<NodeName>(kv, key); turn.value == self;
-         turn = co_await load<NodeName>(kv, key))
-      co_await kv.commit({.expect = {{key, turn.revision}}, .changes = {{key, std::nullopt}}});
+    for (auto turn = co_await load<NodeName>(kv_, key_); turn.value == self_;
+         turn = co_await load<NodeName>(kv_, key_))
+      co_await kv_.commit({.expect = {{key_, turn.revision}}, .changes = {{key_, std::nullopt}}});
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the turn lapses by itself.
   }
   co_await outcome.get();
+}
+
+Task<bool> Turn::use_until_lost(std::function<Task<>()> work) {
+  bool is_lost = false;
+  const auto loss = [&]() -> Task<> {
+    co_await lost_.wait();
+    is_lost = true;
+  };
+  co_await use([&] { return race(work(), loss()); });
+  co_return !is_lost;
 }
 
 }  // namespace varve

@@ -302,6 +302,7 @@ TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
     KnownPoint point = co_await make_sparse_packs(site);
     const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
     point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
+    co_await site.ship("g");
     std::set<std::string> hollowers;
     site.hook = gate.hook([&](const Request& request) {
       return puts_a_version(request) && hollowers.insert(request.node).second && hollowers.size() == 2;

@@ -163,13 +163,18 @@ TEST(Collection, TheCondemnedListKeepsOnlyWritersThatRunOrHaveObjects) {
 }
 
 TEST(Collection, ACollectorThatWakesAfterAnotherHasSweptRecordsNoDamage) {
-  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+  Gate gate;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g", kShort);
     co_await site.fill("g", 1);
     const auto links = site.network.attach({Role::kAdmin, "admin"});
     RpcClient rpc(*links);
     const auto follow = [&] { return rpc.call("n1:1", CollectRequest{.token = 1}, kPatience); };
     store.faults().least = store.faults().most = 2s;
+    co_await follow();
+    // Or its next renewal would tell it that it has lost its turn.
+    site.hook = gate.before("commit collection/turn");
+    co_await gate.reached();
     while ((co_await follow()).doing != "marking") {
     }
     co_await sleep_for(200ms);
