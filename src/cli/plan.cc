@@ -63,6 +63,8 @@ Json describe(const Workload& workload, const Plan& plan) {
   }
   result.update({{"keeps_up", plan.keeps_up},
                  {"drain_rate", plan.drain_rate},
+                 {"uplink_drain_rate", plan.uplink_rate},
+                 {"nodes_drain_rate", plan.nodes_rate},
                  {"least_reduction", plan.least_reduction},
                  {"burst_reduction", plan.burst_reduction},
                  {"rate", workload.rate},
@@ -77,11 +79,15 @@ Json describe(const Workload& workload, const Plan& plan) {
 std::string format_plan(const Workload& workload, const Plan& plan) {
   Table rows = {{"Hosts write", format_rate(workload.rate)},
                 {"The uplink drains", fmt::format("{} of writes, at {:.1f} to 1",
-                                                  format_rate(plan.drain_rate), workload.reduction)},
+                                                  format_rate(plan.uplink_rate), workload.reduction)},
+                {"The cores drain", fmt::format("{} of writes, at {} a node", format_rate(plan.nodes_rate),
+                                                format_rate(workload.node_rate))},
                 {"Keeping up takes", fmt::format("{:.1f} to 1", plan.least_reduction)}};
   if (!plan.keeps_up) return format_table(rows);
   if (workload.burst > 0s) {
-    rows.push_back({"The burst fits at", fmt::format("{:.1f} to 1", plan.burst_reduction)});
+    rows.push_back({"The burst fits at",
+                    fmt::format("{:.1f} to 1{}", plan.burst_reduction,
+                                plan.nodes_rate < workload.peak_rate() ? ", with more cores" : "")});
     rows.push_back(
         {"Backlog", fmt::format("{} of writes, drained {} after the burst", format_size(plan.backlog),
                                 format_rough_duration(plan.drain_time))});
@@ -119,16 +125,22 @@ Task<> run(Invocation& invocation, const Options& options) {
   Workload workload = options.workload;
   options.change_policy(workload.policy);
   if (options.measure) co_await measure(invocation, workload);
-  if (workload.nodes == 0) workload.nodes = std::max(3U, workload.policy.copies);
+  if (workload.nodes == 0) workload.nodes = std::max({3U, workload.policy.copies, least_nodes(workload)});
   if (workload.groups == 0) workload.groups = workload.nodes;
   if (workload.data_reduction == 0)
     workload.data_reduction = std::min(workload.reduction, kUsualDataReduction);
   const Plan plan = make_plan(workload);
   invocation.print(describe(workload, plan), format_plan(workload, plan));
-  if (!plan.keeps_up) {
+  if (plan.keeps_up) co_return;
+  if (plan.uplink_rate <= workload.mean_rate()) {
     throw Error(ErrorCode::kFailed, "the backlog would grow for ever: the uplink must be over {}",
                 format_rate(plan.least_reduction / workload.reduction * workload.uplink));
   }
+  const uint32_t nodes = least_nodes(workload);
+  throw Error(ErrorCode::kFailed,
+              "the backlog would grow for ever: it takes {} nodes and {} groups. If a node's cores ship more "
+              "than {}, give --node-rate",
+              nodes, nodes - 1, format_rate(workload.node_rate));
 }
 
 const Registration kPlan([](CLI::App& varve) {
@@ -149,7 +161,8 @@ const Registration kPlan([](CLI::App& varve) {
                "How long the store bills an object, at least");
   add_duration(command, "--lock", workload.lock, "The period of the bucket's Object Lock");
   command.add_option("--groups", workload.groups, "Groups that take writes")->default_str("as --nodes");
-  command.add_option("--nodes", workload.nodes, "Appliance nodes")->default_str("3");
+  command.add_option("--nodes", workload.nodes, "Appliance nodes")->default_str("3, or enough");
+  add_rate(command, "--node-rate", workload.node_rate, "The writes that one node's cores can ship");
   command.add_flag("--measure", options.measure,
                    "Take the rate, reduction, data, groups and nodes from the cluster");
   options.change_policy = add_policy_options(command);

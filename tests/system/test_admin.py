@@ -158,6 +158,9 @@ def test_a_plan_says_when_the_uplink_cannot_keep_up(shared_lab):
     short = shared_lab.json(*workload, "100MB/s", expect=1)
     assert (short["keeps_up"], short["journal_size"], short["least_reduction"]) == (False, None, 6)
     assert "must be over 150 MB/s" in shared_lab.varve(*workload, "100MB/s", expect=1).stderr
+    few = (*workload, "400MB/s", "--nodes", "3")
+    assert "it takes 10 nodes" in shared_lab.varve(*few, expect=1).stderr
+    assert shared_lab.json(*few, "--node-rate", "400MB/s")["drain_rate"] == 800e6
 
 
 def test_uploads_stay_under_the_clusters_cap(make_lab):

@@ -34,6 +34,7 @@ void check(const Workload& workload) {
           "--burst-rate must be at least --rate");
   require(std::isfinite(workload.data_reduction) && workload.data_reduction >= 0.5,
           "--data-reduction must be at least 0.5");
+  require(workload.node_rate > 0, "--node-rate must be above 0");
   require(workload.groups > 0, "--groups must be at least 1");
   require(workload.data == 0 || workload.working_set <= workload.data,
           "--working-set must be at most --data");
@@ -42,15 +43,25 @@ void check(const Workload& workload) {
 
 }  // namespace
 
+uint32_t least_nodes(const Workload& workload) {
+  constexpr double kMostNodes = 1e6;
+  const double busy = workload.mean_rate() / std::max(1.0, static_cast<double>(workload.node_rate));
+  return static_cast<uint32_t>(std::min(busy, kMostNodes)) + 2;
+}
+
 Plan make_plan(const Workload& workload) {
   check(workload);
   const double rate = workload.rate;
   const double peak_rate = workload.peak_rate();
   const double burst = to_seconds(workload.burst);
   const double mean_rate = workload.mean_rate();
-  Plan plan{.drain_rate = workload.uplink * workload.reduction,
+  const double survivors = std::max(workload.nodes - 1, workload.policy.copies);
+  const double shippers = std::min<double>(survivors, workload.groups);  // Only its leader ships a group.
+  Plan plan{.uplink_rate = workload.uplink * workload.reduction,
+            .nodes_rate = shippers * workload.node_rate,
             .least_reduction = mean_rate / workload.uplink,
             .burst_reduction = peak_rate / workload.uplink};
+  plan.drain_rate = std::min(plan.uplink_rate, plan.nodes_rate);
   plan.keeps_up = plan.drain_rate > mean_rate;
   if (!plan.keeps_up) return plan;
 
@@ -61,7 +72,6 @@ Plan make_plan(const Workload& workload) {
   plan.peak_lag = as_duration(backlog / plan.drain_rate + batching);
   plan.drain_time = as_duration(backlog / (plan.drain_rate - rate));
 
-  const double survivors = std::max(workload.nodes - 1, workload.policy.copies);
   const double unshipped = backlog + std::min(peak_rate, plan.drain_rate) * batching;
   const double busiest =
       kJournalPadding * unshipped * std::min(1.0, kUnevenLoad * workload.policy.copies / survivors);

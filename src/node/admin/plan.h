@@ -6,11 +6,13 @@
 namespace varve {
 
 struct Plan {
-  double drain_rate = 0;       // Host bytes a second that the uplink carries.
+  double uplink_rate = 0;      // Host bytes a second that the uplink carries,
+  double nodes_rate = 0;       // that the nodes' cores ship while one node is dead,
+  double drain_rate = 0;       // and the lesser of the two.
   double least_reduction = 0;  // At which a day's writes ship in a day.
   double burst_reduction = 0;  // At which the burst leaves no backlog.
 
-  // The rest is set only if the uplink keeps up.
+  // The rest is set only if both keep up.
   bool keeps_up = false;
   uint64_t backlog = 0;
   Duration peak_lag{};
@@ -21,6 +23,9 @@ struct Plan {
   uint64_t disk_cache_memory = 0;
   StorePlan store;
 };
+
+// The fewest that ship a day's writes in a day, while one is dead.
+uint32_t least_nodes(const Workload& workload);
 
 // Throws kUsage for a workload that makes no sense.
 Plan make_plan(const Workload& workload);

@@ -19,9 +19,10 @@ struct Workload {
   GroupPolicy policy;
   double data_reduction = 0;  // Of `data`, which has no earlier versions to lean on.
   uint32_t groups = 0;
-  uint64_t working_set = 0;    // The part of `data` that is rewritten again and again.
-  Duration minimum_storage{};  // The store bills each object for this long at least.
-  Duration lock{};             // The period of Object Lock.
+  uint64_t working_set = 0;         // The part of `data` that is rewritten again and again.
+  Duration minimum_storage{};       // The store bills each object for this long at least.
+  Duration lock{};                  // The period of Object Lock.
+  uint64_t node_rate = 70'000'000;  // Host bytes a second that one node ships: docs/performance/reduction.md.
 
   double peak_rate() const { return static_cast<double>(std::max(rate, burst_rate)); }
   double mean_rate() const {

@@ -16,7 +16,8 @@ Workload customer(double reduction) {
           .data = 180'000'000'000'000,
           .nodes = 12,
           .data_reduction = 2,
-          .groups = 200};
+          .groups = 200,
+          .node_rate = 300'000'000};
 }
 
 TEST(Plan, ABurstThatOutrunsTheUplink) {
@@ -26,6 +27,22 @@ TEST(Plan, ABurstThatOutrunsTheUplink) {
   EXPECT_EQ(plan.drain_time, 28min);
   EXPECT_EQ(plan.burst_reduction, 7.5);
   EXPECT_GT(plan.journal_size * 0.6 * 11, 2.0 * plan.backlog);
+}
+
+TEST(Plan, TheNodesCoresLimitShippingAsTheUplinkDoes) {
+  Workload workload = customer(10);
+  workload.node_rate = Workload().node_rate;
+  const Plan plan = make_plan(workload);
+  EXPECT_EQ(plan.drain_rate, 11 * 70e6);
+  EXPECT_EQ(plan.backlog, (3000 - 770) * 1200 * 1'000'000ULL);
+
+  workload.nodes = least_nodes(workload);
+  EXPECT_TRUE(make_plan(workload).keeps_up);
+  --workload.nodes;
+  EXPECT_FALSE(make_plan(workload).keeps_up);
+  workload.nodes = 100;
+  workload.groups = 2;
+  EXPECT_FALSE(make_plan(workload).keeps_up);
 }
 
 TEST(Plan, EnoughReductionLeavesNoBacklog) { EXPECT_EQ(make_plan(customer(7.5)).backlog, 0U); }
