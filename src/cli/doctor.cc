@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kDoctorPatience = 5s;
 
-Task<> examine_cluster(Invocation& invocation, Doctor& doctor) {
+Task<> examine_cluster(Invocation& invocation, Doctor& doctor, std::optional<ClusterReport>& report) {
   ClusterClient& cluster = invocation.cluster();
   const NodeHealth node = co_await cluster.call_any(HealthRequest{}, kDoctorPatience);
   doctor.note({Severity::kOk, "cluster", node.name + " answers, and accepts these credentials"});
@@ -20,9 +20,9 @@ Task<> examine_cluster(Invocation& invocation, Doctor& doctor) {
   }
   const Role role = invocation.identity().role;
   if (role == Role::kHost) co_return;
-  const ClusterReport report = co_await survey(cluster, {.patience = kDoctorPatience});
-  doctor.check_cluster(report);
-  if (role <= Role::kAdmin && report.etcd_answered) {
+  report = co_await survey(cluster, {.patience = kDoctorPatience});
+  doctor.check_cluster(*report);
+  if (role <= Role::kAdmin && report->etcd_answered) {
     doctor.check_issued(co_await cluster.call_any(ListCredentialsRequest{}, kDoctorPatience));
   }
 }
@@ -36,7 +36,7 @@ Task<> examine_bucket(Invocation& invocation, Doctor& doctor) {
 }
 
 // It checks whatever the config gives it the means to.
-Task<> examine(Invocation& invocation, Doctor& doctor) {
+Task<> examine(Invocation& invocation, Doctor& doctor, std::filesystem::path kit) {
   const Config& config = invocation.config();
   EtcdConfig etcd = config.etcd;
   if (!config.authorities.etcd.key.empty()) etcd.credentials = enrol_etcd_member(config, 0).etcd.credentials;
@@ -57,12 +57,14 @@ Task<> examine(Invocation& invocation, Doctor& doctor) {
                             "The keys in [store] need GetObject, PutObject, DeleteObject and ListBucket.",
                             examine_bucket(invocation, doctor));
   }
+  std::optional<ClusterReport> cluster;
   if (!config.nodes.empty()) {
     co_await doctor.attempt(
         "cluster",
         "Check that the nodes run, that their ports are open, and that these credentials are current.",
-        examine_cluster(invocation, doctor));
+        examine_cluster(invocation, doctor, cluster));
   }
+  co_await examine_kit(invocation, doctor, kit, cluster);
 }
 
 struct Options {
@@ -71,8 +73,7 @@ struct Options {
 
 Task<> run(Invocation& invocation, const Options& options) {
   Doctor doctor;
-  co_await examine(invocation, doctor);
-  co_await examine_kit(invocation, doctor, options.kit);
+  co_await examine(invocation, doctor, options.kit);
   Json findings = Json::array();
   Table rows;
   for (const Finding& finding : doctor.findings()) {

@@ -1,5 +1,6 @@
 #include "cli/kit_check.h"
 
+#include "base/util/units.h"
 #include "config/enrolment.h"
 #include "stored/catalogue/layout.h"
 
@@ -9,7 +10,22 @@ namespace {
 constexpr const char* kSubject = "recovery kit";
 constexpr Duration kStorePatience = 5s;
 
-Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path file) {
+// An empty prefix, another cluster's bucket and an old copy of this one's all lack the newest point.
+// Returns whether the cluster could say what it has shipped.
+Task<bool> require_newest_point(const Bucket& bucket, const ClusterReport& cluster, std::string file) {
+  const auto shipped_until = [](const GroupReport& group) { return group.ship.shipped_until; };
+  const auto newest = std::ranges::max_element(cluster.groups, {}, shipped_until);
+  if (newest == cluster.groups.end() || !shipped_until(*newest))
+    co_return std::ranges::all_of(cluster.groups, [](const auto& group) { return group.log.has_value(); });
+  const std::optional<Catalogue> stored = co_await find_any_catalogue(bucket, newest->group.name);
+  if (stored && stored->group.id == newest->group.id && stored->state.time >= shipped_until(*newest))
+    co_return true;
+  throw Error(ErrorCode::kFailed, "the bucket that {} names lacks {}@{}, which this cluster has shipped",
+              file, newest->group.name, format_time(*shipped_until(*newest)));
+}
+
+Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path file,
+                 const std::optional<ClusterReport>& cluster) {
   StoreConfig kit = load_config_file(file).store;
   const StoreConfig& own = invocation.config().store;
   if (!kit.encryption_key || kit.s3.url.empty())
@@ -32,6 +48,14 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
   const Bucket bucket = invocation.open_store(kit);
   const bool has_history = (co_await read_label(bucket, 0)).has_value();
   co_await bucket.store.list(roster_series(bucket).folder());
+  bool is_compared = false;
+  if (cluster) is_compared = co_await require_newest_point(bucket, *cluster, file.string());
+  if (!is_compared && !invocation.config().nodes.empty()) {
+    doctor.note({Severity::kWarning, kSubject,
+                 file.string() + " reads a bucket, but the cluster has not said what it has shipped",
+                 "Run this again once its groups have leaders, with a config that is not a host's."});
+    co_return;
+  }
   doctor.note({Severity::kOk, kSubject,
                file.string() +
                    (has_history ? " opens the bucket" : " reads the bucket, which holds no history yet")});
@@ -39,7 +63,8 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
 
 }  // namespace
 
-Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path kit) {
+Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path kit,
+                   const std::optional<ClusterReport>& cluster) {
   const std::filesystem::path& config = invocation.options().config_file;
   if (kit.empty()) {
     kit = config.parent_path() / kKitName;
@@ -52,9 +77,9 @@ Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path
   }
   co_await doctor.attempt(
       kSubject,
-      "Nothing can be restored with it. After the store's keys change, put current ones in "
+      "This cluster's present cannot be restored with it. After the store's keys or its URL change, change "
       "every copy of the kit.",
-      read_with(invocation, doctor, kit));
+      read_with(invocation, doctor, kit, cluster));
 }
 
 }  // namespace varve::cli

@@ -8,6 +8,8 @@ namespace varve::cli {
 
 // Reads the bucket as a restore would after the site is lost: with what the file says, and nothing from the
 // environment or the flags. Without a `kit`, it takes the one that lies beside the config, if there is one.
-Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path kit);
+// That bucket must have what the `cluster` has shipped.
+Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path kit,
+                   const std::optional<ClusterReport>& cluster);
 
 }  // namespace varve::cli

@@ -53,6 +53,30 @@ def test_doctor_tests_the_kit_with_its_own_keys(shared_lab, tmp_path):
     assert kit_findings(lab, "--kit", tmp_path / "absent.toml", expect=1) == ["problem"]
 
 
+def test_doctor_passes_no_kit_that_lacks_what_the_cluster_has_shipped(lab, make_lab, bucket_of):
+    trial = make_lab()
+    for each in lab, trial:
+        each.create_group("g")
+        host = each.protect("g/v")
+    lab.wait("g", "shipped")
+    host.client("g/v").pwrite(b"later than all of the other cluster's", 0)
+    trial.wait("g", "shipped")
+    assert kit_findings(lab, "--kit", lab.kit) == ["ok"]
+    assert kit_findings(lab, "--kit", trial.kit, expect=1) == ["problem"]
+    (typo := lab.fresh_path("kit")).write_text(lab.kit.read_text().replace('/varve"', '/varve/old"'))
+    assert kit_findings(lab, "--kit", typo, expect=1) == ["problem"]
+
+    trial.set_store(errors=0, list_delay="0s")
+    bucket = bucket_of(trial)
+    old = {each.key: each.get()["Body"].read() for each in bucket.objects.all()}
+    for key, body in old.items():
+        bucket.put_object(Key=f"old/{key}", Body=body)
+    host.client("g/v").pwrite(b"later than the copy", 0)
+    trial.wait("g", "shipped")
+    typo.write_text(trial.kit.read_text().replace('/varve"', '/varve/old"'))
+    assert "lacks g@" in trial.varve("doctor", "--kit", typo, expect=1).stdout
+
+
 def test_temporary_keys_stay_out_of_the_kit(shared_lab, tmp_path):
     lab = shared_lab
     nodes = [f"{node['name']}={node['address']}" for node in lab.processes("node")]
