@@ -214,15 +214,15 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Open |
-| [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Open |
-| [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Open |
-| [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Open |
-| [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Open |
-| [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Open |
-| [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Open |
-| [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Open |
-| [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Open |
+| [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
+| [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
+| [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
+| [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
+| [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
+| [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
+| [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
+| [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |

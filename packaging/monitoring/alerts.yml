@@ -65,6 +65,14 @@ groups:
           summary: "The splitter of {{ $labels.subject }} needs an operator."
           since: "{{ $value | humanizeTimestamp }}"
           remedy: "varve status says why."
+      - alert: VarveNeedsAttention
+        expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"bookmarks-fail|node-without-etcd|unanswered"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }} needs attention: {{ $labels.cause }}."
+          since: "{{ $value | humanizeTimestamp }}"
+          remedy: "varve status says why."
       - alert: VarveRollbackStuck
         expr: min by (cause, subject) (varve_attention_since_timestamp_seconds{cause=~"rolling-back"})
         for: 1h

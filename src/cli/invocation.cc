@@ -41,6 +41,7 @@ Task<> Invocation::follow_credentials() {
     co_return;
   network_->renew(fresh);
   config_->credentials = fresh;
+  renewed_.notify();
   spdlog::info("now using the renewed certificate");
 }
 

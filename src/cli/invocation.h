@@ -37,6 +37,7 @@ class Invocation {
   Identity identity() { return network().identity(); }
   // It takes up a renewed certificate within seconds of the config file changing.
   TlsNetwork& network();
+  Signal& renewed() { return renewed_; }
   ClusterClient& cluster();
 
   // The store that a recovery kit names, or the config. Each lasts as long as the invocation, and takes up
@@ -65,6 +66,7 @@ class Invocation {
   EventLoop& loop_;
   GlobalOptions options_;
   bool has_printed_ = false;
+  Signal renewed_;
   std::optional<Config> config_;
   std::optional<TlsNetwork> network_;
   std::optional<RpcClient> rpc_;

@@ -6,6 +6,7 @@
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/listening.h"
+#include "config/pki.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
 #include "host/service/taking.h"
@@ -44,10 +45,17 @@ Task<> run_in_shell(std::string command, Promise<> kill) {
     throw Error(ErrorCode::kFailed, "it exited with {}", code);
 }
 
+Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announcer) {
+  for (;; co_await invocation.renewed().wait())
+    announcer.note_certificate(inspect_certificate(invocation.config().credentials.certificate).serial);
+}
+
 Task<> serve(Invocation& invocation, const Options& options, service::Station& station,
              splitter::Announcer& announcer) {
   // A successor that fails must not speak for the splitter that serves on.
   if (options.replace) co_await service::take_over(station);
+  Scope following;
+  following.spawn(announce_certificates(invocation, announcer));
   announcer.begin();
   if (!options.replace) co_await station.start();
   std::vector<std::string> names;

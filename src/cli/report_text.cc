@@ -15,7 +15,7 @@ std::string format_outlook(const GroupReport& group, const ClusterReport& cluste
   if (group.log && group.log->write_limit) return "hosts are held to " + format_rate(*group.log->write_limit);
   const Forecast forecast = cluster.forecast(group);
   if (forecast.drained_in) return "drained in " + format_rough_duration(*forecast.drained_in);
-  if (forecast.full_in) return "journals full in " + format_rough_duration(*forecast.full_in);
+  if (forecast.full_in) return format_filling(*forecast.full_in);
   return "";
 }
 

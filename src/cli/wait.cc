@@ -21,6 +21,12 @@ Duration left_until(Instant deadline) { return std::max<Duration>(deadline - now
 std::string obstacle(const GroupState& state) {
   if (state.volumes.empty()) return "it has no volumes: start `varve protect` on its hosts";
   for (const auto& [id, volume] : state.volumes) {
+    if (volume.must_vouch() || volume.given_up)
+      return fmt::format("the splitter on {} has yet to vouch for {}", volume.host, volume.name);
+    if (volume.rollback && !volume.rollback->is_done)
+      return fmt::format("a rollback waits for {} on {}", volume.name, volume.host);
+    if (volume.phase == VolumePhase::kProtected && volume.mismatch)
+      return fmt::format("the history of {} differs from its primary: see `varve status`", volume.name);
     if (volume.phase == VolumePhase::kProtected) continue;
     return fmt::format("the {} of {} on {} is not over",
                        volume.phase == VolumePhase::kResync ? "resync" : "first copy", volume.name,
@@ -38,6 +44,18 @@ Timestamp first_whole_moment(const GroupState& state, Timestamp asked) {
   return moment;
 }
 
+// The log knows nothing of a volume that never started. Returns what `status` says of one.
+Task<std::optional<std::string>> find_missing_volume(ClusterClient& cluster, std::string group,
+                                                     const GroupState& state, Duration patience) {
+  const Inventory inventory = co_await take_inventory(cluster, {.group = group, .patience = patience});
+  for (const FailedVolume& failed : inventory.failed_volumes) {
+    if (failed.find_in(state)) continue;
+    co_return fmt::format("{} cannot protect {}: {}. {}", failed.host, failed.name, failed.reason,
+                          text_of(Cause::kVolumeFailed).remedy);
+  }
+  co_return std::nullopt;
+}
+
 Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& group, Instant deadline) {
   std::optional<Timestamp> asked;
   for (Duration pause = 10ms;; pause = std::min<Duration>(pause * 3 / 2, 250ms)) {
@@ -50,10 +68,14 @@ Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& 
     // for.
     const bool have_all_spoken = std::ranges::all_of(
         state.volumes, [&](const auto& entry) { return entry.second.clean_at >= moment; });
-    if (state.is_protected() && have_all_spoken && state.settled_until() >= moment) co_return moment;
-    if (now() >= deadline + (state.is_protected() ? kOneAnswer : 0s)) {
+    std::optional<std::string> missing;
+    if (state.is_protected() && have_all_spoken && state.settled_until() >= moment) {
+      missing = co_await find_missing_volume(cluster, group, state, left_until(deadline) + kPatience);
+      if (!missing) co_return moment;
+    }
+    if (now() >= deadline + (state.is_protected() && !missing ? kOneAnswer : 0s)) {
       throw Error(ErrorCode::kUnavailable, "timed out: {} is not protected, as {}", group,
-                  obstacle(status.state));
+                  missing.value_or(obstacle(state)));
     }
     co_await sleep_for(pause);
   }

@@ -19,6 +19,7 @@ struct Credential {
   bool revoked = false;
   std::optional<Timestamp> self_listed;  // When it was issued, if only its own node has listed it.
   std::string renews;                    // The id of the certificate whose place it takes.
+  bool in_service = false;               // Its holder's splitter or node last said that it runs on this one.
   bool operator==(const Credential&) const = default;
 };
 

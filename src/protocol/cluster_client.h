@@ -63,6 +63,9 @@ class ClusterClient {
     co_return reply;
   }
 
+  // call_any() asks this node from now on, until it fails.
+  void prefer(Address node) { last_live_ = std::move(node); }
+
   // Throws kUnavailable as soon as the node stops answering pings, and never returns.
   Task<> watch_alive(Address node);
 

@@ -20,6 +20,7 @@ struct AnnounceHostRequest {
   static constexpr std::string_view kMethod = "hosts.announce";
   using Reply = Done;
   HostAnnouncement announcement;
+  std::string certificate;  // The id of the one that its next connections use.
 };
 
 }  // namespace varve

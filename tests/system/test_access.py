@@ -83,6 +83,47 @@ def test_a_running_splitter_takes_up_its_renewed_certificate(lab):
     assert "db7" not in lab.varve("doctor").stdout
 
 
+def test_a_renewal_ends_no_warning_until_it_is_in_service(lab):
+    lab.create_group("late")
+    config, copy = enrol(lab, "host", "db8", "--valid", "1d"), lab.dir / "copy.toml"
+    lab.protect("late/v", config=config)
+
+    def listed():
+        return next(each for each in lab.json("host", "list") if each["name"] == "db8")
+
+    wait_until(lambda: listed()["version"], "its announcement")
+    expires = listed()["certificate_expires"]
+    copy.write_text(config.read_text())
+    as_founder(lab, "credentials", "renew", copy)
+    lab.varve("doctor", config=copy)
+    assert "db8's expires in" in lab.varve("doctor").stdout
+    assert listed()["certificate_expires"] == expires
+    copy.replace(config)
+    wait_until(lambda: "db8" not in lab.varve("doctor").stdout, "the warning to end")
+    assert listed()["certificate_expires"] > expires
+
+
+def test_a_nodes_renewal_counts_from_its_restart(lab):
+    def warns():
+        return "node2's expires in" in lab.varve("doctor", expect=None).stdout
+
+    def renew(*arguments):
+        as_founder(lab, "credentials", "renew", lab.process("node2")["config"], *arguments)
+
+    def restart():
+        lab.kill("node2")
+        lab.start("node2")
+
+    renew("--valid", "1d")
+    restart()
+    wait_until(warns, "the warning")
+    renew()
+    assert warns()
+    restart()
+    wait_until(lambda: not warns(), "the warning to end")
+    wait_until(lambda: lab.varve("doctor", expect=None).returncode == 0, "a healthy cluster")
+
+
 def test_a_node_and_an_etcd_member_run_on_renewed_certificates(lab):
     for name in ("etcd1", "node1"):
         as_founder(lab, "credentials", "renew", lab.process(name)["config"])

@@ -91,7 +91,7 @@ def test_a_store_outage_has_a_deadline_and_an_emptied_bucket_is_told_apart(lab, 
     began = time.time()
     lab.set_store(errors=1)
     assert surfaces.show("store-failing", "not-shipping", began)["deadline"]
-    surfaces.see("Journals full in", "#attention")
+    surfaces.see("Journals slow hosts in", "#attention")
     group = lab.group("g")
     assert group["full_in_seconds"] > 0 and group["drained_in_seconds"] is None
     assert "varve_group_full_in_seconds" in surfaces.metrics()
@@ -162,6 +162,9 @@ def test_encryption_pins_its_last_clean_moment_through_an_outage_and_a_failover(
     assert moment in lab.varve("volume", "list", "g").stdout
     surfaces.open("#/group/g")
     surfaces.see("Pick the moment before")
+    surfaces.see("encryption-suspected running")
+    surfaces.enter("point", line["detail"].split()[-1])
+    surfaces.see(f"{moment} can be restored", "#answer")
     surfaces.open("#/")
 
     lab.set_store(errors=0, list_delay="0s")

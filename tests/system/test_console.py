@@ -164,6 +164,27 @@ def test_the_answer_follows_a_gap_that_swallows_its_moment(lab, console):
     assert "can be restored." not in console.find("#answer").text
 
 
+def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):
+    host = lab.protect("g/v")
+    lab.bookmark("g", "sound")
+    host.stop()
+    with lab.primary("g/v").open("r+b") as primary:
+        primary.write(b"behind its back")
+    time.sleep(1)
+    lab.bookmark("g", "swallowed")
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    console.see("no-splitter stopped")
+    host.start()
+    console.see("protected running")
+    console.wait(lambda: re.search(r"swallowed .* UTC in a gap\nsound .* UTC\n", console.find("body").text))
+
+    lab.wait("g", "shipped")
+    lab.set_store(errors=1)
+    host.client("g/v").pwrite(b"not shipped", 0)
+    console.wait(lambda: float(console.find("rect.unshipped").get_attribute("width")) > 0)
+
+
 def test_a_download_that_meets_damage_is_explained_and_its_moment_refused(lab, console, folder):
     client = lab.protect("g/v", size=64 * MiB).client("g/v")
     client.pwrite(os.urandom(MiB), 63 * MiB)

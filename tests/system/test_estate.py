@@ -62,11 +62,16 @@ def test_a_volume_that_never_started_needs_attention_until_it_is_mended_or_given
     lab.create_group("db")
     config, wal = enrol(lab, "db7"), lab.primary("db/wal")
     wal.mkdir()
-    host = lab.protect("db/data", "db/wal", config=config)
+    host = lab.protect("db/data", "db/wal", config=config, wait=False)
     wait_until(lambda: lab.group("db")["state"] == "no-splitter", "the failure")
     (entry,) = lab.json("status")["attention"]
     assert entry["cause"] == "volume-failed" and "db/wal" in entry["fact"] and "db7 says" in entry["detail"]
     assert "db/wal" in lab.varve("doctor", expect=1).stdout
+
+    def wait():
+        return lab.varve("wait", "db", "--protected", "--timeout=1s", expect=3).stderr
+
+    wait_until(lambda: "db7 cannot protect db/wal" in wait(), "the first copy of the other")
     assert lab.json("report", "--from", "-1s")["groups"][0]["verdict"].endswith("unprotected")
     assert [path.name for path in lab.restore("db@latest").iterdir()] == ["data.img"]
 
@@ -75,6 +80,7 @@ def test_a_volume_that_never_started_needs_attention_until_it_is_mended_or_given
     wal.write_bytes(bytes(MiB))
     host.start()
     wait_until(lambda: lab.group("db")["state"] == "protected", "both volumes")
+    lab.wait("db", "protected")
     assert len(lab.group("db")["volumes"]) == 2
 
     absent = (

@@ -32,10 +32,16 @@ void Announcer::note_failure(const std::string& volume, std::string_view reason)
   changed_.notify();
 }
 
+void Announcer::note_certificate(std::string id) {
+  certificate_ = std::move(id);
+  ++changes_;
+  changed_.notify();
+}
+
 Task<> Announcer::announce(Duration patience) {
   const uint64_t changes = changes_;
   try {
-    co_await cluster_.call_any(AnnounceHostRequest{announcement_}, patience);
+    co_await cluster_.call_any(AnnounceHostRequest{announcement_, certificate_}, patience);
     delivered_ = changes;
   } catch (const Error& error) {
     spdlog::debug("announcing this host: {}", error.what());

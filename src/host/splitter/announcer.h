@@ -14,6 +14,7 @@ class Announcer {
   void begin();
 
   void note_failure(const std::string& volume, std::string_view reason);
+  void note_certificate(std::string id);
 
   // Tries briefly to deliver what is new, before the process ends.
   Task<> flush();
@@ -24,6 +25,7 @@ class Announcer {
 
   ClusterClient& cluster_;
   HostAnnouncement announcement_;
+  std::string certificate_;
   bool has_begun_ = false;
   uint64_t changes_ = 1;
   uint64_t delivered_ = 0;

@@ -22,17 +22,46 @@ void check_id(const std::string& id) {
   }
 }
 
+// A revocation may be written at the same time, and must stay.
+Task<> mark_service(Kv& kv, std::string id, bool in_service) {
+  for (const std::string key = credential_key(id);;) {
+    auto [listed, revision] = co_await load<Credential>(kv, key);
+    listed.in_service = in_service;
+    if (revision == Revision{} || co_await replace(kv, key, revision, listed)) co_return;
+  }
+}
+
 }  // namespace
 
-std::map<std::pair<std::string, Role>, Timestamp> newest_certificates(
+std::map<std::pair<std::string, Role>, Timestamp> certificate_expiries(
     const std::vector<Credential>& credentials) {
-  std::map<std::pair<std::string, Role>, Timestamp> newest;
+  std::map<std::pair<std::string, Role>, Timestamp> expiries;
   for (const Credential& credential : credentials) {
     if (credential.kind != CredentialKind::kCertificate || credential.revoked) continue;
-    Timestamp& expires = newest[{credential.holder.name, credential.holder.role}];
+    Timestamp& expires = expiries[{credential.holder.name, credential.holder.role}];
     expires = std::max(expires, credential.expires);
   }
-  return newest;
+  for (const Credential& credential : credentials) {
+    if (!credential.in_service || credential.revoked) continue;
+    Timestamp& expires = expiries.at({credential.holder.name, credential.holder.role});
+    expires = std::min(expires, credential.expires);
+  }
+  return expiries;
+}
+
+// The others lose their mark first, so that a repeat finishes what a failure left.
+Task<> put_in_service(Kv& kv, Identity holder, std::string id) {
+  check_id(id);
+  const auto is_holders = [&](const Credential& each) {
+    return each.kind == CredentialKind::kCertificate && each.holder.name == holder.name &&
+           each.holder.role == holder.role;
+  };
+  const Credential own = (co_await load<Credential>(kv, credential_key(id))).value;
+  if (!is_holders(own) || own.in_service) co_return;
+  for (const Credential& other : co_await load_all<Credential>(kv, credential_key(""))) {
+    if (is_holders(other) && other.in_service) co_await mark_service(kv, other.id, false);
+  }
+  co_await mark_service(kv, id, true);
 }
 
 CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, credential_key("")) {
@@ -128,6 +157,9 @@ Task<> CredentialList::record_certificate(RecordCertificateRequest request, bool
                    .expires = facts.expires,
                    .self_listed = is_own ? std::optional(facts.issued) : std::nullopt,
                    .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial});
+  const Credential* listed = known_.find(facts.serial);
+  if (is_own && (listed == nullptr || !listed->in_service))
+    co_await put_in_service(kv_, {*role, facts.subject.name}, facts.serial);
 }
 
 Task<> CredentialList::require_not_revoked(std::string pem) {

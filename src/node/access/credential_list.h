@@ -8,9 +8,13 @@ namespace varve {
 
 inline std::string credential_key(std::string_view id) { return fmt::format("credentials/{}", id); }
 
-// When each holder's last certificate that is not revoked expires.
-std::map<std::pair<std::string, Role>, Timestamp> newest_certificates(
+// When each holder's certificate expires: the one that is in service, or else the last that is not revoked.
+// A renewal that has not reached its splitter or node thus ends no warning.
+std::map<std::pair<std::string, Role>, Timestamp> certificate_expiries(
     const std::vector<Credential>& credentials);
+
+// Marks that certificate, and no other of its holder, as in service. Does nothing unless it is `holder`'s.
+Task<> put_in_service(Kv& kv, Identity holder, std::string id);
 
 class CredentialList {
  public:

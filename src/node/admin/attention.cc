@@ -21,6 +21,11 @@ std::string name_some(const std::set<std::string>& names) {
 
 }  // namespace
 
+std::string format_filling(Duration left) {
+  return left > 0s ? "journals slow hosts in " + format_rough_duration(left)
+                   : "journals are full enough to slow hosts";
+}
+
 std::string Concern::fact() const {
   return fmt::format(fmt::runtime(text().fact), name_some(subjects)) + ".";
 }
@@ -32,8 +37,7 @@ std::string Concern::circumstances(Timestamp time) const {
   std::string line = fmt::format("Since {}Z ({})", format_time(began).substr(0, kToTheSecond),
                                  age > 0s ? format_rough_duration(age) + " ago" : "just seen");
   if (!groups.empty() && groups != subjects) line += "; touches " + name_some(groups);
-  if (deadline)
-    line += "; journals full in " + format_rough_duration(std::max<Duration>(*deadline - time, 0s));
+  if (deadline) line += "; " + format_filling(*deadline - time);
   return line + ".";
 }
 
@@ -42,8 +46,12 @@ void Attention::add(const Symptom& symptom, const std::string& group) {
   Concern& concern = entry->second;
   if (!symptom.subject.empty()) concern.subjects.insert(symptom.subject);
   if (!group.empty()) concern.groups.insert(group);
-  if (is_new || symptom.since.value_or(Timestamp::max()) < concern.since.value_or(Timestamp::max())) {
-    concern.since = symptom.since;
+  const bool is_oldest =
+      is_new || symptom.since.value_or(Timestamp::max()) < concern.since.value_or(Timestamp::max());
+  if (is_oldest) concern.since = symptom.since;
+  if (symptom.cause == Cause::kEncryption && concern.groups.size() > 1) {
+    concern.detail = "Each group has its own last clean moment: see `varve group show`";
+  } else if (is_oldest) {
     concern.detail = symptom.detail;
   }
   if (symptom.deadline)

@@ -17,11 +17,14 @@ struct Symptom {
   std::string subject;                // A host, node, volume or group. Empty for the cluster as a whole.
   std::optional<Timestamp> since;     // A survey sets it for all, from FirstSeen if its source cannot say.
   std::string detail;                 // Such as the store's own answer.
-  std::optional<Timestamp> deadline;  // When the journals will be full.
+  std::optional<Timestamp> deadline;  // When the journals will begin to slow hosts.
 };
 
 // By cause and subject: since when each symptom has been seen without a break.
 using FirstSeen = std::map<std::pair<Cause, std::string>, Timestamp>;
+
+// Of a forecast, which ends where hosts begin to be slowed.
+std::string format_filling(Duration left);
 
 struct Concern {
   Cause cause{};
@@ -36,7 +39,7 @@ struct Concern {
   // A sentence that names the first few subjects.
   std::string fact() const;
 
-  // "Since T (2m ago); touches a and b; journals full in 5m."
+  // "Since T (2m ago); touches a and b; journals slow hosts in 5m."
   std::string circumstances(Timestamp time) const;
 };
 

@@ -17,7 +17,8 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "`varve volume list`. Then, or if it is harmless, run `varve volume dismiss`."},
     {kNoLeader, "no-leader", kProblem, kUnprotects, "unavailable",
      "No leader answers for {}, so writes wait and the lag is unknown",
-     "Start the nodes that are down: a log needs two nodes, and etcd."},
+     "A log needs etcd, and two nodes with working disks and room in their journals. Mend the other causes "
+     "that are listed. If there are none, read the nodes' logs."},
     {kFenced, "fenced", kProblem, kStopsShipping, "fenced",
      "Another cluster has adopted the bucket, so nothing ships from this one",
      "Move the hosts to that cluster, and restore there or with `--from-store KIT`."},
@@ -76,6 +77,11 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "Start varve-node there, or use `varve node remove` if it is gone for good."},
     {kEtcdMemberDown, "etcd-member-down", kProblem, kNone, "", "The etcd member at {} does not answer",
      "Start varve-etcd there."},
+    {kNodeWithoutEtcd, "node-without-etcd", kProblem, kNone, "",
+     "etcd works, but {} cannot reach it, and so cannot lead",
+     "Check its link to etcd's members. `varve doctor` with its config tests each."},
+    {kBookmarksFail, "bookmarks-fail", kProblem, kNone, "", "Scheduled bookmarks of {} are not being made",
+     "Mend what the error names. `varve bookmark create` tries one by hand, with --freeze if they freeze."},
     {kDrillOverdue, "drill-overdue", kProblem, kNone, "", "The drill of {} is overdue",
      "Check that its `varve drill --every` still runs."},
     {kClockWrong, "clock-wrong", kProblem, kNone, "", "The clock of {} is wrong", "Check its time service."},
@@ -90,6 +96,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "A host was told to protect {}, but there is no such group, or that volume is another host's",
      "Its disk is not protected. Mend the name on that host, or create the group, and start its splitter "
      "again."},
+    {kUnanswered, "unanswered", kWarning, kNone, "",
+     "No news of {} came in time, so trouble there would not be listed",
+     "Ask again. If it lasts, check the load on the nodes and on etcd."},
     {kRollingBack, "rolling-back", kWarning, kUnprotects, "rolling-back",
      "A rollback waits for {}, and moments until it ends cannot be restored",
      "It goes on by itself while the splitters run, unless one asks for another. Retire a volume that is "

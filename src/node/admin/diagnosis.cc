@@ -34,6 +34,7 @@ Cause cause_of(Presence presence) {
 Symptoms of_whole_cluster(const ClusterReport& report) {
   Symptoms found;
   if (!report.etcd_answered) found.push_back({kEtcdDown});
+  for (const auto& [subject, error] : report.unanswered) found.push_back({kUnanswered, subject, {}, error});
   if (const auto& trouble = report.bucket_trouble) {
     const bool is_dated = trouble->since != Timestamp{};
     found.push_back({cause_of(trouble->kind), "", is_dated ? std::optional(trouble->since) : std::nullopt});
@@ -53,17 +54,30 @@ Symptom failing_store(const NodeReport& node, Timestamp time) {
   return {kStoreFailing, node.info.name, time - *node.store->failing_for, node.store->error};
 }
 
-void examine_node(const NodeReport& node, Timestamp time, Symptoms& found) {
+// What can keep it from holding a log.
+void examine_journal(const NodeReport& node, Symptoms& found) {
   const NodeName& name = node.info.name;
   if (!node.health) return found.push_back({kNodeDown, name, {}, node.shipped.trouble});
+  if (node.health->disk_failed) found.push_back({kDiskFailed, name});
+  if (node.health->fullness() > Intake::kSlowFrom) found.push_back({kJournalFilling, name});
+}
+
+Symptom unheard_store(const NodeReport& node) {
+  return {kUnanswered, node.info.name, {}, node.shipped.trouble};
+}
+
+void examine_node(const NodeReport& node, const ClusterReport& report, Symptoms& found) {
+  examine_journal(node, found);
+  if (!node.health) return;
+  const NodeName& name = node.info.name;
   const NodeHealth& health = *node.health;
-  if (health.disk_failed) found.push_back({kDiskFailed, name});
+  if (health.etcd == Contact::kFails && report.etcd_answered) found.push_back({kNodeWithoutEtcd, name});
   if (health.loses_packets) found.push_back({kPacketLoss, name});
   if (abs(health.clock_error) >= kWorstClockError)
     found.push_back(
         {kClockWrong, name, {}, name + " is off by " + format_rough_duration(health.clock_error)});
-  if (health.fullness() > Intake::kSlowFrom) found.push_back({kJournalFilling, name});
-  if (node.store && node.store->failing_for) found.push_back(failing_store(node, time));
+  if (!node.store) return found.push_back(unheard_store(node));
+  if (node.store->failing_for) found.push_back(failing_store(node, report.time));
 }
 
 // A leader that has had nothing to upload is taken to fare as the others do.
@@ -71,6 +85,7 @@ std::optional<Symptom> failing_store_for(const NodeName& leader, const ClusterRe
   const NodeReport* longest = nullptr;
   Duration leaders_last_write = Duration::max();
   for (const NodeReport& node : report.nodes) {
+    if (!node.store && node.info.name == leader) return unheard_store(node);
     if (!node.store) continue;
     if (node.info.name == leader) {
       if (node.store->failing_for) return failing_store(node, report.time);
@@ -82,6 +97,18 @@ std::optional<Symptom> failing_store_for(const NodeName& leader, const ClusterRe
   }
   if (longest == nullptr || leaders_last_write < *longest->store->failing_for) return std::nullopt;
   return failing_store(*longest, report.time);
+}
+
+// A group is restored to one moment, which must be clean for all of its volumes.
+void examine_alerts(GroupReport& group) {
+  const std::string& name = group.group.name;
+  const auto alerts = group.log->state.live_alerts();
+  Timestamp last_clean = Timestamp::max();
+  for (const auto& [volume, alert] : alerts) last_clean = std::min(last_clean, alert.last_clean);
+  for (const auto& [volume, alert] : alerts) {
+    group.symptoms.push_back({kEncryption, fmt::format("{}/{}", name, volume), alert.raised,
+                              fmt::format("The last clean moment is {}@{}", name, format_time(last_clean))});
+  }
 }
 
 void examine_log(GroupReport& group) {
@@ -106,10 +133,7 @@ void examine_log(GroupReport& group) {
     if (volume.phase == VolumePhase::kFirstCopy && !group.has(kFirstCopy))
       found.push_back({kFirstCopy, name});
   }
-  for (const auto& [volume, alert] : state.live_alerts()) {
-    found.push_back({kEncryption, fmt::format("{}/{}", name, volume), alert.raised,
-                     fmt::format("The last clean moment is {}@{}", name, format_time(alert.last_clean))});
-  }
+  examine_alerts(group);
   const std::vector<Outage> gaps = group.gaps();
   if (is_resyncing || (!is_in_doubt && !gaps.empty() && !gaps.back().to))
     found.push_back({kGap, name, gaps.empty() ? std::nullopt : std::optional(gaps.back().from)});
@@ -135,14 +159,14 @@ void examine_splitters(GroupReport& group) {
 
 // One that the group has from that host shows in its splitter's silence.
 void examine_failed_volumes(ClusterReport& report) {
-  for (const auto& [name, host, reason, announced] : report.failed_volumes) {
-    const size_t slash = name.find('/');
-    const auto group = std::ranges::find(report.groups, name.substr(0, slash),
+  for (const FailedVolume& failed : report.failed_volumes) {
+    const auto& [name, host, reason, announced] = failed;
+    const auto group = std::ranges::find(report.groups, name.substr(0, name.find('/')),
                                          [](const GroupReport& each) { return each.group.name; });
     Symptom symptom{kVolumeFailed, name, {}, fmt::format("{} says: {}", host, reason)};
     if (group != report.groups.end()) {
       if (!group->log) continue;
-      const std::optional<VolumeId> id = group->state().find_volume(name.substr(slash + 1));
+      const std::optional<VolumeId> id = failed.find_in(group->state());
       if (!id) group->symptoms.push_back(symptom);
       if (!id || group->state().volumes.at(*id).host == host) continue;
     }
@@ -164,6 +188,20 @@ void examine_shipping(GroupReport& group, const ClusterReport& report) {
     if (full_in && (symptom.cause == kLagging || text_of(symptom.cause).effect == Effect::kStopsShipping))
       symptom.deadline = report.time + *full_in;
   }
+}
+
+// Any node may be the one that its log waits for, and the store may be why the journals are full.
+void examine_leaderless(GroupReport& group, const ClusterReport& report) {
+  for (const NodeReport& node : report.nodes) examine_journal(node, group.symptoms);
+  if (const auto failing = failing_store_for({}, report)) group.symptoms.push_back(*failing);
+}
+
+void examine_schedule(GroupReport& group) {
+  if (group.group.policy.bookmark_every == 0s || !group.splitters) return;
+  const std::string& name = group.group.name;
+  if (!group.schedule) return group.symptoms.push_back({kUnanswered, name, {}, group.ship.trouble});
+  if (group.schedule->failing_since)
+    group.symptoms.push_back({kBookmarksFail, name, group.schedule->failing_since, group.schedule->error});
 }
 
 void examine_drill(GroupReport& group, const ClusterReport& report) {
@@ -200,12 +238,15 @@ void diagnose(ClusterReport& report) {
     if (group.log) {
       examine_log(group);
       examine_shipping(group, report);
+    } else {
+      examine_leaderless(group, report);
     }
+    examine_schedule(group);
     examine_drill(group, report);
   }
   examine_failed_volumes(report);
   examine_damage(report);
-  for (const NodeReport& node : report.nodes) examine_node(node, report.time, report.symptoms);
+  for (const NodeReport& node : report.nodes) examine_node(node, report, report.symptoms);
   for (const Address& member : report.silent_etcd_members)
     report.symptoms.push_back({kEtcdMemberDown, member});
 }

@@ -59,7 +59,8 @@ void Doctor::check_config_file(const fs::path& file) {
 
 void Doctor::check_expiry(const std::string& subject, const std::string& holder, Timestamp expires) {
   const Duration left = expires - runtime().wall_time();
-  const std::string advice = "Run `varve credentials renew` on its config.";
+  const std::string advice =
+      "Run `varve credentials renew` on its config, and put that where it is used. Restart a node.";
   if (left <= 0s) return note({kProblem, subject, holder + "'s has expired", advice});
   const std::string fact = fmt::format("{}'s expires in {}", holder, format_rough_duration(left));
   note(left < kRenewWithin ? Finding{kWarning, subject, fact, advice} : Finding{kOk, subject, fact});
@@ -71,7 +72,7 @@ void Doctor::check_certificate(const std::string& subject, const std::string& pe
 }
 
 void Doctor::check_issued(const std::vector<Credential>& credentials) {
-  for (const auto& [holder, expires] : newest_certificates(credentials)) {
+  for (const auto& [holder, expires] : certificate_expiries(credentials)) {
     if (expires - runtime().wall_time() < kRenewWithin) check_expiry("certificate", holder.first, expires);
   }
 }

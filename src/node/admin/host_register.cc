@@ -15,7 +15,8 @@ void make_printable(std::string& text) {
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
 }
 
-Task<Done> record(Kv& kv, Identity host, HostAnnouncement announcement) {
+Task<Done> record(Kv& kv, Identity host, AnnounceHostRequest request) {
+  HostAnnouncement& announcement = request.announcement;
   check_name("host", host.name);
   if (announcement.volumes.size() > kMostAnnouncedVolumes)
     throw Error(ErrorCode::kUsage, "a host may announce at most {} volumes", kMostAnnouncedVolumes);
@@ -28,17 +29,21 @@ Task<Done> record(Kv& kv, Identity host, HostAnnouncement announcement) {
   }
   const HostRecord record{host.name, runtime().wall_time(), std::move(announcement)};
   co_await kv.commit({.changes = {{host_key(host.name), encode(record)}}});
+  if (!request.certificate.empty()) co_await put_in_service(kv, host, request.certificate);
   co_return Done{};
 }
 
 Task<std::vector<EnrolledHost>> list(Kv& kv) {
   std::map<std::string, EnrolledHost> hosts;
-  for (const Credential& credential : co_await load_all<Credential>(kv, credential_key(""))) {
+  const auto credentials = co_await load_all<Credential>(kv, credential_key(""));
+  const auto expiries = certificate_expiries(credentials);
+  for (const Credential& credential : credentials) {
     if (credential.holder.role != Role::kHost) continue;
     EnrolledHost& host = hosts[credential.holder.name];
     host.record.name = credential.holder.name;
-    if (!credential.revoked) host.expires = std::max(host.expires, std::optional(credential.expires));
-    host.is_revoked = !host.expires;
+    const auto expiry = expiries.find({credential.holder.name, Role::kHost});
+    host.is_revoked = expiry == expiries.end();
+    if (!host.is_revoked) host.expires = expiry->second;
   }
   for (const HostRecord& record : co_await load_all<HostRecord>(kv, host_key("")))
     hosts[record.name].record = record;
@@ -66,7 +71,7 @@ Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv) {
 
 void serve_host_register(Kv& kv, RpcServer& server) {
   server.handle<AnnounceHostRequest>({Role::kHost}, [&kv](Identity host, AnnounceHostRequest request) {
-    return record(kv, std::move(host), std::move(request.announcement));
+    return record(kv, std::move(host), std::move(request));
   });
   server.handle<ListHostsRequest>(kViewersAndUp, [&kv](auto, auto) { return list(kv); });
 }

@@ -3,6 +3,7 @@
 
 #include "clients/etcd/kv.h"
 #include "protocol/host_messages.h"
+#include "stored/format/group_state.h"
 
 namespace varve {
 
@@ -14,7 +15,7 @@ struct HostRecord {
 
 struct EnrolledHost {
   HostRecord record;
-  std::optional<Timestamp> expires;  // Its last certificate that is not revoked.
+  std::optional<Timestamp> expires;  // As certificate_expiries() gives it.
   bool is_revoked = false;           // All of its certificates are.
 };
 
@@ -30,6 +31,10 @@ struct FailedVolume {
   std::string host;
   std::string reason;
   Timestamp announced;
+
+  std::optional<VolumeId> find_in(const GroupState& group) const {
+    return group.find_volume(name.substr(name.find('/') + 1));
+  }
 };
 Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv);
 

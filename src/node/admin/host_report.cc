@@ -11,7 +11,10 @@ constexpr std::string_view kUnknown = "unknown";
 std::optional<Timestamp> last_heard(const GroupReport& group, const VolumeState& volume, Timestamp time) {
   if (!group.splitters) return std::nullopt;
   const auto news = std::ranges::find(*group.splitters, volume.name, &SplitterNews::volume);
-  return news == group.splitters->end() ? time : news->last_heard;
+  if (news == group.splitters->end()) return time;
+  // A leader that has never heard it has its last record. A volume that was moved here has none yet.
+  return volume.former_host.empty() ? std::max(news->last_heard, std::optional(volume.clean_at))
+                                    : news->last_heard;
 }
 
 }  // namespace
@@ -51,7 +54,13 @@ std::vector<HostReport> report_hosts(const std::vector<EnrolledHost>& enrolled,
     }
   }
   std::vector<HostReport> all;
-  for (auto& [name, host] : hosts) all.push_back(std::move(host));
+  for (auto& [name, host] : hosts) {
+    // A leader that did not answer may have heard it a moment ago.
+    const auto is_unknown = [](const auto& entry) { return entry.second.state == kUnknown; };
+    if (host.last_heard < cluster.time && std::ranges::any_of(host.volumes, is_unknown))
+      host.last_heard.reset();
+    all.push_back(std::move(host));
+  }
   std::ranges::stable_partition(all, [](const HostReport& host) { return host.condition() != kRunning; });
   return all;
 }

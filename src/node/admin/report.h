@@ -6,6 +6,7 @@
 #include "node/admin/store_watch.h"
 #include "node/collect/messages.h"
 #include "node/history/drills.h"
+#include "node/hosts/bookmark_schedule.h"
 #include "node/hosts/splitter_watch.h"
 #include "protocol/cluster_client.h"
 #include "protocol/health.h"
@@ -20,7 +21,7 @@ struct NodeReport {
   NodeInfo info;
   std::optional<NodeHealth> health;  // Not set if it did not answer.
   ShipCounters shipped;
-  std::optional<StoreNews> store;
+  std::optional<StoreNews> store;  // Not set if it answered no more than its health, or nothing.
 
   // "up", "down", "draining" or "disk-failed".
   std::string_view condition() const;
@@ -41,6 +42,7 @@ struct GroupReport {
   bool from_store = false;                             // No cluster was asked.
   std::optional<std::vector<SplitterNews>> splitters;  // Not set if no leader answered.
   std::vector<Symptom> symptoms;                       // All that touch it, the cluster's too.
+  std::optional<ScheduleNews> schedule;                // Not set if it has none, or no answer came.
 
   // The newest that is known.
   const GroupState& state() const;
@@ -77,7 +79,8 @@ struct ClusterReport {
   std::optional<CollectorStatus> collector;  // These two need etcd.
   std::map<std::string, Drill> drills;
   std::vector<FailedVolume> failed_volumes;
-  std::vector<Symptom> symptoms;  // Of the cluster and its nodes. Each group has its own.
+  std::vector<Symptom> symptoms;                  // Of the cluster and its nodes. Each group has its own.
+  std::map<std::string, std::string> unanswered;  // The error, by what was asked about.
 
   // One line for each cause, the gravest first.
   std::vector<Concern> attention() const;
@@ -97,6 +100,10 @@ struct SurveyOptions {
   bool with_history = false;  // Fill in GroupReport::stored, which may read the store.
   Duration patience = 15s;    // For reaching any node. Those that then stay silent are reported as such.
 };
+
+// One node's failure to reach etcd may be its own, so etcd is down only if no node reaches it. Later
+// questions go to one that does.
+Task<Inventory> take_inventory(ClusterClient& cluster, SurveyOptions options);
 
 Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options);
 

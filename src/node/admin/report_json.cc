@@ -45,6 +45,18 @@ json unknown_lists(const GroupReport& group) {
   return names;
 }
 
+// Its phase, unless that would look better than it is.
+std::string_view volume_condition(const GroupReport& group, const VolumeState& volume, bool has_alert) {
+  const auto state_of = [](Cause cause) { return text_of(cause).state; };
+  if (!group.splitters) return "unknown";
+  if (has_alert) return text_of(Cause::kEncryption).name;
+  if (volume.must_vouch()) return state_of(Cause::kDoubt);
+  if (presence_name(group, volume) != "running") return state_of(Cause::kSplitterSilent);
+  if (volume.mismatch) return state_of(Cause::kVerifyFailed);
+  if (volume.rollback && !volume.rollback->is_done) return state_of(Cause::kRollingBack);
+  return phase_name(volume.phase);
+}
+
 json describe_volumes(const GroupReport& group) {
   const GroupState& state = group.state();
   const auto alerts = state.live_alerts();
@@ -54,6 +66,7 @@ json describe_volumes(const GroupReport& group) {
                     {"host", volume.host},
                     {"size", volume.size},
                     {"state", phase_name(volume.phase)},
+                    {"condition", volume_condition(group, volume, alerts.contains(volume.name))},
                     {"attached", volume.attached},
                     {"splitter", presence_name(group, volume)},
                     {"last_clean", last_clean_or_null(alerts, volume.name)}});

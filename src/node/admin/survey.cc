@@ -21,6 +21,13 @@ Task<> unless_unavailable(Task<> question, std::string& trouble) {
   }
 }
 
+// The same for a part whose absence would look like good news.
+Task<> or_unanswered(Task<> question, std::string subject, ClusterReport& report) {
+  std::string trouble;
+  co_await unless_unavailable(std::move(question), trouble);
+  if (!trouble.empty()) report.unanswered[subject] = trouble;
+}
+
 Task<> ask_node(RpcClient& rpc, NodeReport& node, bool is_keeper, FirstSeen& seen) {
   const Address& address = node.info.address;
   const NodeHealth health = co_await rpc.call(address, HealthRequest{}, kNodePatience);
@@ -41,6 +48,8 @@ Task<> ask_leader(ClusterClient& cluster, GroupReport& report) {
   report.log = co_await cluster.call_leader(name, LogStatusRequest{}, kGroupPatience);
   report.splitters =
       co_await cluster.call_leader(name, SplitterNewsRequest{}, kGroupPatience + kSplitterFindsLeader);
+  if (report.group.policy.bookmark_every > 0s)
+    report.schedule = co_await cluster.call_leader(name, ScheduleNewsRequest{}, kGroupPatience);
 }
 
 Task<> ask_shipper(ClusterClient& cluster, GroupReport& report) {
@@ -63,8 +72,25 @@ Task<> ask_etcd(ClusterClient& cluster, ClusterReport& report) {
 
 }  // namespace
 
+Task<Inventory> take_inventory(ClusterClient& cluster, SurveyOptions options) {
+  const InventoryRequest request{options.group};
+  Inventory best = co_await cluster.call_any(request, options.patience);
+  if (best.etcd_answered) co_return best;
+  const std::vector<NodeInfo> nodes = best.nodes;
+  const auto ask = [&](Address node) -> Task<> {
+    Inventory other = co_await cluster.rpc().call(node, request, kNodePatience);
+    if (!other.etcd_answered) co_return;
+    cluster.prefer(node);
+    best = std::move(other);
+  };
+  std::string ignored;  // A survey reports the nodes that are silent.
+  co_await parallel_for(nodes.size(), kCallsAtOnce,
+                        [&](size_t index) { return unless_unavailable(ask(nodes[index].address), ignored); });
+  co_return best;
+}
+
 Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
-  const Inventory inventory = co_await cluster.call_any(InventoryRequest{options.group}, options.patience);
+  const Inventory inventory = co_await take_inventory(cluster, options);
   ClusterReport report{.etcd_answered = inventory.etcd_answered,
                        .bucket_trouble = inventory.bucket_trouble,
                        .failed_volumes = inventory.failed_volumes};
@@ -79,19 +105,19 @@ Task<ClusterReport> survey(ClusterClient& cluster, SurveyOptions options) {
     co_await unless_unavailable(ask_leader(cluster, group), group.ship.trouble);
   });
   for (const NodeInfo& node : inventory.nodes) {
-    const auto holds_copy = [&](const GroupReport& group) {
-      return group.log && std::ranges::count(group.log->copies, node.name) > 0;
+    const auto may_hold_copy = [&](const GroupReport& group) {
+      return !group.log || std::ranges::count(group.log->copies, node.name) > 0;
     };
     if (options.group.empty() || report.nodes.size() < kKeepers ||
-        std::ranges::any_of(report.groups, holds_copy))
+        std::ranges::any_of(report.groups, may_hold_copy))
       report.nodes.push_back({node});
   }
   std::vector<Task<>> questions;
-  std::string ignored;
   FirstSeen seen;
   if (options.with_groups && report.etcd_answered) {
-    questions.push_back(unless_unavailable(ask_drills_and_collector(cluster, report), ignored));
-    if (options.group.empty()) questions.push_back(unless_unavailable(ask_etcd(cluster, report), ignored));
+    questions.push_back(
+        or_unanswered(ask_drills_and_collector(cluster, report), "drills and collection", report));
+    if (options.group.empty()) questions.push_back(or_unanswered(ask_etcd(cluster, report), "etcd", report));
   }
   for (size_t index = 0; index < report.nodes.size(); ++index) {
     NodeReport& node = report.nodes[index];

@@ -17,7 +17,10 @@ constexpr Duration kLongestPause = 1min;
 
 }  // namespace
 
-BookmarkSchedule::BookmarkSchedule(LedLogs& logs, ClusterClient& cluster) : logs_(logs), cluster_(cluster) {
+BookmarkSchedule::BookmarkSchedule(LedLogs& logs, ClusterClient& cluster, RpcServer& server)
+    : logs_(logs), cluster_(cluster) {
+  server.handle<ScheduleNewsRequest>(kViewersAndUp,
+                                     [this](auto, auto request) { return news(request.group); });
   tasks_.spawn(run());
 }
 
@@ -26,7 +29,9 @@ Task<> BookmarkSchedule::run() {
     co_await sleep_for(kLookEvery);
     const auto led = logs_.all();
     std::erase_if(groups_, [&](const auto& entry) {
-      const auto is_its_log = [&](const auto& log) { return log->group().id == entry.first; };
+      const auto is_its_log = [&](const auto& log) {
+        return log->group().id == entry.first && log->group().policy.bookmark_every > 0s;
+      };
       return !entry.second.busy && std::ranges::none_of(led, is_its_log);
     });
     for (const auto& log : led) {
@@ -34,8 +39,11 @@ Task<> BookmarkSchedule::run() {
       if (every == 0s || !log->committed().is_protected()) continue;
       const Timestamp period(logs_.cluster_time().time_since_epoch() / every * every);
       Progress& progress = groups_[log->group().id];
+      if (progress.busy && period > progress.period + every && !progress.news.failing_since)
+        note_failure(progress, "one is taking longer than --bookmark-every, so the next are skipped");
       if (progress.busy || progress.period == period) continue;
-      progress = {period, true};
+      progress.period = period;
+      progress.busy = true;
       tasks_.spawn(make(log->group(), progress));
     }
   }
@@ -50,16 +58,29 @@ Task<> BookmarkSchedule::make(GroupInfo group, Progress& progress) {
   for (int tries = 0; tries < kTries; ++tries) {
     try {
       const auto made = co_await cluster_.call_leader(group.name, ListBookmarksRequest{}, kOrderPatience);
-      if (std::ranges::count(made, request.name, &Bookmark::name) > 0) break;
-      co_await (group.policy.bookmark_freezes ? create_frozen_bookmark(cluster_, group.name, request)
-                                              : cluster_.call_leader(group.name, request, kOrderPatience));
+      if (std::ranges::count(made, request.name, &Bookmark::name) == 0) {
+        co_await (group.policy.bookmark_freezes ? create_frozen_bookmark(cluster_, group.name, request)
+                                                : cluster_.call_leader(group.name, request, kOrderPatience));
+      }
+      const bool has_skipped_one = logs_.cluster_time() >= progress.period + 2 * group.policy.bookmark_every;
+      if (!has_skipped_one) progress.news = {};
       break;
     } catch (const Error& error) {
       spdlog::warn("cannot make the bookmark {}@{}: {}", group.name, request.name, error.what());
+      note_failure(progress, error.what());
     }
     co_await sleep_for(std::min(group.policy.bookmark_every / (2 * kTries), kLongestPause));
   }
   progress.busy = false;
+}
+
+void BookmarkSchedule::note_failure(Progress& progress, std::string error) {
+  progress.news = {progress.news.failing_since.value_or(logs_.cluster_time()), std::move(error)};
+}
+
+Task<ScheduleNews> BookmarkSchedule::news(GroupId group) {
+  logs_.find(group);  // Throws unless this node leads it.
+  co_return groups_.contains(group) ? groups_.at(group).news : ScheduleNews{};
 }
 
 }  // namespace varve

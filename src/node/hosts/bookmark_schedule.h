@@ -6,19 +6,34 @@
 
 namespace varve {
 
+struct ScheduleNews {
+  std::optional<Timestamp> failing_since;  // Set until a bookmark is made and none is skipped,
+  std::string error;                       // with why the last was not.
+};
+
+// A new leader knows of no failure until its own first try, which it makes at once.
+struct ScheduleNewsRequest {
+  static constexpr std::string_view kMethod = "hosts.schedule_news";
+  using Reply = ScheduleNews;
+  GroupId group;
+};
+
 // A bookmark is named after the start of its period, so a new leader sees whether it has been made.
 class BookmarkSchedule {
  public:
-  BookmarkSchedule(LedLogs& logs, ClusterClient& cluster);
+  BookmarkSchedule(LedLogs& logs, ClusterClient& cluster, RpcServer& server);
 
  private:
   struct Progress {
     Timestamp period;  // The last one that was begun.
     bool busy = false;
+    ScheduleNews news;
   };
 
   Task<> run();
   Task<> make(GroupInfo group, Progress& progress);
+  void note_failure(Progress& progress, std::string error);
+  Task<ScheduleNews> news(GroupId group);
 
   LedLogs& logs_;
   ClusterClient& cluster_;

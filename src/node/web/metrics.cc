@@ -114,9 +114,10 @@ void add_attention(Page& page, const ClusterReport& cluster) {
 }
 
 void add_certificates(Page& page, const std::vector<Credential>& credentials) {
-  for (const auto& [holder, expires] : newest_certificates(credentials)) {
+  for (const auto& [holder, expires] : certificate_expiries(credentials)) {
     page.about({{"name", holder.first}, {"role", std::string(role_name(holder.second))}});
-    page.add("certificate_expiry_timestamp_seconds", "When the holder's newest certificate expires.",
+    page.add("certificate_expiry_timestamp_seconds",
+             "When the certificate that the holder runs on expires, or else its newest.",
              expires.time_since_epoch());
   }
 }

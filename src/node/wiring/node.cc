@@ -59,7 +59,7 @@ class WiredNode : public Node {
         splitters_(
             *logs_, [this](const std::string& host) { return credentials_.is_host_revoked(host); }, server_),
         orders_(*logs_, splitters_, server_),
-        schedule_(*logs_, cluster_),
+        schedule_(*logs_, cluster_, server_),
         refresher_(parts.kv, *logs_, *shipper_, cluster_, {link_.store(Purpose::kRoutine), parts.bucket.key},
                    parts.refresh),
         collector_(Collector::start(

@@ -84,6 +84,46 @@ TEST_F(Diagnosis, AStoreOutageHasADeadlineAndNoDrain) {
   EXPECT_EQ(only_concern().groups.size(), 2);
 }
 
+TEST_F(Diagnosis, AGroupWithoutALeaderKeepsTheStoreAndTheJournalsAsCauses) {
+  g().log.reset();
+  g().splitters.reset();
+  for (NodeReport& node : cluster_.nodes) {
+    node.health->journal_used = 970;
+    node.store = {.failing_for = 50s};
+  }
+  EXPECT_EQ(states(), "unavailable not-shipping");
+  EXPECT_TRUE(g().has(kStoreFailing) && g().has(kJournalFilling) && !g().has(kNodeDown));
+  for (const Concern& concern : cluster_.attention())
+    EXPECT_FALSE(concern.text().remedy.starts_with("Start"));
+
+  cluster_.nodes[0].health.reset();
+  diagnose(cluster_);
+  EXPECT_TRUE(g().has(kNodeDown));
+}
+
+TEST_F(Diagnosis, ALeaderWithoutNewsOfTheStoreNeedsAttention) {
+  cluster_.nodes[0].store.reset();
+  const Concern concern = only_concern();
+  EXPECT_EQ(concern.cause, kUnanswered);
+  EXPECT_EQ(concern.groups, std::set<std::string>{"g"});
+}
+
+TEST_F(Diagnosis, AForecastEndsWhereHostsAreSlowed) {
+  g().ship = {.lag = 60s, .write_rate = 10};
+  cluster_.nodes[0].store = {.failing_for = 8s};
+  EXPECT_TRUE(only_concern().circumstances(at(100)).ends_with("journals slow hosts in 20s."));
+  cluster_.nodes[0].health->journal_used = 600;
+  EXPECT_TRUE(only_concern().circumstances(at(100)).ends_with("journals are full enough to slow hosts."));
+}
+
+TEST_F(Diagnosis, TheLastCleanMomentIsCleanForEveryVolumeThatItIsGivenFor) {
+  g().log->state.alerts["v"] = {.raised = at(60), .last_clean = at(50)};
+  g().log->state.alerts["w"] = {.raised = at(70), .last_clean = at(40)};
+  EXPECT_EQ(only_concern().detail, "The last clean moment is g@1970-01-01T00:00:40.000000000Z");
+  h().log->state.alerts["v"] = {.raised = at(80), .last_clean = at(30)};
+  EXPECT_EQ(only_concern().detail.find('@'), std::string::npos);
+}
+
 TEST_F(Diagnosis, ABucketThatIsLostStopsGroupsThatHaveNoLag) {
   using Kind = BucketTrouble::Kind;
   for (const auto& [kind, cause] : {std::pair(Kind::kFenced, kFenced), std::pair(Kind::kOutrun, kOutrun),

@@ -1,5 +1,5 @@
 // What needs attention: one entry for each cause, in the cluster's own words and order.
-import { card, html, moment, redraw, span } from "./ui.js";
+import { card, filling, html, moment, redraw } from "./ui.js";
 
 const MOST_LINKS = 8;
 
@@ -16,7 +16,7 @@ function entry({ cause, severity, fact, detail, remedy, since, deadline, groups 
   const left = deadline && Math.max(0, (Date.parse(deadline) - Date.now()) / 1000);
   return html("div", { class: `concern ${severity}`, "data-cause": cause },
     html("div", {}, html("strong", { class: severity === "problem" ? "bad" : "warn" }, withCommands(fact)),
-      deadline && html("strong", {}, ` Journals full in ${span(left)}.`)),
+      deadline && html("strong", {}, ` Journals ${filling(left)}.`)),
     html("div", {}, withCommands(remedy)),
     html("div", { class: "faint" }, `Since ${moment(since)}.`, groupLinks(groups), detail && ` (${detail})`));
 }

@@ -40,6 +40,7 @@ export function timeline({ from, to, group, bookmarks, activity, picked, onPick,
       tip(`${name} from ${range.from} to ${range.to ?? "now"}`));
   };
 
+  const unknownFrom = activity.to ? Date.parse(activity.to) : from;
   const step = activity.step_seconds * 1000;
   const totals = (field) => (activity.volumes[0]?.steps ?? []).map((_, i) =>
     activity.volumes.reduce((sum, volume) => sum + volume.steps[i][field], 0));
@@ -82,6 +83,8 @@ export function timeline({ from, to, group, bookmarks, activity, picked, onPick,
   return svg("svg", { class: "timeline", viewBox: `0 0 ${width} ${floor + band + 26}`, role: "img", "aria-label": "Timeline", ...pointing },
     [top, floor].map((y) => svg("line", { class: "grid", x1: 0, x2: width, y1: y, y2: y })),
     highest > 0 && label(0, top - 5, rate(highest / activity.step_seconds)),
+    unknownFrom < to && svg("rect", { class: "unshipped", x: x(unknownFrom), width: width - x(unknownFrom), y: top, height: floor - top },
+      tip("The writes of this time are not known yet: they are drawn once they have been shipped")),
     bars("writes", "bytes"),
     bars("random", "incompressible_bytes"),
     group.restorable.map(stretch("restorable", "Restorable")),

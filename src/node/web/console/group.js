@@ -7,10 +7,19 @@ const ACTIVITY_MS = 15000;
 const WINDOWS = { "All history": Infinity, "Last 3 days": 72 * 3600e3, "Last day": 86400e3, "Last hour": 3600e3, "Last 5 minutes": 300e3 };
 
 function legend() {
-  const keys = { writes: "writes", random: "writes that do not compress", restorable: "restorable", gap: "gap or damage" };
+  const keys = { writes: "writes", random: "writes that do not compress", restorable: "restorable", gap: "gap or damage", unshipped: "writes not known yet" };
   return html("div", { class: "row faint" },
     Object.entries(keys).map(([kind, text]) => html("span", {}, html("span", { class: kind }, "■ "), text)),
     html("span", {}, "▼ bookmark"), html("span", {}, html("span", { class: "suspicion" }, "▼ "), "suspected encryption"));
+}
+
+// The cluster writes times with nine decimals, so they compare as text.
+function troubleAt(time, { gaps, spoiled, suspect, unproven }) {
+  const isInside = ({ from, to }) => from < time && (!to || time < to);
+  if (gaps.some(isInside)) return "in a gap";
+  if (spoiled.some(({ from, to }) => from <= time && (!to || time <= to))) return "may be damaged";
+  if (unproven.some(isInside)) return "unproven";
+  return suspect.some(isInside) ? "suspect" : "";
 }
 
 function details(pick) {
@@ -18,12 +27,12 @@ function details(pick) {
   const suspicions = listCard("Began to fill with what looks encrypted", ["Volume", "After", ""],
     ({ name, time }) => [html("span", { class: "bad" }, name), exact(time), button("Pick the moment before", time)], ({ name }) => name);
   const pin = (bookmark) => (bookmark.pinned ? "pinned" : "");
-  const bookmarks = listCard("Bookmarks", ["Name", "Time", ""],
-    (bookmark) => [button(bookmark.name, bookmark.name), exact(bookmark.time), pin(bookmark)],
-    (bookmark) => `${bookmark.name} ${exact(bookmark.time)} ${pin(bookmark)}`);
+  const bookmarks = listCard("Bookmarks", ["Name", "Time", "", ""],
+    (bookmark) => [button(bookmark.name, bookmark.name), exact(bookmark.time), pin(bookmark), html("span", { class: "bad" }, bookmark.trouble)],
+    (bookmark) => `${bookmark.name} ${exact(bookmark.time)} ${pin(bookmark)} ${bookmark.trouble}`);
   const volumes = listCard("Volumes", ["Volume", "Size", "Host", "State", "Splitter"],
-    (volume) => [volume.name, size(volume.size), volume.host, badge(volume.state), badge(volume.splitter)],
-    (volume) => `${volume.name} ${volume.host} ${volume.state} ${volume.splitter}`);
+    (volume) => [volume.name, size(volume.size), volume.host, badge(volume.condition), badge(volume.splitter)],
+    (volume) => `${volume.name} ${volume.host} ${volume.condition} ${volume.splitter}`);
   const stretches = (title) =>
     listCard(title, ["From", "To"], ({ from, to }) => [exact(from), to ? exact(to) : "open"], ({ from }) => exact(from));
   const gaps = stretches("Gaps");
@@ -38,7 +47,7 @@ function details(pick) {
     const found = [...pinned, ...shipped.filter((one) => !pinned.some(({ name, time }) => name === one.name && time === one.time))];
     suspicions.element.hidden = found.length === 0;
     suspicions.show(found);
-    bookmarks.show([...marks].reverse(), knowsBookmarks);
+    bookmarks.show(marks.map((mark) => ({ ...mark, trouble: troubleAt(mark.time, group) })).reverse(), knowsBookmarks);
     volumes.show(group.volumes, !group.unknown.includes("volumes"));
     gaps.show([...group.gaps].reverse(), !group.unknown.includes("gaps"));
     for (const [field, list] of Object.entries(caveats)) {

@@ -7,7 +7,7 @@ function volumeLine({ name, state, failure }) {
 
 export function hostsPage() {
   const cells = ({ name, state, last_heard: heard, version, volumes }) =>
-    [name, badge(state), state === "running" ? "now" : heard ? moment(heard) : "", version ?? "", volumes.map(volumeLine)];
+    [name, badge(state), state === "running" ? "now" : heard ? moment(heard) : volumes.length > 0 ? "unknown" : "never", version ?? "", volumes.map(volumeLine)];
   const words = (host) => [host.name, host.state, host.version, ...host.volumes.map((volume) => volume.name)].join(" ");
   const { element, show } = listCard("Hosts", ["Host", "State", "Last heard", "Version", "Volumes"], cells, words);
   element.classList.add("tall");

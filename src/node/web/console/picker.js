@@ -78,7 +78,7 @@ export function picker(name, session, onPicked) {
   function pick(typed) {
     [input.value, shown] = [typed, null];
     answer.replaceChildren(html("p", { class: "faint" }, "Looking…"));
-    return ask(typed);
+    return ask(typed.startsWith(`${name}@`) ? typed.slice(name.length + 1) : typed);
   }
 
   // An answer holds only until the group's verdicts change, or retention passes its moment.

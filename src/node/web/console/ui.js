@@ -91,9 +91,11 @@ export const moment = (time) => `${new Date(time).toISOString().slice(0, 19).rep
 // For a time that may be pasted as a point, where a cut one would give other bytes.
 export const exact = (time) => time.replace("T", " ").replace("Z", " UTC");
 
+export const filling = (seconds) => (seconds > 0 ? `slow hosts in ${span(seconds)}` : "are full enough to slow hosts");
+
 export function outlook(group) {
   if (group.write_limit != null) return `hosts are held to ${rate(group.write_limit)}`;
-  if (group.full_in_seconds != null) return `journals full in ${span(group.full_in_seconds)}`;
+  if (group.full_in_seconds != null) return `journals ${filling(group.full_in_seconds)}`;
   return group.drained_in_seconds == null ? "" : `drained in ${span(group.drained_in_seconds)}`;
 }
 
