@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "base/util/defer.h"
 #include "stored/fold/block_codecs.h"
@@ -14,6 +15,15 @@ namespace {
 
 constexpr uint64_t kBlock = 4 * kKiB;
 constexpr uint64_t kOverloadBytes = 30 * kMiB;
+
+// A host knows the log's time only from replies, so it may date a change of its file this much too early.
+constexpr Duration kClockError = 2s;
+
+// A start that takes longer may have given up asking whether bytes are another program's.
+constexpr Duration kPatienceWithHistory = 2s;
+
+// Fewer of that program's bytes may happen to be ones that the volume once had.
+constexpr size_t kTooManyForChance = 8;
 
 // The same seed gives the same bytes to every volume, which makes duplicates.
 Image noise(uint64_t seed, size_t size) {
@@ -44,6 +54,10 @@ Image compressed_blocks(uint64_t seed, size_t size) {
 }
 
 }  // namespace
+
+Task<> wait_until_served(splitter::Volume& volume) {
+  while (volume.is_in_rollback()) co_await sleep_for(100ms);
+}
 
 Application::Application(Estate& estate, const VolumePlan& of)
     : plan(of),
@@ -94,44 +108,75 @@ void Application::power_cut() {
   lost_power_ = true;
 }
 
-void Application::before_start() {
+void Application::before_start(bool supersedes) {
   starting_since_ = world_.true_time();
   stopping_ = false;
-  excuse_mix();
+  supersedes_ = supersedes;
+  if (meddling && !meddling->next_start) meddling->next_start = starting_since_;
   primary.open();
   // A copy of the primary as it is now can become history before the splitter has finished starting.
   if (!has_started_ || may_lapse()) truth.allow(checksum(primary.content()), starting_since_);
 }
 
+void Application::note_refusal(std::string_view why) const {
+  require(is_confused() || meddling, "at {} {}/{} was refused, though nobody had touched its host: {}",
+          clock_text(world_.true_time()), group.name, plan.name, why);
+}
+
 void Application::after_start() {
-  if (may_lapse_at_start())
-    estate_.excuses.lapses[group.name].push_back({down_since_.value(), world_.true_time()});
-  const bool has_just_forgotten =
-      meddling && (meddling->is_forgotten || meddling->forgets_lapse) && down_since_ <= meddling->at;
+  const Timestamp time = world_.true_time();
+  if (may_lapse_at_start()) estate_.excuses.lapses[group.name].push_back({down_since_.value(), time});
   down_since_.reset();
-  first_served_ = std::min(first_served_, world_.true_time());
+  first_served_ = std::min(first_served_, time);
   const Image found = primary_content();
-  require(found == std::exchange(must_be_kept_, {}).value_or(found),
-          "at {} the splitter of {}/{} has overwritten a primary that someone else had changed",
-          clock_text(world_.true_time()), group.name, plan.name);
-  if (std::exchange(has_started_, true)) {
-    const Timestamp time = world_.true_time();
-    const bool is_whole = !intersect(truth.windows_of(checksum(found), false), {{time, time}}).empty();
-    // Only when the log has lost writes too, or the primary seems to be another's work, can a power cut take
-    // saved ones from the primary.
-    const bool may_lack_replay = estate_.excuses.lost_until || is_confused() || meddling;
-    const bool has_enough = lost_power_ && may_lack_replay ? truth.has_bytes_since_flushed(found)
-                                                           : truth.has_bytes_since_saved(found);
-    // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
-    // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
-    const bool may_be_torn = lost_power_ && estate_.plan.short_memory && unsaved_during_copy_ > 0;
-    require((may_lapse() || may_be_torn ? has_enough : is_whole) || has_just_forgotten,
-            "at {} the primary of {}/{} came back without saved writes", clock_text(time), group.name,
-            plan.name);
+  if (must_be_kept_) {
+    require(found == *std::exchange(must_be_kept_, {}),
+            "at {} the splitter of {}/{} has overwritten a primary that someone else had changed",
+            clock_text(time), group.name, plan.name);
+    const Timestamp changed = primary.take_copy().changed;
+    const bool is_dated = !meddling->state_of && changed >= meddling->at;
+    meddling->gap_due = is_dated ? changed : time;
+    meddling->found_by = time;
   }
-  unsaved_during_copy_ = 0;
+  if (meddling && meddling->at >= last_started_) check_foreign_bytes(found);
+  if (std::exchange(has_started_, true)) check_saved_writes(found);
+  unsaved_during_copy_.clear();
   lost_power_ = false;
-  truth.mark_saved(truth.replace(found, starting_since_), world_.true_time());
+  last_started_ = time;
+  truth.mark_saved(truth.replace(found, starting_since_), time);
+}
+
+// A roll forward must not go over them, if it could ask history about every page that it found lacking.
+void Application::check_foreign_bytes(const Image& found) const {
+  const bool could_ask = meddling->next_start > world_.true_time() - kPatienceWithHistory && !lost_power_ &&
+                         !estate_.plan.short_memory && !estate_.excuses.lacked_objects_since(meddling->at);
+  require(!could_ask || meddling->went_back || meddling->state_of ||
+              truth.foreign_bytes_missing_from(found) < kTooManyForChance,
+          "at {} the splitter of {}/{} has rolled forward over another program's write",
+          clock_text(world_.true_time()), group.name, plan.name);
+}
+
+void Application::check_saved_writes(const Image& found) const {
+  // A host that has forgotten what it wrote alone is rolled forward to the last version that the log has.
+  if (meddling && meddling->forgets_lapse && meddling->at >= last_started_ && meddling->went_back &&
+      !intersect(truth.windows_of(checksum(found), false), {{.from = *meddling->state_of}}).empty())
+    return;
+  // A power cut takes saved writes only if nothing may replay them: the log has lost them too, the primary is
+  // kept as another's work, or the operator has agreed.
+  const bool may_lack_replay = estate_.excuses.lost_until >= last_started_ ||
+                               (meddling && meddling->at >= last_started_) ||
+                               (supersedes_ && (is_confused() || meddling));
+  const bool has_enough = lost_power_ && may_lack_replay ? truth.has_bytes_since_flushed(found)
+                                                         : truth.has_bytes_since_saved(found);
+  // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
+  // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
+  std::vector<Range> torn;
+  if (lost_power_ && estate_.plan.short_memory)
+    std::ranges::copy(std::views::values(unsaved_during_copy_), std::back_inserter(torn));
+  require(has_enough, "at {} the primary of {}/{} came back without saved writes",
+          clock_text(world_.true_time()), group.name, plan.name);
+  require(may_lapse() || truth.is_whole_but_for(found, torn), "at {} the primary of {}/{} came back torn",
+          clock_text(world_.true_time()), group.name, plan.name);
 }
 
 Record Application::make_foreign_write() {
@@ -141,15 +186,18 @@ Record Application::make_foreign_write() {
 }
 
 // After a clean stop a file's time shows any change. After a crash the splitter's own writes may hide it.
-void Application::note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of) {
+void Application::note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of,
+                                bool went_back) {
   const Image left = primary_content();
   const Timestamp time = world_.true_time();
   const bool lacks_state = state_of && *state_of < first_served_;
   const bool forgets_lapse = state_of && estate_.excuses.gap_groups.contains(group.name) &&
                              Excuses::meets(estate_.excuses.lapses, group.name, {*state_of, time});
   meddling = {.at = time,
-              .safe_until = last_saved_was_sent_,
+              .safe_until = std::max(last_saved_was_sent_, time - kClockError),
               .is_evident = has_detached && !plan.is_device && left != before && !lacks_state,
+              .state_of = state_of,
+              .went_back = went_back,
               .is_forgotten = lacks_state};
   if (forgets_lapse) {
     meddling->forgets_lapse = true;
@@ -173,8 +221,10 @@ Task<> Application::suffer_another_program() {
   const Timestamp time = world_.true_time();
   const Image before = primary_content();
   primary.tamper(write, trace);
-  meddling = {
-      .at = time, .safe_until = time - kLongestUnchecked, .is_hidden = trace != SimPrimary::Trace::kAlarm};
+  meddling = {.at = time,
+              .next_start = Timestamp::min(),
+              .safe_until = time - kLongestUnchecked,
+              .is_hidden = trace != SimPrimary::Trace::kAlarm};
   estate_.excuses.lapses[group.name].push_back({time});
   truth.mark_saved(truth.meddle(before, primary_content(), time), time);
   return primary.sync(true);
@@ -214,9 +264,20 @@ Task<> Application::burst(splitter::Volume& volume) {
                       [this, &volume](size_t) { return change(volume); });
 }
 
+// Copies of copies make long chains of bases, which the folds and the noise push out of the nodes' caches.
+Image Application::make_file(size_t length) {
+  if (world_.chance(0.3)) return compressed_blocks(world_.below(300), length);
+  if (world_.chance(0.3)) return noise(world_.random(), length);
+  const uint8_t* source = truth.newest().data() + world_.below(truth.newest().size() - length + 1);
+  Image copy(source, source + length);
+  for (size_t at = world_.below(kBlock); at < length; at += kBlock) ++copy[at];
+  return copy;
+}
+
 Image Application::make_content(Range range) {
   const ByteView before = ByteView(truth.newest()).subspan(range.offset, range.length);
   Image content(before.begin(), before.end());
+  if (estate_.plan.compressed) return make_file(range.length);
   switch (world_.below(5)) {
     case 0:  // An update in place.
       for (int edits = 0; edits < 3; ++edits) content[world_.below(content.size())] = world_.random();
@@ -238,6 +299,7 @@ Task<> Application::change(splitter::Volume& volume) {
   const uint64_t size = truth.newest().size();
   Range range{world_.below(size), spread(world_, 1, 32 * kKiB)};
   if (world_.chance(0.6)) range = {range.offset / kBlock * kBlock, kBlock << world_.below(3)};
+  if (estate_.plan.compressed) range.length = spread(world_, 8 * kKiB, 64 * kKiB);
   if (estate_.plan.overload && estate_.bytes_written < kOverloadBytes) range.length = 256 * kKiB;
   range = range.within({0, size});
   const bool zeros = world_.chance(0.1);
@@ -247,10 +309,9 @@ Task<> Application::change(splitter::Volume& volume) {
   spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
                 range.offset);
   const Defer time_it([this, since = now()] { note_wait(since); });
-  const size_t during_copy = volume.is_protected() ? 0 : 1;
-  unsaved_during_copy_ += during_copy;
+  if (!volume.is_protected()) unsaved_during_copy_[version] = range;
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
-  unsaved_during_copy_ -= during_copy;
+  unsaved_during_copy_.erase(version);
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);
   truth.mark_saved(version, world_.true_time());
   last_saved_was_sent_ = std::max(last_saved_was_sent_, sent);
@@ -283,17 +344,6 @@ Task<> Application::remember(ClusterClient& cluster) {
     keepsake_ = {view->id, view->position, truth.newest()};
 }
 
-// Only a log that has lost the decision can show a volume that is half rolled back.
-void Application::excuse_mix() {
-  if (rolling_since_ && estate_.excuses.lost_until) truth.allow(VolumeTruth::kAnything, *rolling_since_);
-}
-
-Task<> Application::wait_until_served(splitter::Volume& volume) {
-  for (; volume.is_in_rollback(); co_await sleep_for(100ms)) excuse_mix();
-  excuse_mix();
-  rolling_since_.reset();
-}
-
 // It plays the command, which dies with the host.
 Task<> Application::roll_back(splitter::Volume& volume, ClusterClient& cluster) {
   const auto [id, position, image] = std::exchange(keepsake_, {}).value();
@@ -312,7 +362,6 @@ Task<> Application::roll_back(splitter::Volume& volume, ClusterClient& cluster) 
   const Image before = truth.newest();
   const Timestamp sent = world_.true_time();
   const size_t version = truth.replace(image, sent);
-  rolling_since_ = sent;
   const Defer time_it([this, since = now()] { note_wait(since); });
   bool has_begun = false;
   try {
@@ -321,7 +370,9 @@ Task<> Application::roll_back(splitter::Volume& volume, ClusterClient& cluster) 
     co_await cluster.call_leader(group.name, begin, 5s);
     has_begun = true;
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kFailed && !may_lapse()) throw;
+    if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kFailed && !may_lapse() &&
+        !estate_.excuses.lacked_objects_since(sent))
+      throw;
   }
   co_await wait_until_served(volume);
   const Image found = primary_content();

@@ -11,10 +11,18 @@ namespace varve::sim {
 // What someone did to a volume's primary, or to its host's state directory, behind the splitter's back.
 struct Meddling {
   Timestamp at;
-  Timestamp safe_until;  // No gap may take back an earlier point.
+  std::optional<Timestamp> next_start;    // Of a host that was down.
+  Timestamp safe_until;                   // No gap may take back an earlier point,
+  Timestamp found_by = Timestamp::max();  // or a later one than this.
 
   // The evidence is certain, so the primary must be kept as it was left, and a gap must cover the time since.
   bool is_evident = false;
+
+  // If it is: when that gap must have begun. Known once the host has started.
+  std::optional<Timestamp> gap_due;
+
+  std::optional<Timestamp> state_of;  // The state directory has gone back to then.
+  bool went_back = false;             // The primary has gone back to a snapshot.
 
   // The host has forgotten all that could show it: its whole state.
   bool is_forgotten = false;
@@ -26,6 +34,8 @@ struct Meddling {
   bool is_hidden = false;
 };
 
+Task<> wait_until_served(splitter::Volume& volume);
+
 class Application {
  public:
   Application(Estate& estate, const VolumePlan& of);
@@ -34,10 +44,12 @@ class Application {
   Task<> install();
 
   // Around each start of the splitter. The second checks what the primary has come back as.
-  void before_start();
-  Task<> wait_until_served(splitter::Volume& volume);
+  void before_start(bool supersedes);
   void after_start();
   void after_stop();
+
+  // The splitter has asked for `--supersede`.
+  void note_refusal(std::string_view why) const;
 
   // Returns after stop(), once nothing is in flight. Any error from the volume fails the run.
   Task<> run(splitter::Volume& volume, ClusterClient& cluster);
@@ -47,7 +59,8 @@ class Application {
 
   // Each at most once in a run. The first is for a host that is down, whose primary was `before`,
   // and whose state directory may have gone back to the time `state_of`.
-  void note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of);
+  void note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of,
+                     bool went_back);
   void let_another_program_write();  // Between two bursts.
 
   Record make_foreign_write();
@@ -70,24 +83,27 @@ class Application {
   Task<> resize(splitter::Volume& volume);
   Task<> remember(ClusterClient& cluster);
   Task<> roll_back(splitter::Volume& volume, ClusterClient& cluster);
-  void excuse_mix();
+  void check_foreign_bytes(const Image& found) const;
+  void check_saved_writes(const Image& found) const;
   void note_wait(Instant since);
   Task<> suffer_another_program();
   Image make_content(Range range);
+  Image make_file(size_t length);
 
   Estate& estate_;
   World& world_;
   const bool rolls_back_ = estate_.plan.harm != Harm::kBeyond && !estate_.plan.short_memory &&
                            !estate_.plan.meddling && world_.chance(0.3);
   std::optional<std::tuple<VolumeId, Position, Image>> keepsake_;
-  std::optional<Timestamp> rolling_since_;
   Timestamp starting_since_;
   std::optional<Timestamp> down_since_ = world_.true_time();
   Timestamp last_saved_was_sent_ = Timestamp::min();
   Timestamp first_served_ = Timestamp::max();
+  Timestamp last_started_ = Timestamp::min();
   std::optional<Image> must_be_kept_;  // Until the next start has ended.
   bool awaits_another_program_ = false;
-  size_t unsaved_during_copy_ = 0;  // Writes in flight that were sent before the volume was protected.
+  std::map<size_t, Range> unsaved_during_copy_;  // By version: sent before the volume was protected.
+  bool supersedes_ = false;
   bool has_started_ = false;
   bool lost_power_ = false;
   bool stopping_ = false;

@@ -68,11 +68,13 @@ Task<std::optional<Error>> Auditor::restore(Target target, bool from_store) {
       if (volume->meddling && from_store && std::holds_alternative<Latest>(target.point))
         target.window.from = std::min(target.window.from, volume->meddling->safe_until);
     }
-    if (point.caveats.is_held_back &&
-        (!from_store || has_given_up_ || may_lack_writes({.to = target.window.from})))
+    if (from_store && std::holds_alternative<Latest>(target.point) && estate_.excuses.was_bucket_old({began}))
       target.window.from = Timestamp::min();
-    restored_.push_back({target, from_store, point.label, began, point.images, point.caveats.is_unproven,
-                         point.caveats.is_held_back});
+    if (point.caveats.is_held_back &&
+        (!from_store || !given_up_.empty() || may_lack_writes({.to = target.window.from})))
+      target.window.from = Timestamp::min();
+    restored_.push_back({target, from_store, point.label, began, world_.true_time(), point.images,
+                         point.caveats.is_unproven, point.caveats.is_held_back});
   } catch (const Error& error) {
     spdlog::info("{} is refused: {}", what, error.what());
     ++estate_.tally.refusals;
@@ -118,7 +120,9 @@ Task<> Auditor::check_reported_lag() {
       co_await estate_.attempt(estate_.admin.call_leader(group_.name, ShipStatusRequest{}, 3s));
   if (!status || !status->shipped_until) co_return;
   const Target target = at(*status->shipped_until);
+  const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
+  if (estate_.excuses.lacked_objects_since(began)) co_return;
   const bool is_mistimed = estate_.plan.wild_clocks && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
@@ -134,18 +138,29 @@ Task<> Auditor::verify() {
   const Timestamp began = world_.true_time();
   auto order = give_order(estate_.admin, group_.name, volume.plan.name, {.kind = OrderKind::kVerify}, 3s);
   const auto status = co_await estate_.attempt(with_timeout(10s, "verifying", std::move(order)));
-  if (!status || status->bytes == 0 || volume.meddling) co_return;
+  if (!status || status->bytes == 0 || volume.meddling || estate_.excuses.lacked_objects_since(began))
+    co_return;
   require(estate_.excuses.forgotten_since.has_value(),
           "at {} verify says that {}/{} differs from its history", clock_text(world_.true_time()),
           group_.name, volume.plan.name);
   found_wrong_.push_back({began, world_.true_time()});
 }
 
+// A verify that met an absent object stands until another has read it.
+Task<> Auditor::verify_again(GroupState state) {
+  for (const auto& [id, volume] : state.volumes) {
+    if (!volume.mismatch || !volume.mismatch->is_damaged) continue;
+    auto order = give_order(estate_.admin, group_.name, volume.name, {.kind = OrderKind::kVerify}, 3s);
+    co_await estate_.attempt(with_timeout(30s, "verifying", std::move(order)));
+  }
+}
+
 // Also one that is only slow to answer, as an impatient operator would.
 Task<> Auditor::give_up_a_host() {
-  const GiveUpRequest request{.host = fmt::format("host{}", pick(world_, volumes_)->plan.host)};
+  const size_t host = pick(world_, volumes_)->plan.host;
+  const GiveUpRequest request{.host = fmt::format("host{}", host)};
   spdlog::info("{} gives {} up", group_.name, request.host);
-  has_given_up_ = true;
+  given_up_.insert(host);
   co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, 3s));
 }
 
@@ -153,7 +168,8 @@ Task<> Auditor::give_up_a_host() {
 bool Auditor::may_lack_writes(Window moment) const {
   const auto unheard = estate_.excuses.unheard_since.find(group_.name);
   if (unheard != estate_.excuses.unheard_since.end() && moment.to >= unheard->second) return true;
-  return is_harmed_beyond(estate_) || (has_given_up_ && estate_.excuses.gap_groups.contains(group_.name));
+  return is_harmed_beyond(estate_) ||
+         (!given_up_.empty() && estate_.excuses.gap_groups.contains(group_.name));
 }
 
 Task<> Auditor::probe() {
@@ -182,8 +198,9 @@ Task<> Auditor::probe() {
       break;
   }
   const bool was_shipped = shipped_ != Timestamp::min();
+  const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, from_store);
-  if (!error) co_return;
+  if (!error || estate_.excuses.lacked_objects_since(began)) co_return;
   const ErrorCode code = error->code();
   require(code == ErrorCode::kUnavailable || code == ErrorCode::kInGap || code == ErrorCode::kNotRetained ||
               (!from_store && code == ErrorCode::kFailed && estate_.excuses.is_adopted) ||
@@ -243,6 +260,7 @@ Task<> Auditor::audit_cluster() {
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
     const bool is_well = status && status->state.is_protected() && !status->degraded &&
                          status->state.volumes.size() == volumes_.size();
+    if (status && estate_.plan.absences) co_await verify_again(status->state);
     if (is_well && co_await wait_until_shipped(20s)) {
       // A splitter that is still alone reports its gap only later.
       const auto later =
@@ -273,6 +291,7 @@ Task<> Auditor::ship_before_adoption() {
   const auto status =
       co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
   has_shipped_a_point_ = co_await wait_until_shipped(20s) && status && status->state.first_point;
+  has_shipped_a_point_ = has_shipped_a_point_ || std::ranges::any_of(restored_, &Restored::from_store);
 }
 
 Task<> Auditor::audit_adopted() {
@@ -305,13 +324,37 @@ Task<> Auditor::audit_points(bool from_store, bool is_damaged) {
   });
 }
 
-// Each volume may lack its last writes, but must be as it once was, no later than the moment.
-void Auditor::require_a_prefix(const Restored& restored, const std::string& what) const {
-  for (const Application* volume : volumes_) {
-    const Windows windows = when_it_was_so(*volume, restored.images);
-    require(!intersect(windows, {{.to = at(restored.label).window.to}}).empty(),
-            "{} is unproven, and no prefix of the writes: {} was so {}", what, volume->plan.name,
-            describe(windows));
+// At an unproven moment. The other hosts' volumes must be exact even then.
+bool Auditor::may_lack_writes_of(const Application& volume) const {
+  return is_harmed_beyond(estate_) || given_up_.contains(volume.plan.host) ||
+         (volume.meddling && volume.meddling->forgets_lapse);
+}
+
+// It must be as it once was: no later than the moment, and no earlier than at any earlier one in the store.
+Windows Auditor::prefixes_of(const Application& volume, const Restored& restored) const {
+  Window allowed{.to = at(restored.label).window.to};
+  for (const Restored& other : restored_) {
+    const Windows windows =
+        other.from_store && other.label <= restored.label ? when_it_was_so(volume, other.images) : Windows{};
+    if (!windows.empty())
+      allowed.from = std::max(allowed.from, std::ranges::min(windows, {}, &Window::from).from);
+  }
+  return intersect(when_it_was_so(volume, restored.images), {allowed});
+}
+
+// A `latest` that is held back is still the newest point that there is.
+void Auditor::require_no_later_point(const Restored& restored, const std::string& what) const {
+  for (const Restored& other : restored_) {
+    if (other.ended > restored.began || other.label <= restored.label ||
+        (restored.from_store && !other.from_store))
+      continue;
+    const Target later = at(other.label);
+    // A catalogue that came too late for an adopter can be read until that has published its own.
+    if (estate_.excuses.is_adopted && later.window.to >= shipped_) continue;
+    require(may_lack_writes(later.window) || may_be_taken_back(other.label) ||
+                (estate_.plan.short_memory && later.window.from <= restored.ended - group_.policy.keep_all),
+            "{} is held back to before {}, which was restored at {}", what, later.name,
+            clock_text(other.began));
   }
 }
 
@@ -321,18 +364,24 @@ void Auditor::judge() const {
     const std::string what = fmt::format(
         "{}@{} (as of {}), restored{} at {},", group_.name, restored.target.name, clock_text(restored.label),
         restored.from_store ? " from the store" : "", clock_text(restored.began));
-    if (restored.is_unproven && may_lack_writes(at(restored.label).window)) {
-      require_a_prefix(restored, what);
-      continue;
-    }
+    if (restored.is_held_back &&
+        !(restored.from_store && estate_.excuses.was_bucket_old({restored.began, restored.ended})))
+      require_no_later_point(restored, what);
+    const bool may_lack = restored.is_unproven && may_lack_writes(at(restored.label).window);
     Windows common = intersect({restored.target.window}, {at(restored.label).window});
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
       const Windows windows = when_it_was_so(*volume, restored.images);
       facts += fmt::format("; {} was so {}", volume->plan.name, describe(windows));
-      common = intersect(common, windows);
+      if (may_lack && may_lack_writes_of(*volume)) {
+        require(!prefixes_of(*volume, restored).empty(), "{} is unproven, and no prefix of the log: {}", what,
+                facts);
+      } else {
+        common = intersect(common, windows);
+      }
     }
     require(!common.empty(), "{} is wrong: {}", what, facts);
+    if (may_lack && is_harmed_beyond(estate_)) continue;
     const Restored* first = by_label.try_emplace(restored.label, &restored).first->second;
     require(first->images == restored.images, "{} differs from the same point restored at {}", what,
             clock_text(first->began));

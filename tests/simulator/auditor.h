@@ -39,6 +39,7 @@ class Auditor {
     bool from_store = false;
     Timestamp label;
     Timestamp began;
+    Timestamp ended;
     Images images;
     bool is_unproven = false;
     bool is_held_back = false;
@@ -52,12 +53,15 @@ class Auditor {
   Task<> audit_points(bool from_store, bool is_damaged);
   Task<> make_bookmark();
   Task<> verify();
+  Task<> verify_again(GroupState state);
   Task<> give_up_a_host();
   bool may_lack_writes(Window moment) const;
   Task<> check_reported_lag();
   bool may_have_expired(const Target& target) const;
   void check_outages() const;
-  void require_a_prefix(const Restored& restored, const std::string& what) const;
+  bool may_lack_writes_of(const Application& volume) const;
+  Windows prefixes_of(const Application& volume, const Restored& restored) const;
+  void require_no_later_point(const Restored& restored, const std::string& what) const;
 
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;
@@ -75,7 +79,7 @@ class Auditor {
   std::vector<Restored> restored_;
   Windows found_wrong_;  // When `verify` found a difference that a blackout had made.
   GroupState final_;
-  bool has_given_up_ = false;
+  std::set<size_t> given_up_;  // Hosts.
   bool has_shipped_a_point_ = false;
 };
 

@@ -20,7 +20,9 @@ bool Auditor::is_meddled_with() const {
 
 bool Auditor::may_be_taken_back(Timestamp label) const {
   return std::ranges::any_of(volumes_, [&](const Application* volume) {
-    return volume->meddling && at(label).window.to > volume->meddling->safe_until;
+    const std::optional<Meddling>& meddling = volume->meddling;
+    return meddling &&
+           !intersect({at(label).window}, {{meddling->safe_until + 1ns, meddling->found_by}}).empty();
   });
 }
 
@@ -62,12 +64,15 @@ void Auditor::check_meddling_is_shown() const {
   };
   for (const Application* volume : volumes_) {
     if (!volume->meddling || volume->meddling->is_forgotten) continue;
-    const Timestamp after = volume->meddling->at + 1us;
-    require(!volume->meddling->is_evident || is_refused(after) ||
-                (find_outage(final_.suspect, after) != nullptr && !final_.gaps.empty() &&
-                 final_.gaps.back().from > after),
-            "{}/{} was changed at {} after a clean stop, and that is neither a gap nor suspect until one",
-            group_.name, volume->plan.name, clock_text(after));
+    if (const std::optional<Timestamp> due = volume->meddling->gap_due) {
+      const Timestamp after = volume->meddling->at + 1us;
+      const auto gap = std::ranges::find_if(final_.gaps, [&](const Outage& one) { return one.to > after; });
+      const Outage* suspect = find_outage(final_.suspect, after);
+      require(is_refused(after) || (gap != final_.gaps.end() && gap->from <= *due && suspect != nullptr &&
+                                    suspect->contains(gap->from)),
+              "{}/{} was changed at {} after a clean stop, and is not suspect until a gap that begins by {}",
+              group_.name, volume->plan.name, clock_text(after), clock_text(*due));
+    }
     if (has_other_copies || !volume->truth.has_foreign_bytes()) continue;
     for (const Restored& restored : restored_) {
       const auto image = restored.images.find(volume->plan.name);

@@ -50,6 +50,7 @@ Task<> NodeMachine::live() {
   parts.ship.batch_bytes = estate_.plan.batch_bytes;
   parts.ship.batch_age = estate_.plan.batch_age;
   parts.ship.cache_size = world().chance(0.5) ? 4 * kMiB : 256 * kKiB;
+  if (estate_.plan.compressed) parts.ship.cache_size = spread(world(), 128 * kKiB, kMiB);
   parts.ship.disk_cache_size = 2 * kMiB;
   parts.ship.effort = world().chance(0.5) ? 1 : 2;
   parts.upload_cache = kMiB;

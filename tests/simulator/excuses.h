@@ -23,6 +23,9 @@ struct Excuses {
     first = std::min(first, since);
   }
 
+  bool lacked_objects_since(Timestamp time) const { return !intersect(objects_away, {{time}}).empty(); }
+  bool was_bucket_old(Window during) const { return !intersect(old_buckets, {during}).empty(); }
+
   static bool meets(const std::map<std::string, Windows>& by_group, const std::string& group, Window window) {
     const auto found = by_group.find(group);
     return found != by_group.end() && !intersect(found->second, {window}).empty();
@@ -45,6 +48,10 @@ struct Excuses {
   // By group: a host has forgotten that it went on alone. Moments from then on may lack writes, if they are
   // marked as unproven.
   std::map<std::string, Timestamp> unheard_since;
+
+  Windows objects_away;  // A reader may then fail, but never be wrong.
+  Windows old_buckets;   // A reader with only the bucket then has no way to know of later moments.
+  std::set<std::string> may_be_rebuilt;  // The keys of those objects.
 
   bool etcd_upset = false;
   bool is_adopted = false;  // Another cluster has begun to take the bucket over.

@@ -21,6 +21,15 @@ void HostMachine::enter(Phase phase) {
   changed_.notify();
 }
 
+void HostMachine::note_failure(std::string_view volume, std::string_view why) {
+  if (why.find("--supersede") == std::string_view::npos) return;
+  supersedes_ = true;
+  for (const Application& application : applications) {
+    if (volume == fmt::format("{}/{}", application.group.name, application.plan.name))
+      application.note_refusal(why);
+  }
+}
+
 Task<> HostMachine::live() {
   const Defer ended([this] {
     for (Application& application : applications) application.after_stop();
@@ -32,11 +41,12 @@ Task<> HostMachine::live() {
   ClusterClient cluster(rpc, estate_.addresses());
   splitter::SplitterOptions options{
       .copy_rate = spread(estate_.world, estate_.plan.hard_on_hosts ? 20'000 : 200'000, 100'000'000)};
-  options.supersedes_until = Timestamp::max();  // Its operator wants whatever disk the host has protected.
+  if (supersedes_) options.supersedes_until = Timestamp::max();
+  options.on_failure = std::bind_front(&HostMachine::note_failure, this);
   uint64_t bytes = 0;
   for (Application& application : applications) {
     options.volumes.push_back({{application.group.name, application.plan.name}, &application.primary});
-    application.before_start();
+    application.before_start(supersedes_);
     bytes += application.primary.size();
   }
   options.copy_rate = std::max(options.copy_rate, bytes / 60);  // All must be copied soon after the faults.
@@ -51,8 +61,9 @@ Task<> HostMachine::live() {
     return dynamic_cast<splitter::Volume&>(*splitter.exports().at(options.volumes[index].name.text()));
   };
   co_await parallel_for(applications.size(), applications.size(),
-                        [&](size_t index) { return applications[index].wait_until_served(volume(index)); });
+                        [&](size_t index) { return wait_until_served(volume(index)); });
   for (Application& application : applications) application.after_start();
+  supersedes_ = false;
   enter(Phase::kServing);
   co_await parallel_for(applications.size(), applications.size(),
                         [&](size_t index) { return applications[index].run(volume(index), cluster); });

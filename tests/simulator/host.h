@@ -27,9 +27,11 @@ class HostMachine : public Machine {
 
   Task<> live() override;
   void enter(Phase phase);
+  void note_failure(std::string_view volume, std::string_view why);
 
   Phase phase_ = Phase::kStarting;
   bool terminated_ = false;
+  bool supersedes_ = false;  // Its operator agrees to serve the disks as they are, once a start has asked.
   Signal changed_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/util/error.h"
 #include "simulator/run.h"
+#include "simulator/scenario.h"
 
 namespace varve::sim {
 namespace {
@@ -22,6 +23,7 @@ struct Options {
   uint64_t count = 1;
   size_t jobs = 1;
   uint64_t most_failures = 20;
+  std::string only;
   int verbosity = 0;
 };
 
@@ -73,12 +75,17 @@ class Child {
 
 bool run_all(const Options& options) {
   Tally total;
+  uint64_t drawn = 0;
   uint64_t started = 0;
   uint64_t failures = 0;
   std::map<pid_t, std::unique_ptr<Child>> running;
   while (true) {
-    while (running.size() < options.jobs && started < options.count && failures < options.most_failures) {
-      auto child = std::make_unique<Child>(options.first + started++);
+    while (running.size() < options.jobs && drawn < options.count && failures < options.most_failures) {
+      const uint64_t seed = options.first + drawn++;
+      if (World world(seed); Scenario::draw(world).describe().find(options.only) == std::string::npos)
+        continue;
+      ++started;
+      auto child = std::make_unique<Child>(seed);
       running[child->pid()] = std::move(child);
     }
     if (running.empty()) break;
@@ -106,6 +113,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--count", options.count, "How many seeds")->capture_default_str();
   app.add_option("-j,--jobs", options.jobs, "How many at once")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
+  app.add_option("--only", options.only, "Skip the seeds whose first line under -v lacks this text");
   app.add_flag("-v", options.verbosity, "Show faults, restores and logs; twice, each write and object too");
   CLI11_PARSE(app, argc, argv);
   constexpr std::array kLevels{spdlog::level::off, spdlog::level::info, spdlog::level::debug};

@@ -94,7 +94,8 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
     Application& application = host.applications[i];
     const std::string name = fmt::format("{}/{}", application.group.name, application.plan.name);
     const Image before = application.primary_content();
-    if (world_.chance(share)) {
+    const bool goes_back = world_.chance(share);
+    if (goes_back) {
       const Snapshot& old = snapshot();
       spdlog::info("FAULT: {} goes back to {}", name, clock_text(old.taken));
       if (application.plan.is_device) application.power_cut();  // Its storage changes only between boots.
@@ -106,7 +107,7 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
     } else if (!state_of) {
       continue;
     }
-    application.note_meddling(before, detached[i], state_of);
+    application.note_meddling(before, detached[i], state_of, goes_back);
     co_await application.primary.sync(true);
   }
 }

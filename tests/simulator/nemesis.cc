@@ -13,12 +13,13 @@ Task<> Nemesis::run() {
   const Scenario& plan = estate_.plan;
   // Each run has only some kinds, so that those meet each other often.
   std::vector<Fault> kinds = {&Nemesis::kill_node};
-  for (const Fault kind :
-       {&Nemesis::cut_power, &Nemesis::black_out, &Nemesis::pause, &Nemesis::partition, &Nemesis::isolate,
-        &Nemesis::reset_connections, &Nemesis::slow_disk, &Nemesis::fill_disk, &Nemesis::upset_etcd,
-        &Nemesis::upset_store, &Nemesis::crash_host, &Nemesis::restart_host, &Nemesis::drain_node,
-        &Nemesis::move_log, &Nemesis::change_policy, &Nemesis::damage_index, &Nemesis::lose_packets,
-        &Nemesis::change_metadata, &Nemesis::fail_reads}) {
+  for (const Fault kind : {&Nemesis::cut_power,    &Nemesis::black_out,         &Nemesis::pause,
+                           &Nemesis::partition,    &Nemesis::isolate,           &Nemesis::reset_connections,
+                           &Nemesis::slow_disk,    &Nemesis::fill_disk,         &Nemesis::upset_etcd,
+                           &Nemesis::upset_store,  &Nemesis::crash_host,        &Nemesis::restart_host,
+                           &Nemesis::drain_node,   &Nemesis::move_log,          &Nemesis::change_policy,
+                           &Nemesis::damage_index, &Nemesis::lose_packets,      &Nemesis::change_metadata,
+                           &Nemesis::fail_reads,   &Nemesis::fail_reads_on_host}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
@@ -31,6 +32,12 @@ Task<> Nemesis::run() {
   if (plan.meddling) {
     kinds.insert(kinds.end(), 1 + (kinds.size() / 4), &Nemesis::meddle);
     copying.spawn(meddler_.keep_taking_snapshots());
+  }
+  if (plan.absences) {
+    const size_t weight = 1 + (kinds.size() / 4);
+    kinds.insert(kinds.end(), weight, &Nemesis::hide_objects);
+    kinds.insert(kinds.end(), world_.chance(0.6) ? weight : 0, &Nemesis::turn_bucket_back);
+    copying.spawn(keep_old_buckets());
   }
   const bool wipes_two =
       plan.harm == Harm::kCovered && plan.groups[0].policy.copies == 3 && world_.chance(0.5);
@@ -200,15 +207,35 @@ Task<> Nemesis::fill_disk() {
 
 // As when storage that several nodes share goes away. It harms nothing, so it excuses no gap.
 Task<> Nemesis::fail_reads() {
-  std::vector<Machine*> nodes;
-  for (Machine& node : estate_.nodes) {
+  std::vector<SimDisk*> disks;
+  for (NodeMachine& node : estate_.nodes) {
     if (world_.chance(0.3)) continue;
-    spdlog::info("FAULT: reads fail on {}", node.name());
-    nodes.emplace_back(&node)->disk.fail_reads(true);
+    const bool on_index = world_.chance(0.5);
+    spdlog::info("FAULT: reads fail on {}{}", node.name(), on_index ? ", of its index too" : "");
+    disks.push_back(&node.disk);
+    if (on_index) disks.push_back(&node.index_disk);
   }
+  for (SimDisk* disk : disks) disk->fail_reads(true);
   co_await linger();
   spdlog::info("FAULT ENDS: reads work");
-  for (Machine* node : nodes) node->disk.fail_reads(false);
+  for (SimDisk* disk : disks) disk->fail_reads(false);
+}
+
+// It excuses no gap either.
+Task<> Nemesis::fail_reads_on_host() {
+  HostMachine& host = pick(world_, hosts_);
+  Application& application = pick(world_, host.applications);
+  const uint64_t size = application.primary.size();
+  const Range bad = world_.chance(0.5) ? Range{0, size} : Range{world_.below(size), 512};
+  const bool on_state = world_.chance(0.3);
+  spdlog::info("FAULT: reads of {} bytes at {} of {}/{} fail{}", bad.length, bad.offset,
+               application.group.name, application.plan.name, on_state ? ", and of its state directory" : "");
+  application.primary.bad_sector = bad;
+  host.disk.fail_reads(on_state);
+  co_await linger();
+  spdlog::info("FAULT ENDS: reads work on {}", host.name());
+  application.primary.bad_sector = {};
+  host.disk.fail_reads(false);
 }
 
 Task<> Nemesis::upset_etcd() {

@@ -14,6 +14,7 @@ class Nemesis {
 
  private:
   using Fault = Task<> (Nemesis::*)();
+  using Objects = std::map<std::string, Bytes>;
 
   Task<> kill_node();
   Task<> cut_power();
@@ -26,6 +27,7 @@ class Nemesis {
   Task<> slow_disk();
   Task<> fill_disk();
   Task<> fail_reads();
+  Task<> fail_reads_on_host();
   Task<> upset_etcd();
   Task<> upset_store();
   Task<> jump_clock();
@@ -38,6 +40,9 @@ class Nemesis {
   Task<> damage_index();
   Task<> change_metadata();
   Task<> meddle() { return meddler_.meddle(); }
+
+  Task<> hide_objects();
+  Task<> turn_bucket_back();
 
   // These lose what was synced.
   Task<> swap_disk();
@@ -55,6 +60,9 @@ class Nemesis {
   Task<> admit(const NodeName& node);
   Task<> linger() { return sleep_for(spread(world_, 1ms, 12s)); }
   Task<> keep_old_disks();
+  Task<> keep_old_buckets();
+  bool begin_absence();
+  void end_absence();
   void silence(const Machine& machine);
   Machine& any_machine();
   NodeMachine& any_node() { return pick(world_, estate_.nodes); }
@@ -68,6 +76,7 @@ class Nemesis {
   Meddler meddler_{estate_, hosts_};
   NodeMachine& first_victim_;
   std::vector<SimDisk::Image> old_disks_;  // Of the first victim.
+  std::vector<Objects> old_buckets_;
 };
 
 }  // namespace varve::sim

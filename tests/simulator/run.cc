@@ -59,7 +59,8 @@ class Run {
     judge();
     for (Auditor& auditor : auditors_) co_await auditor.audit_cluster();
     if (estate_.plan.short_memory && world_.chance(0.7)) co_await collect_while_packs_are_away();
-    if (estate_.plan.short_memory || world_.chance(0.2)) co_await collect_and_check();
+    if (estate_.plan.short_memory || estate_.plan.absences || world_.chance(0.2))
+      co_await collect_and_check();
     for (Machine& host : hosts_) host.kill();
     if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
     admitting.cancel();
@@ -99,7 +100,8 @@ class Run {
     while (true) {
       co_await sleep_for(world_.between({}, longest_pause));
       if (world_.chance(0.03)) probes.spawn(retire_a_writer());
-      if (probes.size() < 4) probes.spawn(world_.chance(0.1) ? collect() : pick(world_, auditors_).probe());
+      const bool collects = world_.chance(estate_.plan.compressed ? 0.5 : 0.1);
+      if (probes.size() < 4) probes.spawn(collects ? collect() : pick(world_, auditors_).probe());
     }
   }
 
@@ -218,14 +220,15 @@ class Run {
 
 // No key of a pack or a timeline is used twice, so a late put or remove can never hit one that is in use
 // again.
-void forbid_reused_keys(SimStore& store) {
-  store.observe([seen = std::map<std::string, uint64_t>()](const std::string& key,
-                                                           const std::optional<Bytes>& content) mutable {
+void forbid_reused_keys(SimStore& store, const Excuses& excuses) {
+  store.observe([&excuses, seen = std::map<std::string, uint64_t>()](
+                    const std::string& key, const std::optional<Bytes>& content) mutable {
     if (content) spdlog::debug("the store gets {}", key);
     if (!content) spdlog::debug("the store drops {}", key);
     if (!content || !(key.starts_with("timelines/") || key.starts_with("packs/"))) return;
     const uint64_t digest = checksum(*content);
-    require(seen.try_emplace(key, digest).first->second == digest, "{} was written twice, differently", key);
+    require(seen.try_emplace(key, digest).first->second == digest || excuses.may_be_rebuilt.contains(key),
+            "{} was written twice, differently", key);
   });
 }
 
@@ -235,7 +238,7 @@ Tally run_seed(uint64_t seed) {
   Estate estate(seed);
   spdlog::default_logger()->sinks() = {std::make_shared<SimulatedLog>(estate.world)};
   spdlog::info("{}", estate.plan.describe());
-  forbid_reused_keys(estate.store);
+  forbid_reused_keys(estate.store, estate.excuses);
   const Instant began = estate.world.now();
   Run run(estate);
   try {

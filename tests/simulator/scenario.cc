@@ -34,6 +34,8 @@ Scenario Scenario::draw(World& world) {
   plan.meddling = plan.harm != Harm::kBeyond && !plan.wild_clocks && world.chance(0.3);
   plan.cloning = world.chance(0.05);
   plan.adoption = !plan.overload && world.chance(0.06);
+  plan.absences = !plan.overload && world.chance(0.15);
+  plan.compressed = plan.short_memory && !plan.hard_on_hosts && world.chance(0.2);
   const bool three_copies = world.chance(0.25);
   for (size_t count = 1 + world.below(2); plan.groups.size() < count;) {
     GroupPolicy policy{.on_overload = world.chance(0.3) ? OverloadPolicy::kGap : OverloadPolicy::kSlow,
@@ -46,8 +48,9 @@ Scenario Scenario::draw(World& world) {
     const size_t group = plan.groups.size();
     plan.groups.push_back({GroupId{world.random() | 1}, fmt::format("g{}", group), policy});
     for (size_t volume = 0, volumes = 1 + world.below(3); volume < volumes; ++volume) {
-      const uint64_t size =
-          plan.overload ? 600 * kKiB : spread(world, 8 * kKiB, (plan.hard_on_hosts ? 40 : 300) * kKiB);
+      const uint64_t size = plan.overload ? 600 * kKiB
+                                          : spread(world, (plan.compressed ? 128 : 8) * kKiB,
+                                                   (plan.hard_on_hosts ? 40 : 300) * kKiB);
       const size_t host = plan.volumes.size() < plan.hosts ? plan.volumes.size() : world.below(plan.hosts);
       plan.volumes.push_back({group, host, fmt::format("v{}", volume), size, world.chance(0.3)});
     }
@@ -66,6 +69,8 @@ std::string Scenario::describe() const {
   if (meddling) text += ", meddling";
   if (cloning) text += ", a clone";
   if (adoption) text += ", an adoption";
+  if (absences) text += ", absent objects";
+  if (compressed) text += ", compressed data";
   for (const VolumePlan& volume : volumes) {
     const GroupInfo& group = groups[volume.group];
     text += fmt::format("; {}/{} on host{} ({} of {} bytes, {} copies, {})", group.name, volume.name,

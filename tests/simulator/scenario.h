@@ -45,6 +45,9 @@ struct Scenario {
   bool cloning = false;   // A copy of a running host is started, before the storm.
   bool adoption = false;  // After the storm, a second cluster adopts the bucket while this one runs on.
 
+  bool absences = false;    // Objects are away for a while, or the bucket goes back.
+  bool compressed = false;  // Files are compressed or copied with edits, beside small caches and collections.
+
   std::string describe() const;
 };
 

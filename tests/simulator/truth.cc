@@ -64,6 +64,8 @@ size_t VolumeTruth::meddle(const Image& before, Image image, Timestamp when) {
       if (i >= known->size() || (*known)[i] != image[i]) is_foreign[i] = true;
     }
   }
+  around_meddling_ = images_since(saved_);
+  around_meddling_.insert(around_meddling_.end(), {before, image});
   meddled_ = replace(std::move(image), when);
   never_written_ = is_foreign;
   note_foreign(std::move(is_foreign));
@@ -73,6 +75,21 @@ size_t VolumeTruth::meddle(const Image& before, Image image, Timestamp when) {
 void VolumeTruth::note_foreign(std::vector<bool> is_foreign) {
   is_foreign.resize(newest_.size());
   versions_.back().meddled = std::make_shared<Meddled>(newest_, std::move(is_foreign));
+}
+
+bool VolumeTruth::is_either_writers(size_t offset, uint8_t byte) const {
+  return std::ranges::any_of(around_meddling_, [&](const Image& image) {
+    return byte == (offset < image.size() ? image[offset] : 0);
+  });
+}
+
+size_t VolumeTruth::foreign_bytes_missing_from(const Image& image) const {
+  const Image& left = around_meddling_.back();
+  const Image& before = around_meddling_[around_meddling_.size() - 2];
+  size_t missing = 0;
+  for (size_t i = 0; i < std::min({left.size(), image.size(), before.size()}); ++i)
+    missing += left[i] != before[i] && never_written_[i] && image[i] != left[i] ? 1 : 0;
+  return missing;
 }
 
 bool VolumeTruth::has_foreign_bytes() const {
@@ -114,7 +131,8 @@ Windows VolumeTruth::windows_but_for_meddling(const Image& image) const {
   return windows_where([&](const Version& version) {
     if (!version.meddled || version.meddled->image.size() != image.size()) return false;
     for (size_t i = 0; i < image.size(); ++i) {
-      if (image[i] != version.meddled->image[i] && !version.meddled->is_foreign[i]) return false;
+      if (image[i] == version.meddled->image[i]) continue;
+      if (!version.meddled->is_foreign[i] || !is_either_writers(i, image[i])) return false;
     }
     return true;
   });
@@ -123,13 +141,33 @@ Windows VolumeTruth::windows_but_for_meddling(const Image& image) const {
 Windows VolumeTruth::windows_of(uint64_t digest, bool with_allowed) const {
   Windows windows = windows_where([&](const Version& version) { return version.digest == digest; });
   for (const Version& allowed : allowed_) {
-    if (with_allowed && (allowed.digest == digest || allowed.digest == kAnything))
-      windows.push_back({allowed.sent, allowed.saved});
+    if (with_allowed && allowed.digest == digest) windows.push_back({allowed.sent, allowed.saved});
   }
   return windows;
 }
 
+std::vector<Image> VolumeTruth::images_since(size_t version) const {
+  std::vector<Image> images{at_flush_};
+  for (size_t i = 0; i < since_flush_.size(); ++i) {
+    if (flushed_ + i >= version) images.push_back(images.back());
+    since_flush_[i].apply_to(images.back());
+  }
+  return images;
+}
+
+bool VolumeTruth::is_whole_but_for(const Image& image, const std::vector<Range>& torn) const {
+  return std::ranges::any_of(images_since(saved_), [&](Image whole) {
+    if (whole.size() != image.size()) return false;
+    for (const Range& range : torn) {
+      const Range part = range.within({0, image.size()});
+      std::copy_n(image.data() + part.offset, part.length, whole.data() + part.offset);
+    }
+    return whole == image;
+  });
+}
+
 bool VolumeTruth::has_bytes_since(size_t version, const Image& image) const {
+  bool has_size = false;
   Image floor = at_flush_;
   std::vector<bool> explained(image.size());
   const auto explain = [&](uint64_t offset, ByteView content) {
@@ -142,15 +180,16 @@ bool VolumeTruth::has_bytes_since(size_t version, const Image& image) const {
       since_flush_[i].apply_to(floor);
     } else {
       explain(since_flush_[i].offset, since_flush_[i].content);
+      has_size = has_size || since_flush_[i].size == image.size();
     }
   }
   explain(0, floor);
   if (meddled_) {  // A roll forward may have put the application's bytes over them.
     const std::vector<bool>& is_foreign = versions_[std::max(version, *meddled_)].meddled->is_foreign;
     for (size_t i = 0; i < std::min(image.size(), is_foreign.size()); ++i)
-      explained[i] = explained[i] || is_foreign[i];
+      explained[i] = explained[i] || (is_foreign[i] && is_either_writers(i, image[i]));
   }
-  return std::ranges::find(explained, false) == explained.end();
+  return (has_size || floor.size() == image.size()) && std::ranges::find(explained, false) == explained.end();
 }
 
 }  // namespace varve::sim

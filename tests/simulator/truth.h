@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/util/bytes.h"
+#include "base/util/range.h"
 #include "base/util/time.h"
 
 namespace varve::sim {
@@ -29,8 +30,7 @@ std::string describe(const Windows& windows);
 // never saved is possible until a later one is saved.
 class VolumeTruth {
  public:
-  static constexpr uint64_t kAbsent = 0;    // The digest of a volume that has not joined its group.
-  static constexpr uint64_t kAnything = 1;  // A volume that is being rolled back is a mix.
+  static constexpr uint64_t kAbsent = 0;  // The digest of a volume that has not joined its group.
 
   // Each returns the new version's number.
   size_t write(uint64_t offset, ByteView content, Timestamp sent);
@@ -43,6 +43,9 @@ class VolumeTruth {
   // Whether some of those bytes have never been written over, not by a roll forward either.
   bool has_foreign_bytes() const;
 
+  // How many of those that no write has covered have another value in `image`.
+  size_t foreign_bytes_missing_from(const Image& image) const;
+
   // Content that a restore may show from `since` until the next save, though nobody wrote it.
   void allow(uint64_t digest, Timestamp since) { allowed_.push_back({digest, since}); }
 
@@ -54,12 +57,15 @@ class VolumeTruth {
   // When the volume can have had the content with this checksum.
   Windows windows_of(uint64_t digest, bool with_allowed = true) const;
 
-  // When it can have had `image`, were it not for those bytes.
+  // When it can have had `image`, if each of those bytes may be the other's or the one that it replaced.
   Windows windows_but_for_meddling(const Image& image) const;
 
   // Whether each byte is the last saved one, or the last flushed one, or one written since.
   bool has_bytes_since_saved(const Image& image) const { return has_bytes_since(saved_, image); }
   bool has_bytes_since_flushed(const Image& image) const { return has_bytes_since(flushed_, image); }
+
+  // Whether, outside `torn`, it is the last saved version or a later one.
+  bool is_whole_but_for(const Image& image, const std::vector<Range>& torn) const;
 
  private:
   struct Meddled {
@@ -84,13 +90,16 @@ class VolumeTruth {
   void note_foreign(std::vector<bool> is_foreign);
   Windows windows_where(const std::function<bool(const Version&)>& matches) const;
   bool has_bytes_since(size_t version, const Image& image) const;
+  std::vector<Image> images_since(size_t version) const;
+  bool is_either_writers(size_t offset, uint8_t byte) const;
 
   std::vector<Version> versions_{1};
   std::vector<Version> allowed_;  // Here `saved` is when the next version was.
   size_t saved_ = 0;
   size_t flushed_ = 0;
   std::optional<size_t> meddled_;
-  std::vector<bool> never_written_;  // The foreign bytes that no write has covered, saved or not.
+  std::vector<bool> never_written_;     // The foreign bytes that no write has covered, saved or not.
+  std::vector<Image> around_meddling_;  // What the other left, and all that the volume may have been before.
   Image at_flush_;
   std::deque<Change> since_flush_;
   Image newest_;

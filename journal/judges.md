@@ -1,0 +1,55 @@
+# What the judges may excuse
+
+When a seed failed for a known bug, we used to teach the judge to accept it. The bugs were then fixed and the excuses stayed, so nothing would have noticed their return.
+A model that had written none of them took each out, and put back only what the manual itself allows.
+
+## The simulator
+
+| The excuse was | It is now | Why that much is right |
+| --- | --- | --- |
+| Any moment after a meddled volume's last write may become a gap | Only from 2 s before the change. If the change is evident, only until the next start | A host knows the log's time only from replies, which are late. It errs early, and believes its file's time only within 2 s. Beside a running splitter a gap begins at the last clean check, up to `kLongestUnchecked` earlier |
+| An evident change is suspect until any later gap | Suspect without a break until a gap that begins by the file's change time, or by the start if a snapshot has taken that time back | That is the manual's table |
+| Where another program wrote, any byte will do | Its byte, or one that the volume had just before | A roll forward has no third source |
+| A roll forward may go over another's write | Not after a kill, if the start took under 2 s and history still has each version | See below |
+| After a power cut in a copy, with short retention, the primary may be any mix of sent bytes | It is one whole version, outside the ranges of the writes that were in flight into that copy | Those were never acknowledged, so a disk may tear them. Thinned history no longer says which bytes they wrote |
+| A host without its state directory may lose unflushed writes. Every start had `--supersede` | It must have them all, or be refused. Only the next start has `--supersede`. A refusal needs a wiped or meddled host | The operator has then agreed to the loss |
+| Once two nodes were harmed or a host was meddled with, any later power cut may take unflushed writes | Only the first start after that event | A start syncs the primary |
+| A host that has forgotten its state may come back with any bytes | Only one that went back to before it wrote alone may lack saved writes, and it must be one whole version | Those writes are on no disk |
+| After harm beyond the copies, a moment in a rollback may be anything | Gone | |
+| An unproven moment is, volume by volume, any earlier version | Only the volumes of hosts that can have lost writes may lag, and not behind what the store has given for an earlier moment. It gives the same bytes twice, unless every copy was harmed | One host may have vouched for its writes and another not, so there is no one prefix of the whole group's writes. There is one of the log |
+| A `latest` that is held back may be any moment | None that was restored before may be newer, unless that was taken back or has expired | |
+| After an adoption, `latest` may be refused if the last wait for the store failed | Not if the store has ever given a point | |
+
+Three failures came of this, all of them the judge's:
+
+- Two were hosts that went back to just before they wrote alone. The manual lists that as without a fix.
+- In one, a fenced cluster's last catalogue landed after the adopter had read the bucket. For a second a reader found it, with a bookmark that had never been called shipped, and with the right bytes. An adopter promises only what was called shipped.
+
+We first demanded that no roll forward ever goes over another program's write. Seven of 362 seeds with meddling broke that. In the five that we traced, the start had taken over 2 s amid other faults,
+which is when it stops asking history. That is [what its fix leaves](bug-roll-forward-over-a-direct-write.md), and the price of a start that needs no store.
+Opening a gap whenever history is silent would instead cost one after each kill during an outage.
+
+## Two bounds on the faults that stay
+
+- Removals never make the wrong clocks a majority. Those seeds demand true times, which is promised only while most nodes agree. Other seeds let any number of clocks jump, and judge times as labels.
+- `--copy-rate` is never so low that the copies take over a minute. It is a setting and no fault, and a copy that obeys it cannot also end within the judge's two minutes.
+
+## New faults
+
+| Fault | The judge allows |
+| --- | --- |
+| Reads fail for a while on a node's index, a primary or a state directory. Journals had this already | Nothing |
+| A tenth or half of the packs, timelines, catalogues or all objects are away or refused, in the midst of the other faults | A restore that overlaps the spell may fail. A `verify` that met it must be run again |
+| The bucket goes back, and what it lacks is copied in later. Or it is empty, and what it took meanwhile is gone | The same. `latest` from an old bucket alone is that bucket's latest |
+| Compressed files and copies of copies, with caches from 128 KiB and a collection about every second | Nothing |
+
+The first form emptied the bucket before the cluster had used it. Three seeds then stopped shipping, and asked for `adopt` or `check`. That is right: nothing tells a new bucket from a store without its disk,
+and what was shipped there is really gone. The fault now waits for the first roster.
+
+## The check of the promises
+
+| It accepted | Now |
+| --- | --- |
+| For an unproven moment, any prefix of the writes, also after meddling or a lost state directory | Only after the loss of every copy, and with all that was shipped before it |
+| After a lost state directory or a change to a primary, a gap from the stop | A moment while the splitter was down, and before the change, must stay a point |
+| A `gc` that never ends while faults go on | Five minutes fail the run. As with the other limits in seconds, CI leaves that to a quiet machine |
