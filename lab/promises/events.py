@@ -18,9 +18,13 @@ class Fault:
     targets: str = ""
     copies_lost: int = 0  # of writes since its start: a group with no more copies than this may get a gap
     meddles_with: str = ""  # a group whose primary it changes behind the splitter's back
+    loses_state: bool = False  # a host's, so its groups get a gap from its next start
 
-    def may_cost_history(self, group: str, copies: int) -> bool:
+    def may_take_points_back(self, group: str, copies: int) -> bool:
         return self.copies_lost >= copies or self.meddles_with == group
+
+    def may_open_a_gap(self, group: str, copies: int) -> bool:
+        return self.may_take_points_back(group, copies) or self.loses_state
 
 
 @dataclass(frozen=True)
@@ -64,6 +68,12 @@ class Sighting:
 
 
 @dataclass(frozen=True)
+class Collection:
+    asked: int
+    answered: int
+
+
+@dataclass(frozen=True)
 class ClockReading:
     """By how much a node's machine was ahead of this one."""
 
@@ -80,7 +90,7 @@ class Breach:
     what: str
 
 
-Event = TypeVar("Event", Fault, Restore, Point, Edit, Sighting, ClockReading, Breach)
+Event = TypeVar("Event", Fault, Restore, Point, Edit, Sighting, Collection, ClockReading, Breach)
 _appending = threading.Lock()
 
 

@@ -1,6 +1,6 @@
 """The faults. Each is a generator: it strikes, yields its victims while it lasts, and undoes itself.
 
-Only those with `copies_lost` or `meddles_with` may cost a `slow` group a gap.
+Only those with `copies_lost`, `meddles_with` or `loses_state` may cost a `slow` group a gap.
 """
 
 import shutil
@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lab.harness.points import Point
 from lab.harness.programs import BIN, wait_until
 from lab.promises import disks, mistakes
 from lab.promises.editor import MEDDLED
@@ -30,6 +31,7 @@ class Kind:
     partition: bool = False
     copies_lost: int = 0
     meddles_with: str = ""
+    loses_state: bool = False
 
     def strike(self, victims: Victims) -> AbstractContextManager[str]:
         return contextmanager(self.script)(victims)
@@ -103,7 +105,11 @@ def _lose_state(v: Victims) -> Iterator[str]:
     host = v.host()
     with contextmanager(v.stopped)(host):
         yield host
+        stopped = time.time_ns()
         disks.wipe(v.hosts[host].log.with_suffix(""))
+    for group in v.groups:
+        if v.lab.group(group)["policy"]["on_overload"] == "slow":  # else it may have started alone
+            mistakes.require_no_gap_at(v, Point.at(group, stopped), f"{host} started without its state")
 
 
 def forget(v: Victims, *, dying: list[str], unseen_by: list[str]) -> Iterator[str]:
@@ -199,7 +205,7 @@ KINDS = [
     Kind("restart node", lambda v: v.stopped(v.node()), AFTER_CRASH),
     Kind("slow node", lambda v: v.stuttering(v.node()), AFTER_SILENCE, weight=2),
     Kind("restart splitter", lambda v: v.stopped(v.host()), UNTIL_UNDONE),
-    Kind("lose host's state", _lose_state, UNTIL_UNDONE, costs_a_copy=True, copies_lost=ALL_COPIES),
+    Kind("lose host's state", _lose_state, UNTIL_UNDONE, costs_a_copy=True, loses_state=True),
     Kind("wipe two nodes", _wipe_two, UNTIL_UNDONE, costs_a_copy=True, copies_lost=2),
     *(
         Kind(name, script, UNTIL_UNDONE, costs_a_copy=True, copies_lost=ALL_COPIES)

@@ -23,6 +23,9 @@ from lab.promises.victims import Victims
 VOLUME = f"{MEDDLED}/a"
 RUNNING, STOPPED, FLUSHED, KILLED = "running", "stopped", "killed after a flush", "killed"
 
+# A host may date a change of its file this many seconds too early.
+CLOCK_ERROR = 2
+
 
 def clone_host(v: Victims) -> Iterator[str]:
     """The clone must give up by itself. That the original writes on undisturbed is judged with the rest."""
@@ -99,6 +102,8 @@ def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool) 
         if how == FLUSHED:
             editor.client.flush()
         with contextmanager(_interrupted)(v, how):
+            untouched = Point.at(MEDDLED, time.time_ns())
+            time.sleep(0 if how == RUNNING else CLOCK_ERROR)
             before, began = primary.read_bytes(), time.time_ns()
             change()
             left, changed = primary.read_bytes(), Point.at(MEDDLED, time.time_ns())
@@ -114,6 +119,15 @@ def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool) 
     restore = attempt_restore(v.lab, changed, from_store=False)
     if kept != before and restore.exit_code != IN_GAP and not restore.suspect:
         note(v.lab.dir, Breach(f"{changed} follows a change, {how}, and is neither refused nor suspect"))
+    if how != RUNNING:
+        require_no_gap_at(v, untouched, f"{VOLUME} was changed, {how}")
+
+
+def require_no_gap_at(v: Victims, point: Point, later_event: str) -> None:
+    """No write is acknowledged while a splitter is down, so such a moment lacks none."""
+    v.lab.wait(point.group, "protected")
+    if attempt_restore(v.lab, point, from_store=False).exit_code == IN_GAP:
+        note(v.lab.dir, Breach(f"{point} is refused, though it came before {later_event}"))
 
 
 def _interrupted(v: Victims, how: str) -> Iterator[str]:

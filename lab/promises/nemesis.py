@@ -56,7 +56,7 @@ def strike(victims: Victims, kinds: list[Kind], count: int) -> None:
             if kind.max_wait is not None and victims.rng.random() < 0.7:  # else it may end in mid-failover
                 _await_writes(victims, f"during {kind.name}")
         _await_health(victims, f"after {kind.name}")
-        costs = (kind.copies_lost, kind.meddles_with)
+        costs = (kind.copies_lost, kind.meddles_with, kind.loses_state)
         note(victims.lab.dir, Fault(kind.name, start, time.time_ns(), kind.max_wait, targets, *costs))
         for group in victims.groups if kind.costs_a_copy else ():
             victims.lab.wait(group, "shipped", PATIENCE)

@@ -18,11 +18,12 @@ from lab.harness.load import ACKNOWLEDGED, REFUSED, copy_record, read_record
 from lab.harness.points import SECOND, Point, format_time, parse_time, violations
 from lab.promises.clocks import Clocks
 from lab.promises.editor import wrong_state
-from lab.promises.events import Breach, ClockReading, Edit, Fault, Restore, Sighting, recall
+from lab.promises.events import Breach, ClockReading, Collection, Edit, Fault, Restore, Sighting, recall
 from lab.promises.reading import IN_GAP, NOT_RETAINED, UNREACHABLE, attempt_restore
 
 FOREVER = 2**63 - 1
 LONGEST_LAG = 300
+LONGEST_COLLECTION = 300
 
 
 def _ranges(listed: list[dict[str, str]]) -> list[tuple[int, int]]:
@@ -52,6 +53,9 @@ class Verdict:
         self.broken = [breach.what for breach in recall(cluster.dir, Breach)]
         self.sightings = recall(cluster.dir, Sighting)
         self.longest_lag = max((seen.lag for seen in self.sightings), default=0)
+        self.longest_collection = max(
+            ((each.answered - each.asked) / SECOND for each in recall(cluster.dir, Collection)), default=0
+        )
         self.exact: set[Point] = set()
         self.outcomes: list[str] = []
         self.longest_waits: dict[str, float] = defaultdict(float)
@@ -67,6 +71,8 @@ class Verdict:
         self.judge_calm()
         if self.longest_lag >= LONGEST_LAG * self.slack:
             self.broken.append(f"the lag reached {self.longest_lag:.0f} s")
+        if self.longest_collection >= LONGEST_COLLECTION * self.slack:
+            self.broken.append(f"varve gc took {self.longest_collection:.0f} s")
         during = recall(self.cluster.dir, Restore)
         points = [restore.point for restore in during if restore.name != "latest"]
         points += [*recall(self.cluster.dir, Point), *self.points_across_the_run(), *self.thinned_points()]
@@ -126,7 +132,7 @@ class Verdict:
         copies = self.policies[restore.group]["copies"]
         point = self.clocks.here(restore.point)
         faults = self.faults_between(point.earliest, point.latest)
-        return [fault for fault in faults if fault.may_cost_history(restore.group, copies)]
+        return [fault for fault in faults if fault.may_take_points_back(restore.group, copies)]
 
     def restore_and_judge(self, point: Point, turn: int) -> Restore:
         # The store need not know of idle time yet.
@@ -206,8 +212,11 @@ class Verdict:
             times = {"name": held_back.name, "earliest": held_back.earliest, "latest": held_back.latest}
             return self.wrong_images(replace(restore, **times, held_back_to=0), images)
         # Only a loss of every copy lets a moment that is marked as unproven lack writes, and only its last.
-        if restore.unproven and self.losses(restore) and self.gaps_touching(restore.point):
-            found = self.violation(replace(self.clocks.here(restore.point), earliest=0), images)
+        copies = self.policies[restore.group]["copies"]
+        lost_since = [loss.start for loss in self.losses(restore) if loss.copies_lost >= copies]
+        if restore.unproven and lost_since and self.gaps_touching(restore.point):
+            point = self.clocks.here(restore.point)
+            found = self.violation(replace(point, earliest=min(point.earliest, *lost_since)), images)
             return found and f"{restore.images} is no prefix of the writes: {found}"
         point, labelled = self.clocks.here(restore.point), self.clocks.there(restore.point)
         gaps = self.gaps_touching(restore.point)
@@ -249,7 +258,7 @@ class Verdict:
 
     def judge_gaps(self, group: str, allowed: bool) -> None:
         losses = [
-            fault for fault in self.faults if fault.may_cost_history(group, self.policies[group]["copies"])
+            fault for fault in self.faults if fault.may_open_a_gap(group, self.policies[group]["copies"])
         ]
         for start, end in self.gaps[group]:
             begun = self.clocks.here(Point.at(group, start))
@@ -334,6 +343,7 @@ class Verdict:
         gaps = sum(map(len, self.gaps.values()))
         lines += ["", f"{len(self.faults)} faults, {saved} acknowledged writes, {gaps} recorded gaps"]
         lines += [f"The longest lag that was reported is {self.longest_lag:.1f} s."]
+        lines += [f"The longest collection took {self.longest_collection:.1f} s."]
         lines += [self.clocks.report()] if self.clocks.offsets else []
         lines += [f"BROKEN: {problem}" for problem in self.broken] or ["Every promise held."]
         return "\n".join(lines)

@@ -9,16 +9,14 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import replace
-from subprocess import TimeoutExpired
 
 from lab.harness.cluster import Cluster
 from lab.harness.load import AWKWARD, Load
 from lab.harness.points import SECOND, Point
 from lab.promises.clocks import record_clock
 from lab.promises.editor import EDITED, MEDDLED, Editor, group_of
-from lab.promises.events import Sighting, note
+from lab.promises.events import Collection, Sighting, note
 from lab.promises.reading import attempt_restore
 
 # Mostly small, so that some are in flight whenever a fault strikes.
@@ -107,5 +105,6 @@ class Witness:
         note(self.cluster.dir, replace(restore, latest=restore.answered))
 
     def collect(self, _: str) -> None:
-        with suppress(TimeoutExpired):  # faults can come faster than a collection ends
-            self.cluster.varve("gc", expect=None)
+        asked = time.time_ns()
+        self.cluster.varve("gc", expect=None, timeout=3600)
+        note(self.cluster.dir, Collection(asked, time.time_ns()))
