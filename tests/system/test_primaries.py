@@ -103,6 +103,23 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     assert (shared_lab.restore(down) / "v.img").read_bytes().strip(b"\0") == b"evil"
 
 
+def test_a_restore_onto_the_primary_just_after_a_crash_stands(shared_lab, protected):
+    """The file's time may then be the splitter's own work, so the gap may begin only at the start."""
+    group, host, primary = protected
+    save(host, b"good", UNSAMPLED)
+    good = shared_lab.bookmark(group, "good")
+    save(host, b"evil", UNSAMPLED)
+    host.kill()
+    shared_lab.varve("restore", good, "--onto", f"v={primary}", "--yes")
+    meanwhile = shared_lab.bookmark(group, "meanwhile")
+    host.start()
+    assert host.client(f"{group}/v").pread(4, UNSAMPLED) == b"good"
+    shared_lab.wait(group, "protected")
+    result = shared_lab.try_restore(meanwhile, shared_lab.fresh_path("meanwhile"))
+    assert result.returncode == 4 or " is suspect: " in result.stderr
+    assert (shared_lab.restore(f"{group}@latest") / "v.img").read_bytes() == primary.read_bytes()
+
+
 def test_a_file_that_is_replaced_while_it_is_served_needs_attention_and_is_refused(shared_lab, folder):
     lab = shared_lab
     lab.create_group("swap")

@@ -134,8 +134,7 @@ TEST(Proof, AHostThatWentBackStaysBack) {
           if (world.chance(0.5)) {
             co_await host.stop();
           } else {
-            co_await story.write(kHot);  // Or else the log might not hear of it for a second.
-            co_await sleep_for(300ms);
+            co_await sleep_for(300ms);  // A snapshot that lacks less passes for a power cut.
             host.power_cut();
           }
           host.state.put_back(state);

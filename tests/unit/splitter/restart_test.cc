@@ -59,14 +59,17 @@ TEST(Restart, NeedsNoStoreForWritesThatAreStillInTheJournals) {
 TEST(Restart, ACleanStopLeavesNothingToDoAndNoGap) {
   for (const GroupPolicy& policy : {GroupPolicy{}, kGapPolicy}) {
     simulate(
-        [](Estate& estate) -> Task<> {
+        [&](Estate& estate) -> Task<> {
           TestHost host(estate);
           co_await host.protect();
           co_await host.scribble(30);
+          const Timestamp stopping = co_await Estate::moment();
           co_await host.stop();
           host.power_cut();
           EXPECT_FALSE((co_await estate.state()).volumes.begin()->second.attached);
+          if (policy.on_overload == OverloadPolicy::kSlow) co_await host.expect_mirrored();
           const Timestamp newest = (co_await estate.state()).settled_until();
+          EXPECT_GE(newest, stopping);
           EXPECT_TRUE(co_await estate.restore(newest) == host.primary->content());
           co_await host.protect();
           co_await host.scribble(30);

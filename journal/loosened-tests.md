@@ -1,0 +1,28 @@
+# Tests that changed with a fix
+
+A fix may replace a test that asserts the old behaviour, but only with one as strict. A model that had written none of them read every line that was taken out of a test since 0.2.0, and four older changes.
+The judges have [a file of their own](judges.md).
+
+## Weaker than they had to be
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `Restart.ACleanStopLeavesNothingToDoAndNoGap` | It restored the newest settled moment instead of the present, which is right only in a `gap` group. Any old moment would have passed | A `slow` group must restore the present again, and a `gap` group the stop |
+| `test_a_restore_onto_the_primary_after_a_crash_stands` | It waits 4 s, so that the file's time counts. No real file was restored onto at once any more | A second test does that. The restore must stand, and the moment after it be refused or suspect |
+| `Proof.AHostThatWentBackStaysBack` | It had been given a second write and a pause of 0.3 s, after one seed failed | The write is gone again, and 280 runs pass. The pause is the manual's limit: a snapshot that lacks less passes for a power cut |
+
+## The old one was wrong, or the new one is as strict
+
+| Test | Why |
+| --- | --- |
+| `Proof`: a gap from the stop or the crash | That was [the bug](bug-restoring-a-host-voids-a-pinned-bookmark.md). They now ask for the suspect stretch, its bytes and the later gap |
+| `Doubt`, `Recovery.TwoDamagedTails...`, `Encryption.PinsTheMoment...` | The first asserted that moments restore which may lack saved writes. The second still asks for a refusal, and the third for the same days |
+| `Rollback.NeverOverwrites...` | It asserted that a torn group is served. Its helper now also takes a gap for a refusal, but the test that sweeps moments still asserts that there is no gap |
+| `Restart` and `Blackout`: a start reads 128 KiB, not nothing | That is the sample of 32 pages, and far less than a comparison or a copy reads |
+| `Restart`, `Blackout` and `StartOver` give consent; so do the tests of `unpin` | Each refusal has a test of its own |
+| `test_a_fill_keeps_acknowledged_writes...`, `test_a_block_device`, `Damage.ALostPackHolds...` | They asserted a loss: of an unflushed write, of data in added room, of a base after a week |
+| `test_a_file_that_is_replaced_while_it_is_served...` | It asserted that a stale file becomes `latest` |
+| `Damage.AGroupThatBeginsToLean...`, `Ledger.NoCollectionThatBegan...`, `Adoption.OutlivesALostRoster...`, `EtcdRule`, `S3QuirksTest`, `OverlayLog.ATornFlush...` | The set-up follows the product, and the assertions are the same |
+| `PackQueue.EveryNodeHollows...` | It restored a moment that had expired. It now pins it |
+| `Refresh.NodesMergeRemnants...` allows 18 packs, where a draft had 8 | A refresh begins at 16 remnants, so 15 may rightly wait |
+| The attention tests wait until all surfaces are clear at once | Each look asks the nodes anew. It would not notice a cause that comes and goes, which `late-store-news-shows-green` is about |
