@@ -27,8 +27,8 @@ Routine collections still wait 8 s, so an order comes first. Over 120 orders und
 
 | | Mean | Longest | Waiting for the turn, mean |
 | --- | --- | --- | --- |
-| Before | 22 s | 89 s | 10 s |
-| After | 16 s | 51 s | 4 s |
+| Before | 20 s | 89 s | 10 s |
+| After | 15 s | 51 s | 4 s |
 | No faults | 8 s | 13 s | 2 s |
 
 The three changes were measured only together. What is left is the work that a failed node had done: a fault that hits the collecting node costs about 5 s and that work, so `gc` ends only once one node lasts for one collection.

@@ -98,10 +98,13 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<> remove_versions(std::string key);
 
   Task<> set_retention(VersionName version, Timestamp until, bool is_governance);
+  Task<std::optional<LockRule>> lock_of_new_object();
 
   std::unique_ptr<Session> session_;
   uint64_t queued_bytes_ = 0;
   bool is_locked_ = false;
+  std::optional<LockRule> probed_rule_;
+  std::optional<Instant> probed_at_;
   bool keeps_versions_ = false;     // It has been seen to.
   Instant quiet_until_;             // About versions that cannot be deleted.
   bool deletes_in_batches_ = true;  // Until the store says that it lacks DeleteObjects.

@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kDay = 24h;
 
+// Each probe stays in the bucket until its lock ends.
+constexpr Duration kProbeLocksEvery = 1h;
+
+std::string new_probe_key() { return fmt::format("doctor/{:016x}", runtime().random()); }
+
 }  // namespace
 
 Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories take) {
@@ -47,7 +52,7 @@ Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories
 // GetBucketVersioning would take one more right. Without versioning, or while it is suspended, a new object
 // has no id, or "null".
 Task<bool> S3Store::keeps_versions() {
-  const std::string key = fmt::format("doctor/{:016x}", runtime().random());
+  const std::string key = new_probe_key();
   std::string id;
   co_await session_->call({.method = "PUT",
                            .key = session_->prefix() + key,
@@ -111,12 +116,40 @@ Task<std::optional<LockRule>> S3Store::lock_rule() {
   // Only a bucket that keeps versions can have a lock.
   if (is_denied && !keeps_versions_) keeps_versions_ = co_await keeps_versions();
   if (is_denied && keeps_versions_) {
-    throw Error(ErrorCode::kDenied,
-                "the keys may not ask whether the bucket has Object Lock: allow "
-                "s3:GetBucketObjectLockConfiguration, or set store.lock");
+    if (!probed_at_ || now() > *probed_at_ + kProbeLocksEvery) {
+      probed_rule_ = co_await lock_of_new_object();
+      probed_at_ = now();
+    }
+    rule = probed_rule_;
+    if (!rule) {
+      throw Error(ErrorCode::kDenied,
+                  "the keys may not ask whether the bucket has Object Lock, and a new object shows no lock: "
+                  "allow s3:GetBucketObjectLockConfiguration, or set store.lock");
+    }
   }
   is_locked_ = rule.has_value();
   co_return rule;
+}
+
+// A default retention is in whole days. Keys without s3:GetObjectRetention are shown no lock.
+Task<std::optional<LockRule>> S3Store::lock_of_new_object() {
+  const std::string key = new_probe_key();
+  co_await put(key, {}, Urgency::kMetadata);
+  std::string until;
+  std::string mode;
+  co_await session_->call({.key = session_->prefix() + key,
+                           .answer = S3Call::Answer::kObject,
+                           .accept = [&](const HttpResponse& response, const std::string& /*error*/) {
+                             until = response.header("x-amz-object-lock-retain-until-date");
+                             mode = response.header("x-amz-object-lock-mode");
+                           }});
+  const auto days = round<std::chrono::days>(until.empty() ? 0s : parse_time(until) - time());
+  if (days <= 0s) {
+    co_await remove(std::vector(1, key));
+    co_return std::nullopt;
+  }
+  co_await hide(std::vector(1, key));
+  co_return LockRule{days, mode == lock_mode(true)};
 }
 
 Task<bool> S3Store::is_locked(std::string key) {

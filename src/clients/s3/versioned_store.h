@@ -71,7 +71,7 @@ class VersionedStore {
   // For good. Returns those that the store keeps, because of a lock or for want of a right.
   virtual Task<std::vector<VersionName>> erase(std::vector<VersionName> versions) = 0;
 
-  // Nothing if new versions are not locked. Throws kDenied if they may be, and the keys may not ask.
+  // Nothing if new versions are not locked. Throws kDenied if they may be, and the keys cannot find out.
   virtual Task<std::optional<LockRule>> lock_rule() = 0;
 
   // Whether the key shows a version whose lock has not ended, as far as the keys may know.
