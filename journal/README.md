@@ -6,7 +6,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 62 |
-| [Wrong answers](#wrong-answers) | 3 | 45 |
+| [Wrong answers](#wrong-answers) | 3 | 47 |
 | [Access](#access) | 2 | 15 |
 | [Hangs and outages](#hangs-and-outages) | 12 | 39 |
 | [The rest](#the-rest) | 8 | 19 |
@@ -91,6 +91,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bug-change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [clocks-wrong-in-two-steps-mislabel-history](bug-clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -116,6 +117,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
@@ -139,7 +141,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [host-voids-old-history](bug-host-voids-old-history.md) | Open |
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Open |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
-| [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [lock-pass-erases-hidden-base](bug-lock-pass-erases-hidden-base.md) | Fixed |

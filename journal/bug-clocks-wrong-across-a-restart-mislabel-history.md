@@ -26,9 +26,14 @@ The first version dated a step by the next record. In an idle log that was 30 s 
 
 ## Tests
 
-`Log.ClocksThatWereWrongSinceARestartAreRefusedOnceTheyAreMended`, for four errors, and `ABadStepSoonAfterARestartCostsOnlyItsOwnSpell`.
+`Log.ClocksThatWereWrongSinceARestartAreRefusedOnceTheyAreMended`, for four errors. The lifting of refusals proved unsound, and [another rule](bug-clocks-wrong-in-two-steps-mislabel-history.md) has replaced it.
 
 ## Cost
 
 Two fields in `GroupState`. A lasting step of over a second within a day of a power cut refuses the times since, though not bookmarks or `latest`. Clocks that were wrong for over a day,
 or that a restart both puts wrong and mends, are not noticed beyond the times that they step over.
+
+## What is left
+
+Inside the cluster there is no evidence of either. A spell between two restarts gives the same records as right clocks with outages of other lengths. A correction after a quiet day gives the same as a bad step, and nothing says when its error began.
+Outside it there is some: the store's `Date` header, and the hosts' clocks. Neither is used. They are often set from the same time server, and one wrong clock there would refuse all times of every group. It would take a record of their offsets over time, and was not built.

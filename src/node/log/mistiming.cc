@@ -5,7 +5,8 @@
 namespace varve {
 namespace {
 
-// A step is taken to mend what a restart or a step did at most this long before.
+// A step or a restart is taken to mend what another did at most this long before, not counting the time that
+// steps and outages have skipped.
 constexpr Duration kLongestSpell = 24h;
 
 // Nobody has waited for clocks that went back by this much to catch up.
@@ -16,6 +17,14 @@ constexpr Duration kDisputeMargin = 5s;
 
 // Past this, the closest two stretches become one.
 constexpr size_t kMaxMistimed = 100;
+
+// Past this, the newest upset of a kind stands for later ones too.
+constexpr ptrdiff_t kMaxUpsetsOfKind = 16;
+
+// A new leader's clock may be a step behind the last one's, and move the log on by this much.
+constexpr Duration kHandOverSlack = 1min;
+
+using enum ClockUpset::Kind;
 
 std::vector<Outage> with(std::vector<Outage> stretches, Outage added) {
   if (added.to <= added.from) return stretches;
@@ -56,67 +65,78 @@ bool outruns_dispute(const GroupState& log, const ClockReading& clock) {
   return clock.is_disputed && !is_covered(log, log.time, std::max(log.time, clock.time) + kLargeClockStep);
 }
 
-void note_step(GroupState& log, const ClockStep& step) {
-  const Duration by = step.to - step.from;
-  const bool is_back = by < 0s;
+void refuse_for_good(GroupState& log, const Outage& times) {
+  log.mistimed = with(std::move(log.mistimed), times);
+  if (auto& setback = log.clock_setback)
+    setback->mistimed_anyway = with(std::move(setback->mistimed_anyway), times);
+}
+
+// The clock has run on from its last step back to `reached`, and now steps again. If nobody saw how far it
+// had come, it may have caught up.
+void end_setback(GroupState& log, std::optional<Timestamp> reached) {
+  if (!log.clock_setback) return;
+  auto [over, anyway] = *std::exchange(log.clock_setback, std::nullopt);
+  const Timestamp end = over.to.value();
+  if (!reached) reached = end - over.from > kTooFarBack && log.time < end + kHandOverSlack ? over.from : end;
+  log.mistimed = with(std::move(anyway), {over.from, std::min(*reached, end)});
+}
+
+// The log's times go on from `from` at `resumed`. Returns the first time that it may have shown to be
+// wrong, if any: one step cannot mend another of its direction, and two restarts show nothing.
+std::optional<Timestamp> note_upset(GroupState& log, ClockUpset::Kind kind, Timestamp from,
+                                    Timestamp resumed) {
+  std::vector<ClockUpset>& upsets = log.clock_upsets;
+  std::erase_if(upsets, [&](const ClockUpset& upset) { return upset.expires < from; });
+  resumed = std::max(resumed, from);
+  std::optional<Timestamp> mended;
+  for (ClockUpset& upset : upsets) {
+    upset.expires += resumed - from;
+    if (upset.kind != kind) mended = std::min(mended.value_or(upset.from), upset.from);
+  }
+  if (std::ranges::count(upsets, kind, &ClockUpset::kind) < kMaxUpsetsOfKind) upsets.push_back({kind, from});
+  std::ranges::find(upsets.rbegin(), upsets.rend(), kind, &ClockUpset::kind)->expires =
+      resumed + kLongestSpell;
+  return mended;
+}
+
+void note_step(GroupState& log, const ClockStep& step, bool was_seen) {
+  const bool is_back = step.to < step.from;
+  const Timestamp from = is_back ? log.time : std::max(log.time, step.from);
+  const auto mended = note_upset(log, is_back ? kBack : kForward, from, step.to);
+  if (!log.first_point) return;
+  end_setback(log, was_seen ? std::optional(step.from) : std::nullopt);
   // Until the clock catches up, each record moves the log on by a nanosecond.
   const Timestamp end = std::max(log.time + kLargeClockStep, step.to);
-  const Timestamp last_right = is_back ? std::min(log.time, step.from) : std::max(log.time, step.from);
-  Timestamp begin = is_back ? step.to : last_right;
-
-  const std::optional<NotedClockStep> last = log.last_clock_step;
-  const bool waits_for_clock = last && last->to < last->from && is_ahead(log, step.from);
-  // A new leader may see the step that the last one has noted.
-  const bool is_seen_again =
-      last && is_back && last->to - kLargeClockStep <= step.to && step.to <= last->from;
-  if (is_ahead(log, step.to) && (waits_for_clock || is_seen_again)) {
-    log.mistimed = with(std::move(log.mistimed), {step.to, end});
-    return;
-  }
-
-  const auto is_recent = [&](Timestamp time) { return step.from - time <= kLongestSpell; };
-  const bool follows_opposite = last && is_back != (last->to < last->from) && is_recent(last->to);
-  const bool undoes_last =
-      waits_for_clock || (follows_opposite && abs(by + (last->to - last->from)) <= 2 * kLargeClockStep);
-  std::vector<Outage> kept = log.mistimed;
-  if (undoes_last) {
-    kept = last->mistimed_before;
-    begin = std::min({begin, last->last_right, last->from});
-  } else {
-    if (follows_opposite) begin = std::min(begin, last->last_right);
-    if (log.last_restart && is_recent(*log.last_restart->to)) begin = std::min(begin, log.last_restart->from);
-  }
-  log.last_clock_step = {step.from, step.to, last_right, std::move(log.mistimed)};
-  log.mistimed = with(std::move(kept), {begin, end});
+  if (mended || !is_back || step.to < end) refuse_for_good(log, {mended.value_or(from), end});
+  if (step.to >= log.time) return;
+  log.clock_setback = {{step.to, end}, log.mistimed};
+  log.mistimed = with(std::move(log.mistimed), {step.to, end});
 }
 
 }  // namespace
 
 bool is_clock_news(const GroupState& log, const ClockReading& clock) {
-  return log.first_point && (step_in(log, clock) || outruns_dispute(log, clock));
+  return clock.step || (log.first_point && (step_in(log, clock) || outruns_dispute(log, clock)));
 }
 
 void note_clock(GroupState& log, const ClockReading& clock) {
-  if (!log.first_point) return;
-  if (const auto step = step_in(log, clock)) note_step(log, *step);
-  if (outruns_dispute(log, clock))
-    log.mistimed = with(std::move(log.mistimed), {log.time, std::max(log.time, clock.time) + kDisputeMargin});
+  if (!is_clock_news(log, clock)) return;
+  if (const auto step = step_in(log, clock)) note_step(log, *step, clock.step.has_value());
+  if (log.first_point && outruns_dispute(log, clock))
+    refuse_for_good(log, {log.time, std::max(log.time, clock.time) + kDisputeMargin});
 }
 
 void note_clock_of_new_epoch(GroupState& log, ClockReading clock, bool after_restart) {
   // The clocks may have been mended unseen, and the log's last records then have times that are too early.
   if (find_outage(log.mistimed, log.time) != nullptr && clock.time > log.time && !clock.step) {
-    const std::optional<NotedClockStep>& last = log.last_clock_step;
-    if (last && last->from - last->to > kTooFarBack && log.time < last->from + kLongestSpell &&
-        !clock.is_disputed) {
-      clock.step = {last->to, clock.time};
-    } else {
-      log.mistimed = with(std::move(log.mistimed), {log.time, clock.time});
-    }
+    if (!clock.is_disputed) end_setback(log, std::nullopt);
+    refuse_for_good(log, {log.time - 1ns, clock.time});
+  }
+  if (after_restart) {
+    const auto mended = note_upset(log, kRestart, log.time, clock.time);
+    if (mended && log.first_point) refuse_for_good(log, {*mended, std::max(log.time + 1ns, clock.time)});
   }
   note_clock(log, clock);
-  if (after_restart && (!log.last_restart || clock.time - *log.last_restart->to > kLongestSpell))
-    log.last_restart = {log.time, std::max(log.time, clock.time)};
 }
 
 }  // namespace varve

@@ -1,8 +1,11 @@
 // Which times no longer say when a write was made, after the cluster's clock has stepped or was in dispute.
 //
-// The clock is taken to be right now. So a step casts doubt on the times back to whatever may have put it
-// wrong, and a step that undoes the last one lifts the doubt that this had cast. All that it takes to judge
-// that is in the log, so it outlasts restarts and changes of leader.
+// A step, or a restart of every copy, may put the clock wrong, and may mend it. Nothing tells which. So each
+// refuses, for good, the times back to every such upset of the last day that it could have mended.
+//
+// A step back also refuses the times that it went back over. Only those of them become usable again that the
+// clock has not shown since, or a minute in 1970 would cost all of history. All that it takes to judge this
+// is in the log, so it outlasts restarts and changes of leader.
 #pragma once
 
 #include "stored/format/group_state.h"

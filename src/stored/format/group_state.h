@@ -121,11 +121,26 @@ struct Outage {
   bool operator==(const Outage&) const = default;
 };
 
+// No longer written or used, but stored states have it.
 struct NotedClockStep {
-  Timestamp from;  // What the clock read just before, and just after.
+  Timestamp from;
   Timestamp to;
-  Timestamp last_right;  // The log's times up to here are from before it.
+  Timestamp last_right;
   std::vector<Outage> mistimed_before;
+};
+
+// Something that may have put the clocks wrong. The numbers are stored.
+struct ClockUpset {
+  enum class Kind : uint8_t { kRestart, kForward, kBack };
+  Kind kind = Kind::kRestart;
+  Timestamp from;     // The log's times up to here are from before it.
+  Timestamp expires;  // By the log's time.
+};
+
+// The clock has gone back over times that the log had reached.
+struct ClockSetback {
+  Outage over;
+  std::vector<Outage> mistimed_anyway;
 };
 
 // The one of `outages`, which are in order and disjoint, that contains `time`; or null.
@@ -166,9 +181,12 @@ struct GroupState {
   std::vector<FirstCopy> copying;
   std::map<std::string, Timestamp> retired;  // When each of the last names to be retired was.
 
+  std::optional<NotedClockStep> unused_clock_step;
+  std::optional<Outage> unused_restart;
+
   // These two are what a later step of the clock is judged by: see node/log/mistiming.h.
-  std::optional<NotedClockStep> last_clock_step;
-  std::optional<Outage> last_restart;  // Of every copy: from the record before it to the one after.
+  std::vector<ClockUpset> clock_upsets;
+  std::optional<ClockSetback> clock_setback;
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);

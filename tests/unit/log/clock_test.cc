@@ -205,13 +205,13 @@ TEST(Log, EverySpellOfWrongClocksStaysRefused) {
   }
 }
 
-TEST(Log, ABadStepSoonAfterARestartCostsOnlyItsOwnSpell) {
+TEST(Log, ABadStepLiftsNoRefusalOfTheCorrectionThatItUndoes) {
   with_spells([](Spells& test) -> Task<> {
-    const Timestamp right = co_await test.restart(0s);
-    const Timestamp wrong = co_await test.step(10min);
-    co_await test.step(-10min);
+    const Timestamp wrong = co_await test.restart(-10s, 1min);
+    co_await test.step(10s);
+    co_await test.step(-10s);
     EXPECT_TRUE(co_await test.refuses(wrong));
-    EXPECT_FALSE(co_await test.refuses(right));
+    EXPECT_FALSE(co_await test.refuses(test.before));
   });
 }
 
