@@ -16,6 +16,6 @@ lacks most of the marked writes that came after. Marking the newest writes was t
 
 Reading history for the comparison would have needed no new state, but the full copy at each takeover hides which ranges an application wrote. The marks cost about 200 bytes of state, only for a volume that has changed its primary.
 
-A copy of a stale device, and an old file that has been touched, still look restored. A former device onto which a much earlier point was restored now needs `--supersede`.
+A copy of a stale device, and an old file that has been touched, [were mended later](bug-touched-stale-disk-becomes-latest.md). A former device onto which a much earlier point was restored now needs `--supersede`.
 
 The tests of `Lineage` show the second and the fourth way. The other two have only been shown by their testers' scripts.

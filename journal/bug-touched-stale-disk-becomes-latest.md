@@ -1,15 +1,38 @@
-# A stale disk that was touched becomes `latest`
+# A stale disk that was touched or copied became `latest`
 
-**Found by** the models that develop Varve. **State:** open.
+Found by the models that develop Varve. It is what [the check of lineage](bug-running-old-splitter-becomes-latest-at-failback.md) had left.
 
 ## How it showed
 
-An old file that has been touched, or a copy of a stale device, is taken for a restored disk, and becomes `latest`.
+A host restored its volume to a new file, and went on writing. The old file was touched, and a splitter was started on it. It was served, and `latest` lacked all 512 blocks that had been written since.
 
-## Suspected cause
+## Cause
 
-A disk without a note is judged by its age, or by whether it was a primary before. A touch or a copy defeats both, and content alone cannot tell a stale disk from an earlier point that was restored on purpose. It is what [the check of lineage](bug-running-old-splitter-becomes-latest-at-failback.md) leaves.
+A file without a note was judged by its age alone, and a device by whether it had been a primary. A touch renews the one, and a copy defeats both.
 
-## Test
+## Options
 
-[`touched-stale-disk-becomes-latest`](../tests/known_issues/wrong/touched-stale-disk-becomes-latest.py) is expected to fail. It covers the file, and not the device.
+The earlier guess was that content cannot tell a stale disk from a restored point. That holds for one point only: the one at which the disk was left. Any earlier point lacks that disk's last writes.
+
+| Option | |
+| --- | --- |
+| Refuse every disk that lacks later writes | Each restore of an earlier point onto a device would need `--supersede` |
+| Check a file's identity, as a device's | Built. It catches a touch, a mount and a `fsck`, but no copy |
+| Read the old disk's last writes from history | A start would need the store, and thinning forgets which were last |
+| **Keep the old disk's last writes in the log's state** | Built. A disk that holds them, and lacks most of the later marks, is stale |
+| Have `restore` tell the cluster what it wrote | `--from-store` has no cluster |
+| **Have `restore` and a fill mark their files** | Built, for the one point that content cannot tell. The mark is an attribute with the file's time, so a touch ends it, and no clocks are compared |
+
+A power cut takes a disk's newest writes. So the state keeps three: the newest, the newest that the splitter has reported durable, and the one that will be that next. After a crash only the durable ones count. They are noted at a change of
+lineage, and not of identity, since devices without a serial number all have the same identity.
+
+## Cost, and what is left
+
+About 80 bytes of state for each volume, and as much again for each of its last four changes of lineage. A device has no room for the mark. So one that was restored to the very moment at which a disk was left, or after a crash to its last seconds,
+needs `--supersede` if later writes exist. So does such a file once it has been written or copied.
+
+A copy that has also been written where those last writes lay shows nothing that an earlier point would not. Nor does a disk that was left under 0.2.0, whose log kept neither identities nor writes. Both are still accepted.
+
+## Tests
+
+`Lineage.AnOldFileIsRefusedThoughItHasBeenWrittenSince`, `Lineage.ACopyOfAnOldDiskIsRefusedButNotAnEarlierOrALaterPoint` and `test_only_a_restore_makes_an_old_disks_content_fresh`.

@@ -25,6 +25,7 @@ struct RollbackView {
   std::optional<RollbackPart> part;
   uint64_t last_rollback = 0;
   bool is_under_way = false;  // For any of the group's volumes.
+  Timestamp withdrawn_until;  // As in VolumeState.
 };
 
 // As in LogStatusRequest, a `quick` answer may be stale.

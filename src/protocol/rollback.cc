@@ -5,9 +5,6 @@
 namespace varve {
 namespace {
 
-// Also how long clients are kept away if the caller dies before the rollback has begun.
-constexpr Duration kTimeToBegin = 1min;
-
 Task<BeginRollbackRequest> draft(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
                                  RollBack rollback) {
   const GroupState state = (co_await cluster.call_leader(group, LogStatusRequest{}, kOrderPatience)).state;
@@ -16,8 +13,9 @@ Task<BeginRollbackRequest> draft(ClusterClient& cluster, std::string group, std:
     if (!id) throw Error(ErrorCode::kNotFound, "{} has no volume {}", group, name);
     rollback.volumes.push_back(*id);
   }
-  co_return BeginRollbackRequest{
-      .rollback = std::move(rollback), .deadline = state.time + kTimeToBegin, .follows = state.last_rollback};
+  co_return BeginRollbackRequest{.rollback = std::move(rollback),
+                                 .deadline = state.time + kTimeToBeginRollback,
+                                 .follows = state.last_rollback};
 }
 
 Order order_for(OrderKind kind, const BeginRollbackRequest& begin) {

@@ -1,7 +1,10 @@
 """The manual's way to a second site and back. The first site's old disk never becomes `latest` unasked."""
 
 import filecmp
+import os
 import re
+import shutil
+import time
 
 from lab.harness.programs import MiB
 
@@ -51,3 +54,28 @@ def test_failing_back_with_the_old_disk_still_there(make_lab):
     back.wait("g", "protected")
     assert_latest_is(back, old_disk)
     assert filecmp.cmp(back.restore(before) / "v.img", back.primary("g/v"), shallow=False)
+
+
+def test_only_a_restore_makes_an_old_disks_content_fresh(make_lab):
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    lab.create_group("g")
+    disk = lab.primary("g/v")
+    host = lab.protect("g/v", size=4 * MiB)
+    lab.load(host, bytes="1MiB").wait()
+    parting = lab.bookmark("g", "parting")
+    host.stop()
+    old = disk.rename(disk.with_name("old"))
+    (lab.restore(parting) / "v.img").rename(disk)
+    work_and_stop(lab, lab.protect("g/v"))
+
+    touched = lab.restore(parting) / "v.img"
+    for stale in (old, touched, shutil.copyfile(old, disk.with_name("copy"))):
+        os.utime(stale, (time.time() + 10,) * 2)
+        state = lab.fresh_path("host")
+        protect = ("protect", "--state", state, "--listen", f"unix:{lab.sockets}/old", f"g/v={stale}")
+        assert "looks stale" in lab.varve(*protect, config=lab.host_config, expect=2).stderr
+    assert_latest_is(lab, disk)
+
+    (lab.restore(parting) / "v.img").rename(disk)
+    lab.protect("g/v")
+    assert_latest_is(lab, old)

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "base/io/descriptor.h"
+#include "base/io/restore_mark.h"
 #include "base/io/zeroing.h"
 #include "base/runtime/background.h"
 #include "host/splitter/tracer.h"
@@ -174,6 +175,7 @@ class ThreadedPrimary : public FilePrimary {
 
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
+  bool is_as_restored() const override { return is_as_restored_; }
   uint64_t size() const override { return open_->size(); }
   bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_->sector_size(); }
@@ -224,6 +226,7 @@ class ThreadedPrimary : public FilePrimary {
   WriteBack write_back_;
   std::shared_ptr<int> edits_ = std::make_shared<int>();  // Each job of apply() has a share.
   std::string boot_ = boot_id();
+  bool is_as_restored_ = varve::is_as_restored(*open_->file());
 };
 
 }  // namespace

@@ -9,14 +9,35 @@ namespace {
 // A write reaches the primary a little before or after the log.
 constexpr Duration kTimeSlack = 5s;
 
-// For a former primary. One that has been restored or filled has most of them, even after some use.
-Task<bool> lacks_later_writes(Primary& primary, const Succession& succession) {
-  const std::vector<Succession::Mark> marks = succession.marks_after(fingerprint(primary));
+Task<size_t> count_lacking(Primary& primary, std::vector<Succession::Mark> marks) {
   size_t lacking = 0;
   for (const Succession::Mark& mark : marks) {
     if ((co_await primary.checksums(std::vector{mark.range})).front() != mark.checksum) ++lacking;
   }
-  co_return 2 * lacking > marks.size();
+  co_return lacking;
+}
+
+// A disk that has been restored or filled has most of them, even after some use.
+Task<bool> lacks_writes_after(Position position, Primary& primary, const Succession& succession) {
+  const std::vector<Succession::Mark> marks = succession.marks_after(position);
+  co_return 2 * co_await count_lacking(primary, marks) > marks.size();
+}
+
+// It is a former primary, or has the last writes of one, and lacks those of its successors. A disk with an
+// earlier point on it lacks both.
+Task<bool> was_left_behind(Primary& primary, const Succession& succession) {
+  for (const Succession::Former& former : succession.formers) {
+    if (former.primary == fingerprint(primary) &&
+        co_await lacks_writes_after(former.until, primary, succession))
+      co_return true;
+  }
+  for (const Succession::Parting& parting : succession.partings) {
+    if (co_await count_lacking(primary, parting.held) == 0 &&
+        co_await lacks_writes_after(parting.until, primary, succession)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 // Without its note, nothing tells a power cut's work from a restore's, so it is not rolled forward. One
@@ -45,7 +66,7 @@ Task<bool> lacks_last_writes(Replica& replica, const VolumeView& view, Duration 
   co_return lacks && !co_await foreign.are_proven();
 }
 
-// A file that was changed after history's last write has been restored, or written on purpose.
+// A file's time can show that it is stale, but not that it is fresh: a touch or a copy renews it.
 Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& view, Duration patience) {
   const Note& note = replica.ledger.note();
   const VolumeState& volume = view.state;
@@ -54,6 +75,7 @@ Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& v
   const std::string superseded = fmt::format("another disk has been protected as this volume since, until {}",
                                              format_time(volume.clean_at));
   if (note.lineage != 0 || (is_noted && !note.is_ours(volume.session))) co_return superseded;
+  bool is_changed_since = false;
   if (replica.modified_at_start) {
     const Timestamp modified = *replica.modified_at_start + (view.time - runtime().wall_time());
     const bool was_swapped_in_use = note.sighting.traces && note.sighting.traces->is_unnamed;
@@ -61,11 +83,11 @@ Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& v
       co_return fmt::format("its file was last changed at {}, and history has writes until {}",
                             format_time(modified), format_time(volume.written_at));
     }
-    if (modified > volume.clean_at + kTimeSlack) co_return std::nullopt;
-  } else if (co_await lacks_later_writes(replica.primary, volume.succession)) {
-    co_return superseded;
+    is_changed_since = modified > volume.clean_at + kTimeSlack;
   }
-  if (co_await lacks_last_writes(replica, view, patience))
+  if (!replica.primary.is_as_restored() && co_await was_left_behind(replica.primary, volume.succession))
+    co_return superseded;
+  if (!is_changed_since && co_await lacks_last_writes(replica, view, patience))
     co_return "it lacks some of its last saved writes, and its state directory is gone";
   co_return std::nullopt;
 }

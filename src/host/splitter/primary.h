@@ -29,6 +29,9 @@ class Primary {
   // Different after the host has restarted, which may have dropped edits that were not synced.
   virtual std::string boot() const = 0;
 
+  // Whether it was just as a restore or a fill had left it, when it was opened. False if nothing tells.
+  virtual bool is_as_restored() const { return false; }
+
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }

@@ -178,6 +178,8 @@ void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
   if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
   VolumeState& volume = state.volumes.at(record.volume);
+  if (volume.lineage != details.lineage)
+    volume.succession.part(record.position, volume.attached ? volume.synced : record.position);
   volume.host = details.host;
   volume.session = details.session;
   volume.lineage = details.lineage;
@@ -308,7 +310,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   }
   volume.last_write = record.write;
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
-  if (record.changes_content()) volume.succession.see(record);
+  if (record.changes_content()) volume.succession.see(record, volume.synced);
   switch (record.kind) {
     case RecordKind::kWrite:
       state.bytes += record.length;
@@ -334,6 +336,8 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       const auto checked = decode<Checked>(record.payload);
       volume.noted = checked.noted;
       volume.synced = checked.synced;
+      volume.withdrawn_until = std::max(
+          volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       return false;
     }
     case RecordKind::kDetach:

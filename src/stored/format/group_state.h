@@ -25,6 +25,9 @@ constexpr Duration kLongestUnchecked = 1min;
 // A splitter that has stopped cleanly waits at least this long for the log before it starts alone.
 constexpr Duration kLeastWaitToStartAlone = 2s;
 
+// For a rollback. Also how long clients are kept away if its command dies before it has begun.
+constexpr Duration kTimeToBeginRollback = 1min;
+
 enum class VolumePhase : uint8_t { kFirstCopy, kProtected, kResync };
 
 // Whether a recovery may have lost writes that this volume's splitter saw acknowledged.
@@ -82,8 +85,9 @@ struct VolumeState {
   std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
   bool is_replaced = false;    // As in the last Detach, until the next attachment.
   Succession succession;
-  Timestamp silent_from;   // Its splitter's last silence that was long enough to matter,
-  Timestamp silent_until;  // between two of its records.
+  Timestamp silent_from;      // Its splitter's last silence that was long enough to matter,
+  Timestamp silent_until;     // between two of its records.
+  Timestamp withdrawn_until;  // The latest of any Checked.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }

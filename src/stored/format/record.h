@@ -115,6 +115,7 @@ struct Detach {
 struct Checked {
   WriteId noted;    // Its state directory durably knows of this write, so one that does not is an old copy.
   Position synced;  // The primary durably holds every change up to here.
+  Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
 };
 
 // Someone else has changed the primary, or put another in its place.

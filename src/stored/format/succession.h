@@ -22,15 +22,29 @@ struct Succession {
     uint64_t checksum = 0;
   };
 
-  uint64_t primary = 0;         // As in the last Attach.
-  std::vector<Former> formers;  // The last few.
-  std::vector<Mark> marks;      // None until there is a former one.
+  // The last writes that a disk is sure to have held when it was left behind. A copy of it has them too.
+  struct Parting {
+    Position until;  // The attachment of the next.
+    std::vector<Mark> held;
+  };
+
+  uint64_t primary = 0;           // As in the last Attach.
+  std::vector<Former> formers;    // The last few.
+  std::vector<Mark> marks;        // None until there is a former one, or a parting.
+  std::vector<Mark> recent;       // The newest write, the newest that is durable, and one between them.
+  std::vector<Parting> partings;  // The last few.
+
+  // Before the attachment of another lineage. The last one's primary durably held all up to `durable`.
+  void part(Position position, Position durable);
 
   void attach(uint64_t next, Position position);
-  void see(const Record& change);
+  void see(const Record& change, Position durable);
 
-  // Nothing unless that disk is a former primary.
-  std::vector<Mark> marks_after(uint64_t former) const;
+  std::vector<Mark> marks_after(Position position) const;
+
+ private:
+  void make_room_for_marks();
+  void note_recent(const Mark& write, Position durable);
 };
 
 }  // namespace varve

@@ -87,6 +87,58 @@ TEST(Lineage, AnOldDeviceIsRefusedUntilItHasBeenRestored) {
   });
 }
 
+std::unique_ptr<sim::SimPrimary> disk_with(Estate& estate, const Bytes& content, sim::SimPrimary::Kind kind) {
+  auto disk = std::make_unique<sim::SimPrimary>(estate.world, kSize, kind);
+  disk->tamper(make_write(0, content));
+  return disk;
+}
+
+TEST(Lineage, AnOldFileIsRefusedThoughItHasBeenWrittenSince) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    co_await work_and_stop(first);
+    TestHost second(estate);
+    co_await work_and_stop(second);
+    co_await sleep_for(10s);
+    first.state.wipe();
+    first.primary->tamper(first.random_change());
+    co_await expect_refused(estate, first, second);
+  });
+}
+
+TEST(Lineage, ACopyOfAnOldDiskIsRefusedButNotAnEarlierOrALaterPoint) {
+  for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
+    for (const bool loses_power : {false, true}) {
+      simulate([&](Estate& estate) -> Task<> {
+        TestHost first(estate);
+        co_await first.protect();
+        co_await first.scribble(20);
+        const Bytes earlier = first.primary->content();
+        for (uint64_t page = 0; page < 60; ++page) {
+          co_await first.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
+          co_await sleep_for(page < 50 ? 1s : 0s);
+        }
+        if (!loses_power) co_await first.stop();
+        first.power_cut();
+        co_await sleep_for(10s);
+        TestHost second(estate);
+        second.primary = disk_with(estate, co_await estate.restore(co_await Estate::moment()), kind);
+        co_await work_and_stop(second);
+        co_await sleep_for(10s);
+
+        TestHost third(estate);
+        third.primary = disk_with(estate, first.primary->content(), kind);
+        co_await expect_refused(estate, third, second);
+        for (const Bytes& content : {second.primary->content(), earlier}) {
+          TestHost restored(estate);
+          restored.primary = disk_with(estate, content, kind);
+          co_await work_and_stop(restored);
+        }
+      });
+    }
+  }
+}
+
 TEST(Lineage, APrimaryThatLostSavedWritesWithItsStateDirectoryIsRefusedUntilItHasThem) {
   for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
     simulate([&](Estate& estate) -> Task<> {

@@ -1,0 +1,14 @@
+// Tells a file that a restore or a fill has just written from an old one with the same bytes.
+#pragma once
+
+#include "base/io/descriptor.h"
+
+namespace varve {
+
+// Call it after the last write. It does nothing for a device, or where a file system has no attributes.
+void mark_as_restored(const std::filesystem::path& path);
+
+// Whether it has that mark, and has been neither written nor touched since.
+bool is_as_restored(const Descriptor& file);
+
+}  // namespace varve
