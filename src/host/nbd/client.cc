@@ -5,7 +5,7 @@
 namespace varve::nbd {
 namespace {
 
-constexpr Duration kHandshakeLimit = 60s;
+constexpr Duration kLongWait = 1s;
 
 }  // namespace
 
@@ -31,15 +31,32 @@ Task<> Client::serve() {
 }
 
 Task<> Client::shake_hands() {
-  Terms terms = co_await race(negotiate(*stream_, house_.exports, house_.tls.get()), give_up_on_handshake());
+  handshake_ends_ = now() + house_.handshake_limit;
+  Terms terms = co_await race(
+      negotiate(*stream_, house_.exports, house_.tls.get(), std::bind_front(&Client::wait_for_start, this)),
+      give_up_on_handshake());
   name_ = terms.name;
   transmission_.emplace(*stream_, std::move(terms), house_.budget, house_.rosters[name_]);
 }
 
 Task<Terms> Client::give_up_on_handshake() {
-  for (const Instant deadline = now() + kHandshakeLimit; !is_closing_ && now() < deadline;)
-    co_await changed_.wait_for(deadline - now());
+  while (!is_closing_ && now() < handshake_ends_.value_or(Instant::max()))
+    co_await changed_.wait_for(handshake_ends_ ? *handshake_ends_ - now() : house_.handshake_limit);
   throw Error(ErrorCode::kUnavailable, "the handshake did not end");
+}
+
+Task<> Client::wait_for_start(Export& wanted) {
+  const Duration left = std::exchange(handshake_ends_, std::nullopt).value_or(now()) - now();
+  co_await race(wanted.wait_until_started(), watch_for_hang_up());
+  handshake_ends_ = now() + left;
+  changed_.notify();
+}
+
+// Only ever throws. Clients that give up and try again would otherwise pile up for as long as a start takes.
+Task<> Client::watch_for_hang_up() {
+  co_await sleep_for(kLongWait);
+  co_await stream_->buffer_at_least(Stream::kMaxBuffered);
+  throw Error(ErrorCode::kUsage, "it does not wait for answers");
 }
 
 Task<> Client::take_up() {

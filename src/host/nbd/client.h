@@ -12,6 +12,7 @@ class Client {
   struct House {
     Exports exports;
     std::unique_ptr<TlsContext> tls;
+    Duration handshake_limit{};
     Budget budget;
     std::map<std::string, Roster> rosters;  // By export.
   };
@@ -41,6 +42,8 @@ class Client {
  private:
   Task<> shake_hands();
   Task<Terms> give_up_on_handshake();
+  Task<> wait_for_start(Export& wanted);
+  Task<> watch_for_hang_up();
   Task<> take_up();
   Task<> wait_while_held();
   Task<> wait_until_held();
@@ -50,6 +53,7 @@ class Client {
   std::optional<Connection> inherited_;  // Until it has a stream.
   std::optional<Stream> stream_;
   std::optional<Transmission> transmission_;
+  std::optional<Instant> handshake_ends_;  // Not while it waits for an export.
   bool is_held_ = false;
   bool is_closing_ = false;
   bool is_receiving_ = false;

@@ -19,8 +19,8 @@ OptionReply refusal_for(const Error& error) {
 
 class Negotiation {
  public:
-  Negotiation(Stream& stream, const Exports& exports, TlsContext* tls)
-      : stream_(stream), exports_(exports), awaited_tls_(tls) {}
+  Negotiation(Stream& stream, const Exports& exports, TlsContext* tls, StartWaiter wait_for_start)
+      : stream_(stream), exports_(exports), awaited_tls_(tls), wait_for_start_(std::move(wait_for_start)) {}
 
   Task<Terms> run() {
     co_await greet();
@@ -53,7 +53,7 @@ class Negotiation {
       if (length > kMaxTextSize) throw Error(ErrorCode::kUsage, "the export's name is too long");
       if (awaited_tls_ != nullptr) throw Error(ErrorCode::kDenied, "it did not start TLS");
       const std::string asked((co_await stream_.read(length)).text());
-      co_await find(asked).second->wait_until_started();
+      co_await wait_for_start_(*find(asked).second);
       choose_the_old_way(asked);
     } else if (option_ == Option::kAbort) {
       co_await stream_.skip(length);
@@ -66,8 +66,8 @@ class Negotiation {
       reply(OptionReply::kTooBig, "the option is too large");
     } else {
       const Bytes body = co_await stream_.read(length);
+      if (Export* wanted = export_named_in(body)) co_await wait_for_start_(*wanted);
       try {
-        if (option_ == Option::kGo || option_ == Option::kInfo) co_await wait_for_export(body);
         dispatch(FieldReader(body));
       } catch (const Error& error) {
         reply(refusal_for(error), std::string_view(error.what()).substr(0, kMaxTextSize));
@@ -78,9 +78,14 @@ class Negotiation {
     if (std::exchange(tls_agreed_, false)) co_await stream_.start_tls(*std::exchange(awaited_tls_, nullptr));
   }
 
-  Task<> wait_for_export(const Bytes& body) const {
-    const auto found = exports_.find(FieldReader(body).take_text());
-    if (found != exports_.end()) co_await found->second->wait_until_started();
+  // Null unless the option needs one that has started. If it is malformed, dispatch() says so.
+  Export* export_named_in(const Bytes& body) const {
+    if (option_ != Option::kGo && option_ != Option::kInfo) return nullptr;
+    try {
+      return find(FieldReader(body).take_text()).second;
+    } catch (const Error&) {
+      return nullptr;
+    }
   }
 
   void dispatch(FieldReader body) {
@@ -186,6 +191,7 @@ class Negotiation {
   Stream& stream_;
   const Exports& exports_;
   TlsContext* awaited_tls_;
+  StartWaiter wait_for_start_;
   bool tls_agreed_ = false;
   bool secured_ = false;
   uint32_t client_flags_ = 0;
@@ -197,8 +203,8 @@ class Negotiation {
 
 }  // namespace
 
-Task<Terms> negotiate(Stream& stream, const Exports& exports, TlsContext* tls) {
-  co_return co_await Negotiation(stream, exports, tls).run();
+Task<Terms> negotiate(Stream& stream, const Exports& exports, TlsContext* tls, StartWaiter wait_for_start) {
+  co_return co_await Negotiation(stream, exports, tls, std::move(wait_for_start)).run();
 }
 
 }  // namespace varve::nbd

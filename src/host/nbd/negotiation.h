@@ -17,7 +17,10 @@ struct Terms {
   bool block_status = false;
 };
 
+// Returns once that export has started.
+using StartWaiter = std::function<Task<>(Export&)>;
+
 // With `tls` the client must use it. Throws if the client gives up, or breaks the protocol beyond repair.
-Task<Terms> negotiate(Stream& stream, const Exports& exports, TlsContext* tls);
+Task<Terms> negotiate(Stream& stream, const Exports& exports, TlsContext* tls, StartWaiter wait_for_start);
 
 }  // namespace varve::nbd

@@ -22,7 +22,8 @@ constexpr Duration kSettleLimit = 400ms;
 class Server::Impl {
  public:
   Impl(const ServerOptions& options, Exports exports, Connections inherited)
-      : house_{std::move(exports), load_tls(options)}, acceptor_(std::move(inherited.acceptor)) {
+      : house_{std::move(exports), load_tls(options), options.handshake_limit},
+        acceptor_(std::move(inherited.acceptor)) {
     for (Connection& connection : inherited.clients) serve(std::move(connection));
   }
 

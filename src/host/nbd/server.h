@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/util/time.h"
 #include "host/nbd/export.h"
 
 namespace varve::nbd {
@@ -24,6 +25,9 @@ struct ServerOptions {
   // from that authority that its ca-crl.pem, if there is one, does not revoke. Without it, only Unix sockets
   // and loopback addresses are allowed.
   std::optional<std::string> tls_certificates;
+
+  // For a client's own part of its handshake. Waiting for an export to start does not count.
+  Duration handshake_limit = 60s;
 };
 
 class Server {
