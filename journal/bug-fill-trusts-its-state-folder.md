@@ -26,4 +26,9 @@ All samples may have been overwritten, so a refusal could strand the right devic
 
 ## Test and cost
 
-`test_it_goes_on_only_with_its_own_target`. One write a second also waits for the plan to be saved. A plan of 0.2.0 has no identity, and goes on as before.
+`test_it_goes_on_only_with_its_own_target`. One write a second also waits for the plan to be saved. Two later finds led to [sure samples](bug-unfinished-fill-goes-on-over-a-wiped-target.md).
+
+## A fill that 0.2.0 began
+
+Its plan has no identity and no samples. If no client has written, it now asks as a new fill does. Otherwise no evidence exists. 0.2.0 noted where clients wrote but not what, and not how far it had copied, so the right target may hold any bytes at all:
+its old ones, and the clients'. An inode's birth time would refuse a copied target, and devices have none. Refusing all such fills would strand the only copy of their writes, so they go on, and have an identity from then on.

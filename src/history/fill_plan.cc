@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/io/descriptor.h"
 #include "base/io/identity.h"
 #include "base/util/codec.h"
 #include "base/util/sealed.h"
@@ -24,6 +23,10 @@ std::optional<ContentSample> ContentSample::of(uint64_t offset, const Bytes& con
   return ContentSample{{offset, start.size()}, varve::checksum(start)};
 }
 
+bool ContentSample::is_in(const Descriptor& file) const {
+  return varve::checksum(file.read(range.offset, range.length)) == checksum;
+}
+
 // The first half stays, and the second holds the newest.
 void FilledTarget::add_written(ContentSample sample) {
   if (written.size() >= kMostSamples) written.erase(written.begin() + (kMostSamples / 2));
@@ -37,19 +40,21 @@ FillPlan open_plan(const Bytes& sealed) { return decode<FillPlan>(kPlanKind.open
 Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, bool has_changes,
                       bool has_ended) {
   const Descriptor file(path, O_RDONLY);
-  const auto is_there = [&](const ContentSample& sample) {
-    return checksum(file.read(sample.range.offset, sample.range.length)) == sample.checksum;
-  };
+  const auto is_there = [&](const ContentSample& sample) { return sample.is_in(file); };
   const auto is_blank = [&](const ContentSample& sample) {
     return is_all_zero(file.read(sample.range.offset, sample.range.length).view());
   };
+  const bool lacks_a_write = std::ranges::any_of(
+      target.written, [&](const ContentSample& sample) { return sample.is_sure && !is_there(sample); });
   if (!target.identity.empty() && identity_of(path) == target.identity) {
     const bool was_wiped = has_ended && !target.copied.empty() &&
                            std::ranges::all_of(target.copied, is_blank) &&
                            std::ranges::all_of(target.written, is_blank);
-    return was_wiped ? Recognition::kOther : Recognition::kSame;
+    // Once it has ended, it may have been handed over and written.
+    return was_wiped || (lacks_a_write && !has_ended) ? Recognition::kOther : Recognition::kSame;
   }
   if (!has_changes) return Recognition::kUnknown;
+  if (lacks_a_write) return Recognition::kOther;
   // The volume's old disk has the moment's bytes too, so those prove nothing once clients have written.
   const bool has_samples_of_clients = !target.written.empty();
   return std::ranges::any_of(has_samples_of_clients ? target.written : target.copied, is_there)

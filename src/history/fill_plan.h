@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/io/descriptor.h"
 #include "base/util/bytes.h"
 #include "base/util/ids.h"
 #include "base/util/range.h"
@@ -16,9 +17,13 @@ namespace varve {
 struct ContentSample {
   Range range;
   uint64_t checksum = 0;
+  bool is_sure = false;  // Its write is durable, and no other change has begun there.
 
   // Of the start of `content`. Nothing if that is zeros, which any blank disk has.
   static std::optional<ContentSample> of(uint64_t offset, const Bytes& content);
+
+  bool is_in(const Descriptor& file) const;
+  bool operator==(const ContentSample&) const = default;
 };
 
 struct FilledTarget {

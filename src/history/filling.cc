@@ -53,7 +53,15 @@ Task<> Filling::open(Questions ask) {
   }
   plan_.position = moment_.position();
   if (plan_.token == 0) plan_.token = runtime().random() | 1;
-  for (const auto& [name, path] : paths_) plan_.targets[name].identity = identity_of(path);
+  for (const auto& [name, path] : paths_) {
+    FilledTarget& target = plan_.targets[name];
+    target.identity = identity_of(path);
+    // A person may have overruled one that is missing.
+    for (ContentSample& sample : target.written) {
+      sample.is_sure = sample.is_sure && sample.is_in(Descriptor(path, O_RDONLY));
+      if (sample.is_sure) sampling_[name].intact.push_back(sample);
+    }
+  }
   co_await save_plan();
   moment_.source().outlast_gaps();
 }
@@ -83,7 +91,9 @@ Task<> Filling::go_on(const Questions& ask) {
                     path.string());
       }
       unknown[name] = path;
-    } else if (plan_.targets.contains(name)) {
+    } else if (!plan_.targets.contains(name)) {
+      if (!has_changes) unknown[name] = path;  // Nothing tells 0.2.0's target from any other disk.
+    } else {
       const Recognition found = recognise(path, co_await telling_samples(name), has_changes, plan_.has_ended);
       if (found == Recognition::kUnknown) unknown[name] = path;
       if (found == Recognition::kOther) ask.is_the_same_target(path);
@@ -101,7 +111,8 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   if (!paths_.contains(volume.name)) return nullptr;
   auto overlay =
       std::make_unique<Overlay>(paths_.at(volume.name), volume.size, folder_ / log_name(volume.name));
-  overlay->before_write = std::bind_front(&Filling::note_write, this, volume.name);
+  overlay->before_change = std::bind_front(&Filling::note_change, this, volume.name);
+  overlay->after_write = std::bind_front(&Filling::note_written, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
     if (shape.name == volume.name) overlays_[id] = overlay.get();
   }
@@ -109,18 +120,37 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
 }
 
 // A write that covers a sample is sampled too. That is saved first, so the target has the one or the other.
-Task<> Filling::note_write(std::string volume, uint64_t offset, Bytes content) {
+// Only samples that are still followed can stay sure.
+Task<> Filling::note_change(std::string volume, Range range, Bytes content) {
   Sampling& sampling = sampling_[volume];
-  const uint64_t end = offset + content.size();
-  const size_t covered =
-      std::erase_if(sampling.intact, [&](Range range) { return range.offset < end && offset < range.end(); });
+  FilledTarget& target = plan_.targets.at(volume);
+  const size_t covered = std::erase_if(
+      sampling.intact, [&](const ContentSample& sample) { return !sample.range.within(range).empty(); });
   if (covered == 0 && !sampling.intact.empty() && now() < sampling.next) co_return;
-  const auto sample = ContentSample::of(offset, content);
-  if (!sample) co_return;
-  sampling.next = now() + kSampleEvery;
-  sampling.intact.push_back(sample->range);
-  if (sampling.intact.size() > kSamplesFollowed) sampling.intact.pop_front();
-  plan_.targets.at(volume).add_written(*sample);
+  if (const auto sample = ContentSample::of(range.offset, content)) {
+    sampling.next = now() + kSampleEvery;
+    sampling.intact.push_back(*sample);
+    if (sampling.intact.size() > kSamplesFollowed) sampling.intact.pop_front();
+    target.add_written(*sample);
+  } else if (covered == 0) {
+    co_return;
+  }
+  for (ContentSample& sample : target.written)
+    sample.is_sure = sample.is_sure && std::ranges::count(sampling.intact, sample) > 0;
+  co_await save_plan();
+}
+
+Task<> Filling::note_written(std::string volume, uint64_t offset, Bytes content) {
+  const auto is_awaited = [&](const ContentSample& sample) {
+    return !sample.is_sure && sample.range.offset == offset && ContentSample::of(offset, content) == sample;
+  };
+  std::deque<ContentSample>& intact = sampling_[volume].intact;
+  const auto followed = std::ranges::find_if(intact, is_awaited);
+  if (followed == intact.end()) co_return;
+  for (ContentSample& sample : plan_.targets.at(volume).written) {
+    if (sample == *followed) sample.is_sure = true;
+  }
+  followed->is_sure = true;
   co_await save_plan();
 }
 

@@ -42,12 +42,13 @@ class Filling {
  private:
   struct Sampling {
     Instant next;
-    std::deque<Range> intact;  // The newest samples that no write has touched since.
+    std::deque<ContentSample> intact;  // The newest samples that no change has touched since.
   };
 
   Task<> begin(const Paths& paths, const Questions& ask);
   Task<> go_on(const Questions& ask);
-  Task<> note_write(std::string volume, uint64_t offset, Bytes content);
+  Task<> note_change(std::string volume, Range range, Bytes content);
+  Task<> note_written(std::string volume, uint64_t offset, Bytes content);
   Task<FilledTarget> telling_samples(std::string volume);
   Task<> note_end();
   Task<> save_plan();

@@ -72,7 +72,7 @@ Task<Bytes> Overlay::read(Range range) {
 }
 
 Task<> Overlay::write(uint64_t offset, Bytes content) {
-  if (before_write) co_await before_write(offset, content);
+  if (before_change) co_await before_change({offset, content.size()}, content);
   co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
     for_each_part({offset, content.size()}, [&](Image& image, Range part, uint64_t at) {
@@ -81,9 +81,11 @@ Task<> Overlay::write(uint64_t offset, Bytes content) {
     claim({offset, content.size()});
   });
   co_await flush();
+  if (after_write) co_await after_write(offset, content);
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {
+  if (before_change) co_await before_change({offset, length}, {});
   co_await offload(Pool::kBlocking, [&] {
     const std::lock_guard lock(writing_);
     for_each_part({offset, length},

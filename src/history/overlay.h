@@ -29,8 +29,10 @@ class Overlay {
   Task<> fill(std::vector<Filled> parts);
   Task<> fill_zeros(Extents holes);
 
-  // If set, it is awaited before each write begins.
-  std::function<Task<>(uint64_t offset, Bytes content)> before_write;
+  // If set, the first is awaited before each change begins, and the second once a write is durable. Zeroing
+  // has no content.
+  std::function<Task<>(Range range, Bytes content)> before_change;
+  std::function<Task<>(uint64_t offset, Bytes content)> after_write;
 
   // The moment has been copied, so the image holds everything.
   Task<> finish_filling();

@@ -106,6 +106,31 @@ def test_it_goes_on_only_with_its_own_target(lab, folder):
     assert "does not look like the target" in fill.refusal()
 
 
+def test_an_unfinished_fill_needs_every_sampled_write(lab, folder):
+    fill = Fill(lab, folder)
+    fill.begin("--from-store", lab.kit)
+    client = fill.server.client("g/v")
+    for offset in (MiB, 2 * MiB):
+        time.sleep(1.1)
+        client.pwrite(b"later", offset)
+    client.zero(4096, MiB)
+    fill.server.kill()
+    lab.set_store(bandwidth="400MB/s")
+    written = fill.target.read_bytes()
+
+    fill.target.write_bytes(bytes(SIZE))  # Wiped in place.
+    assert "does not look like the target" in fill.refusal()
+    fill.target.unlink()
+    fill.target.write_bytes(fill.content)  # The old disk, which had got the first writes too.
+    assert "does not look like the target" in fill.refusal()
+
+    fill.target.write_bytes(written)
+    content = bytearray(fill.content)
+    content[MiB : MiB + 4096], content[2 * MiB : 2 * MiB + 5] = bytes(4096), b"later"
+    fill.content = content
+    assert fill.finish() == 0
+
+
 def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_lab, folder):
     lab, step = uncached_lab, folder / "step"
     step.write_bytes(struct.pack("q", 600))
