@@ -2,13 +2,13 @@
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
-#include "base/runtime/child.h"
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/listening.h"
 #include "config/pki.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
+#include "host/service/hook_shell.h"
 #include "host/service/taking.h"
 #include "host/splitter/announcer.h"
 
@@ -37,14 +37,6 @@ std::map<std::string, std::string> parse_volumes(const std::vector<std::string>&
   return paths;
 }
 
-Task<> run_in_shell(std::string command, Promise<> kill) {
-  Child shell({"/bin/sh", "-c", std::move(command)});
-  while (!shell.poll() && !kill.settled()) co_await sleep_for(5ms);
-  co_await shell.kill();
-  if (const int code = co_await shell.wait(); code != 0)
-    throw Error(ErrorCode::kFailed, "it exited with {}", code);
-}
-
 Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announcer) {
   for (;; co_await invocation.renewed().wait())
     announcer.note_certificate(inspect_certificate(invocation.config().credentials.certificate).serial);
@@ -59,7 +51,9 @@ Task<> serve(Invocation& invocation, const Options& options, service::Station& s
   announcer.begin();
   if (!options.replace) co_await station.start();
   std::vector<std::string> names;
-  for (const auto& [name, primary] : station.primaries) names.push_back(name);
+  for (const auto& [name, primary] : station.primaries) {
+    if (primary->file()) names.push_back(name);
+  }
   try {
     invocation.print({{"listen", options.server.listen}, {"exports", names}}, "");
   } catch (const Error& error) {
@@ -81,7 +75,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     spdlog::warn("without CAP_SYS_RESOURCE, a volume on this host's /dev/nbd* can hang when memory is short");
   service::StationOptions settings{options.state, options.server, parse_volumes(options.volumes)};
   settings.splitter = {
-      .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = run_in_shell};
+      .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);

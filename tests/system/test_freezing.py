@@ -1,16 +1,16 @@
-"""Hooks that wait inside the kernel. It needs root."""
+"""Freeze commands that outlive their time, or their splitter."""
 
 import subprocess
 from contextlib import ExitStack
 
+import psutil
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
 from lab.harness.programs import run, wait_until
 
-pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="freezing a file system needs root")
 
-
+@pytest.mark.skipif(not CAN_MOUNT, reason="freezing a file system needs root")
 def test_thaw_follows_a_freeze_that_outlives_its_timeout(shared_lab, folder):
     """The inner file system lies on the outer one, so its freeze waits while that is frozen."""
     lab, outer, inner, trace = shared_lab, folder / "outer", folder / "inner", folder / "trace"
@@ -37,3 +37,32 @@ def test_thaw_follows_a_freeze_that_outlives_its_timeout(shared_lab, folder):
         run("fsfreeze", "--unfreeze", outer)
         wait_until(lambda: trace.exists() and trace.read_text(), "the thaw")
         assert trace.read_text() == "0\n"
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_thaw_follows_the_freeze_of_a_splitter_that_was_killed(shared_lab, folder, has_ended):
+    """A freeze command that still runs is ended first. What one that has ended left running is thaw's job."""
+    lab, group, pid, trace = shared_lab, f"orphan{has_ended:d}", folder / "pid", folder / "trace"
+    freeze = f"sleep 600 & echo $! > {pid}" + ("" if has_ended else "; wait")
+    thaw = (
+        f"grep -c '^State:.[RSD]' /proc/$(cat {pid})/status >> {trace}; kill $(cat {pid}); echo . >> {trace}"
+    )
+    config, other = lab.root / f"hooks-{group}.toml", lab.root / f"hooks-{group}-other.toml"
+    for path, hooks in (
+        (config, (freeze, thaw)),
+        (other, (f"until [ -s {trace} ]; do sleep 0.1; done", "true")),
+    ):
+        text = 'freeze = "{}"\nthaw = "{}"\ntimeout = "2m"\n'.format(*hooks)
+        path.write_text(f"{lab.host_config.read_text()}\n[hooks.{group}]\n{text}")
+    lab.create_group(group)
+    with lab.protect(f"{group}/v", config=config) as host, lab.protect(f"{group}/slow", config=other):
+        with lab.start_varve("bookmark", "create", group, "b", "--freeze") as command:
+            wait_until(lambda: pid.exists() and pid.read_text(), "the freeze")
+            if has_ended:
+                helper = psutil.Process(int(pid.read_text()))
+                wait_until(lambda: psutil.Process(host.pid) not in helper.parents(), "the freeze to end")
+            host.kill()
+            command.kill()
+        host.start()
+        wait_until(lambda: trace.exists() and "." in trace.read_text(), "the thaw")
+        assert ("1" in trace.read_text()) == has_ended

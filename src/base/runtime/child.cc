@@ -8,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 #include "base/runtime/background.h"
@@ -36,20 +37,50 @@ std::vector<std::string> environment_with(const std::map<std::string, std::strin
   return entries;
 }
 
-// A signal would reach zombies too, which nobody may ever reap.
-bool is_group_alive(pid_t group) {
+struct ProcessFacts {
+  pid_t group = 0;
+  bool is_alive = false;  // A signal would reach zombies too, which nobody may ever reap.
+  bool is_killed = false;
+  uint64_t started = 0;  // In ticks since the boot.
+};
+
+// The columns are numbered as in proc(5).
+ProcessFacts facts_of(const std::filesystem::path& process) {
+  std::string line;
+  std::getline(std::ifstream(process / "stat"), line, '\0');
+  std::istringstream columns(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> from_third(std::istream_iterator<std::string>(columns), {});
+  if (from_third.size() < 29) return {};
+  const auto number = [&](size_t column) {
+    return std::strtoull(from_third[column - 3].c_str(), nullptr, 10);
+  };
+  return {.group = static_cast<pid_t>(number(5)),
+          .is_alive = from_third[0] != "Z",
+          .is_killed = ((number(31) >> (SIGKILL - 1)) & 1) != 0,
+          .started = number(22)};
+}
+
+std::string name_of(pid_t process) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return fmt::format("{} {} {}", process, facts_of(fmt::format("/proc/{}", process)).started, boot);
+}
+
+bool is_group_alive(pid_t group, bool only_killed) {
   std::error_code gone;
   for (std::filesystem::directory_iterator process("/proc", gone), end; process != end;
        process.increment(gone)) {
-    std::string line;
-    std::getline(std::ifstream(process->path() / "stat"), line, '\0');
-    char state = 0;
-    pid_t parent = 0;
-    pid_t its_group = 0;
-    std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent >> its_group;
-    if (its_group == group && state != 'Z') return true;
+    const ProcessFacts facts = facts_of(process->path());
+    if (facts.group == group && facts.is_alive && (facts.is_killed || !only_killed)) return true;
   }
   return false;
+}
+
+Task<> wait_for_group(pid_t group, bool only_killed) {
+  for (Duration pause = 5ms; co_await in_background([=] { return is_group_alive(group, only_killed); });
+       pause = std::min<Duration>(2 * pause, 500ms)) {
+    co_await sleep_for(pause);
+  }
 }
 
 }  // namespace
@@ -63,7 +94,11 @@ Child::Child(std::vector<std::string> words, const ChildOptions& options) {
     posix_spawn_file_actions_destroy(&files);
     posix_spawnattr_destroy(&attributes);
   });
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (options.input < 0) {
+    posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  } else {
+    posix_spawn_file_actions_adddup2(&files, options.input, STDIN_FILENO);
+  }
   if (!options.output.empty()) {
     posix_spawn_file_actions_addopen(&files, STDERR_FILENO, options.output.c_str(),
                                      O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
@@ -104,11 +139,19 @@ Task<int> Child::wait() {
 Task<> Child::kill() {
   if (code_) co_return;
   ::kill(-pid_, SIGKILL);
-  for (Duration pause = 5ms; co_await in_background([group = pid_] { return is_group_alive(group); });
-       pause = std::min<Duration>(2 * pause, 500ms)) {
-    co_await sleep_for(pause);
-  }
+  co_await wait_for_group(pid_, false);
   co_await wait();
+}
+
+std::string Child::name() const { return name_of(pid_); }
+
+// If it is gone, its number may be another's by now. Waiting for those that someone has killed harms nobody.
+Task<> Child::kill_named(std::string name) {
+  pid_t pid = 0;
+  if (!(std::istringstream(name) >> pid) || pid <= 1) co_return;
+  const bool is_running = facts_of(fmt::format("/proc/{}", pid)).is_alive && name_of(pid) == name;
+  if (is_running) ::kill(-pid, SIGKILL);
+  co_await wait_for_group(pid, !is_running);
 }
 
 }  // namespace varve

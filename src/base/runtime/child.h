@@ -14,9 +14,10 @@ namespace varve {
 struct ChildOptions {
   std::map<std::string, std::string> environment;  // Added to ours.
   std::string output;  // A file for all that it prints, or else our standard error.
+  int input = -1;      // A descriptor to read from, or else it has no input.
 };
 
-// Another program, in a process group of its own, with no input. Destroying this kills the group, unless
+// Another program, in a process group of its own. Destroying this kills the group, unless
 // the program has been seen to end.
 class Child {
  public:
@@ -33,6 +34,12 @@ class Child {
   // Kills the group, and returns once all of it has ended. A process that waits inside the kernel ends only
   // after its call has, and that call may still take effect.
   Task<> kill();
+
+  // Tells it from every other process, of any boot. Call it before it has been seen to end.
+  std::string name() const;
+
+  // As kill(), for a child of any process. If it has ended by itself, the rest of its group is left alone.
+  static Task<> kill_named(std::string name);
 
  private:
   pid_t pid_ = 0;

@@ -23,7 +23,10 @@ Freezer::Freezer(Disk& state, std::string group, Hooks hooks, Shell shell, std::
       is_stalled_(std::move(is_stalled)) {}
 
 Task<> Freezer::start() {
-  if (co_await state_.load(marker_)) work_.spawn(keep_thawing());
+  if (const std::optional<Bytes> marker = co_await state_.load(marker_)) {
+    leftover_ = marker->text();
+    work_.spawn(keep_thawing());
+  }
 }
 
 Task<> Freezer::release() {
@@ -65,7 +68,7 @@ Task<> Freezer::thaw(uint64_t token) {
 Task<> Freezer::freeze_and_thaw() {
   enter(Stage::kFreezing);
   try {
-    co_await state_.save(marker_, {});
+    co_await state_.save(marker_, Bytes(std::string(leftover_)));
   } catch (const Error& error) {
     fail(error.what());
     co_return enter(Stage::kIdle);
@@ -118,7 +121,11 @@ Task<> Freezer::run(const std::string& command) {
     fail(fmt::format("the {} command of {} timed out", is_thaw ? "thaw" : "freeze", group_));
     kill.set();
   });
-  co_await shell_(command, kill);
+  ShellCommand call{.text = command, .kill = kill, .leftover = leftover_};
+  if (!is_thaw)
+    call.before_start = [this](std::string name) { return state_.save(marker_, Bytes(std::move(name))); };
+  co_await shell_(std::move(call));
+  leftover_.clear();
 }
 
 Task<> Freezer::wait_until_idle(Duration limit) {

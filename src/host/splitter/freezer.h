@@ -9,9 +9,19 @@
 
 namespace varve::splitter {
 
-// Runs a shell command, and throws unless it succeeds. Setting `kill` kills it, and this then ends once all
-// of its processes have. Cancelling this kills it too.
-using Shell = std::function<Task<>(std::string command, Promise<> kill)>;
+struct ShellCommand {
+  std::string text;
+  Promise<> kill;  // Setting it kills the command, whose run then ends once all of its processes have.
+
+  // If it is set, the command begins only once this has returned. It gets a name for the command's processes.
+  std::function<Task<>(std::string name)> before_start;
+
+  // Such a name, of an earlier splitter's command. What is left of that one is ended first.
+  std::string leftover;
+};
+
+// Throws unless the command succeeds. Cancelling it kills the command.
+using Shell = std::function<Task<>(ShellCommand command)>;
 
 class Freezer {
  public:
@@ -43,7 +53,8 @@ class Freezer {
 
   Disk& state_;
   std::string group_;
-  std::string marker_;  // The file that exists while a thaw is owed.
+  std::string marker_;    // The file that exists while a thaw is owed. It names the freeze command,
+  std::string leftover_;  // as here if that was an earlier splitter's, and may not have ended.
   Hooks hooks_;
   Shell shell_;
   std::function<bool()> is_stalled_;

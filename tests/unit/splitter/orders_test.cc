@@ -150,11 +150,11 @@ class Freeze : public testing::Test {
   Task<> protect(TestHost& host) {
     ran_.clear();
     host.options.hooks["g"] = {"freeze", "thaw", 5s};
-    host.options.shell = [this](std::string command, Promise<> kill) -> Task<> {
-      ran_.push_back(command);
-      const auto& work = command == "freeze" ? on_freeze_ : on_thaw_;
-      if (work) co_await race(work(), kill.get());
-      if (!kill.settled()) co_return;
+    host.options.shell = [this](ShellCommand command) -> Task<> {
+      ran_.push_back(command.text);
+      const auto& work = command.text == "freeze" ? on_freeze_ : on_thaw_;
+      if (work) co_await race(work(), command.kill.get());
+      if (!command.kill.settled()) co_return;
       co_await sleep_for(time_to_die_);
       throw Error(ErrorCode::kFailed, "it was killed");
     };

@@ -11,8 +11,8 @@ class Schedule : public testing::Test {
     is_broken_ = false;
     takes_ = 0s;
     host.options.hooks["g"] = {"freeze", "thaw", 30s};
-    host.options.shell = [this](std::string command, Promise<>) -> Task<> {
-      if (command != "freeze") co_return;
+    host.options.shell = [this](ShellCommand command) -> Task<> {
+      if (command.text != "freeze") co_return;
       co_await sleep_for(takes_);
       if (is_broken_) throw Error(ErrorCode::kFailed, "it exited with 1");
     };
