@@ -99,8 +99,10 @@ Task<> ForeignBytes::compare_with_writes(Suspect& suspect, Position after, Posit
   for (const VolumeRun& run : written.runs) suspect.compare_with(run);
   if (until == after + 1) co_return co_await compare_with_version(suspect, after);
   const Position middle = after + ((until.value - after.value) / 2);
-  co_await compare_with_writes(suspect, after, middle);
-  co_await compare_with_writes(suspect, middle, until);
+  co_await parallel_for(2, 2, [&](size_t half) {
+    return half == 0 ? compare_with_writes(suspect, after, middle)
+                     : compare_with_writes(suspect, middle, until);
+  });
 }
 
 Task<> ForeignBytes::compare_with_version(Suspect& suspect, Position at) {
@@ -108,6 +110,7 @@ Task<> ForeignBytes::compare_with_version(Suspect& suspect, Position at) {
 }
 
 Task<VolumeRuns> ForeignBytes::read(const Suspect& suspect, Position since, Position at) {
+  const auto turn = co_await reading_.acquire();
   ReadVolumeRequest request = changes_;
   request.since = since;
   request.at = at;

@@ -49,6 +49,7 @@ class ForeignBytes {
   std::optional<RangeSet> after_floor_;
   std::multimap<uint64_t, VolumeRun> sample_;  // Of what the primary lacks, by rank.
   size_t searches_ = 0;
+  Semaphore reading_{16};
   Promise<> proof_;
 };
 

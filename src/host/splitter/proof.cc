@@ -12,6 +12,9 @@ constexpr Duration kDrift = 2s;
 // A stop that is no longer than a replacement's leaves nobody the time to write.
 constexpr Duration kBriefStop = 10s;
 
+// The unit of the kernel's count, whatever a device's own sectors are.
+constexpr uint64_t kCountedSector = 512;
+
 }  // namespace
 
 Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, const DirtyMap& dirty,
@@ -24,6 +27,8 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   const bool has_grown = !note.stopped && !note.resizing_to && note.size < primary.size();
   proof.is_same_size_ = note.size == primary.size() || note.resizing_to == primary.size() || has_grown;
   proof.is_same_boot_ = note.boot == primary.boot();
+  proof.is_restored_ = primary.is_as_restored() && note.sighting.traces &&
+                       note.sighting.traces->modified != proof.traces_.modified;
   const bool is_look_newer = note.is_ours(look.session) && look.checkpoint >= note.checkpoints;
   proof.clean_ = is_look_newer ? look.clean : note.clean;
   if (is_look_newer && look.cached && proof.is_same_boot_ && !note.stopped && !note.ahead)
@@ -70,6 +75,7 @@ std::optional<Verdict> Proof::judge_alone() const {
   if (!is_same_primary_)
     return Verdict{Objection{"its primary is another file or device than before", false, true}};
   if (!is_same_size_) return Verdict{Objection{"its primary was resized while no splitter ran", false, true}};
+  if (is_restored_) return Verdict{kChanged};
   if (!note_.stopped) return std::nullopt;
   const Change change = change_between(checkpoint_.sighting.traces.value_or(Traces{}), traces_);
   return verdict_of(checkpoint_.changed_pages.empty() ? change : Change::kWritten, note_.ahead);
@@ -91,8 +97,9 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
 
   const Change change = judge_traces(view);
   if (change == Change::kWritten) co_return Verdict{kChanged};
-  // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do.
-  const bool trusts_cache = start > durable_until();
+  // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do,
+  // or if a restore is the likelier cause.
+  const bool trusts_cache = start > durable_until() || (cached_ && may_be_rewritten());
   for (const Exhibit* exhibit :
        {trusts_cache ? &*cached_ : nullptr, flush_ ? &*flush_ : nullptr, &checkpoint_}) {
     if (exhibit == nullptr || exhibit->changed_pages.empty() || exhibit->sighting.at.position < start)
@@ -103,6 +110,13 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
   }
   if (flush_ && !note_.ahead && last_change <= flush_->sighting.at.write) lacks_changes = false;
   co_return verdict_of(change, lacks_changes);
+}
+
+// A restore writes or discards every sector of a device.
+bool Proof::may_be_rewritten() const {
+  const Traces before = checkpoint_.sighting.traces.value_or(Traces{});
+  return !traces_.counter.empty() && traces_.counter == before.counter &&
+         traces_.sectors >= before.sectors + (note_.size / kCountedSector);
 }
 
 // The traces of our own writes hide anyone else's, unless the splitter read them after its last.
