@@ -190,6 +190,22 @@ def test_a_resize_keeps_and_protects_what_the_added_room_holds(shared_lab, folde
     assert [served == expected, restored == expected] == [True, True]
 
 
+def test_a_resize_sees_what_lies_behind_a_devices_last_page(shared_lab, folder, cleanup):
+    lab, image, expected = shared_lab, folder / "image", os.urandom(2 * MiB)
+    image.write_bytes(expected[: MiB + 512])
+    device = loop_over(cleanup, image)
+    host = protect_on(lab, cleanup, "odd", device)
+    host.client("odd/v").pwrite(expected[MiB : MiB + 512], MiB)
+    with image.open("ab") as file:
+        file.write(expected[MiB + 512 :])
+    run("losetup", "--set-capacity", device)
+    lab.varve("volume", "resize", "odd/v", len(expected))
+    lab.wait("odd", "protected")
+    served = host.client("odd/v").pread(len(expected), 0)
+    restored = (lab.restore("odd@latest") / "v.img").read_bytes()
+    assert [served == expected, restored == expected] == [True, True]
+
+
 def test_a_device_that_has_grown_is_rolled_back_at_its_new_size(shared_lab, folder, cleanup):
     lab, image = shared_lab, blank(folder / "image")
     device = loop_over(cleanup, image)

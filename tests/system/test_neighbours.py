@@ -162,3 +162,25 @@ def test_a_small_read_of_a_disk_whose_queue_is_full(shared_lab, folder):
         assert_serves(host, "full/other")
         disk.resume()
         finish(reader, [cookie])
+
+
+@pytest.mark.skipif(not CAN_MOUNT or not os.path.exists("/dev/fuse"), reason="it needs root and FUSE")
+def test_a_primary_that_hangs_at_the_start(shared_lab, folder):
+    lab, image, ready = shared_lab, folder / "fuse/disk", folder / "ready"
+    lab.create_group("opening")
+    image.parent.mkdir()
+    with ExitStack() as stack:
+        command = ("nbdfuse", "-P", ready, image, "--command", "nbdkit", "-s", "memory", "32M")
+        disk = stack.enter_context(Background(*command, log=folder / "fuse.log"))
+        wait_until(ready.exists, "the disk")
+        stack.callback(run, "umount", "--lazy", image.parent)
+        lab.primary("opening/hung").symlink_to(image)
+        host = stack.enter_context(lab.protect("opening/hung", "opening/sound", size=32 * MiB))
+        assert host.stop() == 0
+        disk.pause()
+        stack.callback(disk.resume)
+        host.start()
+        assert_serves(host, "opening/sound")
+        disk.resume()
+        assert_serves(host, "opening/hung")
+        lab.wait("opening", "protected")

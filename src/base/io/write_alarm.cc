@@ -66,9 +66,11 @@ class Reports {
     handle->handle_bytes = MAX_HANDLE_SZ;
     struct statfs file_system{};
     int mount = 0;
+    // Its file system may hang, and must not do so under the lock.
+    const bool is_named = ::name_to_handle_at(file.number(), "", handle, &mount, AT_EMPTY_PATH) == 0 &&
+                          ::fstatfs(file.number(), &file_system) == 0;
     const std::lock_guard lock(mutex_);
-    if (!mark(file) || ::name_to_handle_at(file.number(), "", handle, &mount, AT_EMPTY_PATH) != 0 ||
-        ::fstatfs(file.number(), &file_system) != 0) {
+    if (!is_named || !mark(file)) {
       const std::string reason = std::generic_category().message(errno);
       if (!std::exchange(has_complained_, true))
         spdlog::info("the kernel will not report other programs' writes to {}: {}", file.path().string(),

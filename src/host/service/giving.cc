@@ -32,6 +32,7 @@ Task<Wish> hear_wish(Station& station, LocalLink& link) {
   OpenFiles files{station.door, acceptor.share()};
   for (const auto& [name, path] : station.options.paths) inventory.named.insert(name);
   for (const auto& [name, primary] : station.primaries) {
+    if (!primary->file()) continue;
     inventory.open.push_back(name);
     files.push_back(primary->file());
   }

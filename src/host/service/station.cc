@@ -11,14 +11,18 @@ namespace {
 // Writes that the cluster has not saved by then were never acknowledged, and are dropped.
 constexpr Duration kDrainLimit = 10s;
 
+// For the first primary that does not open. It halves with each one, so all of them cost under twice that.
+constexpr Duration kPatienceWithPrimary = 1500ms;
+
 }  // namespace
 
 Task<> Station::start() {
   nbd::Server::check(options.server);
-  open_primaries();
+  const Instant began = now();
+  co_await open_primaries();
   state.emplace(options.state);
   make_volumes();
-  co_await volumes->start();
+  co_await volumes->start(began);
   try {
     door = co_await open_door(*state, options.state);
   } catch (const Error& error) {
@@ -27,12 +31,20 @@ Task<> Station::start() {
   server.emplace(options.server, volumes->exports());
 }
 
-// One that cannot be opened stops no other.
-void Station::open_primaries() {
-  UseCheck use_check;
+// One that cannot be opened stops no other. Nor does one that hangs: its volume starts when it has opened.
+Task<> Station::open_primaries() {
+  auto use_check = std::make_shared<UseCheck>();
+  Duration patience = kPatienceWithPrimary;
   for (const auto& [name, path] : options.paths) {
     try {
-      primaries.emplace(name, splitter::open_primary(splitter::claim_primary(path, use_check)));
+      auto primary = splitter::begin_to_open_primary(path, use_check);
+      co_await race(primary->wait_until_open(), sleep_for(patience));
+      if (!primary->file()) {
+        spdlog::warn("{} waits for its primary {} to open", name, path);
+        use_check = std::make_shared<UseCheck>();
+        patience /= 2;
+      }
+      primaries.emplace(name, std::move(primary));
     } catch (const Error& error) {
       options.splitter.on_failure(name, error.what());
       if (primaries.empty() && name == options.paths.rbegin()->first) throw;

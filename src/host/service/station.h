@@ -34,14 +34,14 @@ struct Station {
 
   const StationOptions options;
   ClusterClient& cluster;
-  std::map<std::string, std::unique_ptr<splitter::FilePrimary>> primaries;  // Those that could be opened.
+  std::map<std::string, std::unique_ptr<splitter::FilePrimary>> primaries;  // Without those refused at once.
   std::shared_ptr<Descriptor> door;                                         // Where successors call.
   std::optional<LocalDisk> state;
   std::optional<splitter::Splitter> volumes;
   std::optional<nbd::Server> server;
 
  private:
-  void open_primaries();
+  Task<> open_primaries();
   void make_volumes();
 
   Scope starting_;

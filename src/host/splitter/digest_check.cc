@@ -19,10 +19,10 @@ class Check {
   Check(Primary& primary, const Digests& reply, std::function<void(Range)> differs)
       : primary_(primary), reply_(reply), differs_(std::move(differs)) {}
 
-  Task<uint64_t> run() {
+  Task<Range> run() {
     const std::vector<std::span<const Digest>> reads = plan_reads();
     co_await parallel_for(reads.size(), kReadsAtOnce, [&](size_t index) { return check(reads[index]); });
-    co_return bytes_read_;
+    co_return unread_;
   }
 
  private:
@@ -47,8 +47,9 @@ class Check {
     if (digests.size() == 1 && digests.front().kind == Digest::Kind::kDamaged) co_return;
     if (digests.size() == 1 && digests.front().kind == Digest::Kind::kZeros)
       co_return co_await check_zeros(whole);
-    const Bytes content = co_await read(whole);
-    for (const Digest& digest : digests) compare(digest, whole.offset, content);
+    if (const std::optional<Bytes> content = co_await read(whole)) {
+      for (const Digest& digest : digests) compare(digest, whole.offset, *content);
+    }
   }
 
   Task<> check_zeros(Range rest) {
@@ -57,17 +58,23 @@ class Check {
       const uint64_t end = rest.offset + extent.length;
       for (uint64_t at = rest.offset; at < end && !extent.is_hole; at += kLongestRead) {
         const Range part{at, std::min(kLongestRead, end - at)};
-        compare({Digest::Kind::kZeros, part}, at, co_await read(part));
+        if (const std::optional<Bytes> content = co_await read(part))
+          compare({Digest::Kind::kZeros, part}, at, *content);
       }
       rest = Range::between(end, rest.end());
     }
   }
 
   // It is short if the volume has shrunk.
-  Task<Bytes> read(Range range) {
+  Task<std::optional<Bytes>> read(Range range) {
     range = range.within({0, primary_.size()});
-    bytes_read_ += range.length;
-    co_return range.empty() ? Bytes() : co_await primary_.read(range.offset, range.length);
+    if (range.empty()) co_return Bytes();
+    try {
+      co_return co_await primary_.read(range.offset, range.length);
+    } catch (const Error&) {
+      unread_ = hull_of(unread_, range);
+    }
+    co_return std::nullopt;
   }
 
   // `content` begins at `origin`.
@@ -90,7 +97,7 @@ class Check {
   Primary& primary_;
   const Digests& reply_;
   std::function<void(Range)> differs_;
-  uint64_t bytes_read_ = 0;
+  Range unread_;
 };
 
 }  // namespace
@@ -110,13 +117,18 @@ Task<std::optional<uint64_t>> read_digests(ClusterClient& cluster, DigestVolumeR
   }
 }
 
+Range hull_of(Range one, Range other) {
+  if (one.empty() || other.empty()) return one.empty() ? other : one;
+  return Range::between(std::min(one.offset, other.offset), std::max(one.end(), other.end()));
+}
+
 uint32_t sum_at(const Digests& reply, size_t index) {
   if (index >= reply.sums.size() / sizeof(uint32_t))
     throw Error(ErrorCode::kFailed, "a digest has no checksum");
   return boost::endian::load_little_u32(reply.sums.data() + (index * sizeof(uint32_t)));
 }
 
-Task<uint64_t> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs) {
+Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs) {
   co_return co_await Check(primary, reply, std::move(differs)).run();
 }
 

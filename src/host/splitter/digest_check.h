@@ -11,11 +11,14 @@ namespace varve::splitter {
 Task<std::optional<uint64_t>> read_digests(ClusterClient& cluster, DigestVolumeRequest request,
                                            std::function<Task<>(const Digests&)> use);
 
+// The shortest range that covers both. An empty one covers nothing.
+Range hull_of(Range one, Range other);
+
 // Throws kFailed if the reply has no such sum.
 uint32_t sum_at(const Digests& reply, size_t index);
 
 // Calls `differs` with each range, or cell, in which the primary's bytes are not those of the digest. It
-// passes damaged ones over. Returns how many bytes it has read.
-Task<uint64_t> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs);
+// passes damaged ones over. Returns a range that covers all that it could not read from the primary.
+Task<Range> check_digests(Primary& primary, const Digests& reply, std::function<void(Range)> differs);
 
 }  // namespace varve::splitter

@@ -9,10 +9,13 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/io/aligned.h"
 #include "base/io/descriptor.h"
+#include "base/io/pages.h"
 #include "base/io/restore_mark.h"
 #include "base/io/zeroing.h"
 #include "base/runtime/background.h"
+#include "base/runtime/scope.h"
 #include "host/splitter/tracer.h"
 #include "host/splitter/write_back.h"
 
@@ -22,6 +25,8 @@ namespace {
 // A prelude that has held writes up is skipped for a while.
 constexpr Duration kHeldUp = 1ms;
 constexpr int kRestPerHoldUp = 200;
+
+constexpr int kTriesToForget = 20;
 
 // The calls that block, for any thread. Jobs share it, so that nobody waits for one that was cancelled.
 class OpenPrimary : public nbd::Source {
@@ -36,6 +41,7 @@ class OpenPrimary : public nbd::Source {
 
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
   const std::string& identity() const { return tracer_.identity(); }
+  bool is_as_restored() const { return is_as_restored_; }
   uint64_t size() const { return size_; }
   bool is_device() const { return is_device_; }
   uint32_t sector_size() const { return sector_size_; }
@@ -107,7 +113,7 @@ class OpenPrimary : public nbd::Source {
     if (errno != 0) fail("sync");
   }
 
-  Range prepare_resize(uint64_t size) const {
+  Range prepare_resize(uint64_t size) {
     const uint64_t real = real_size();
     if (is_device_ && real != size) {
       throw Error(ErrorCode::kUsage, "{} is a block device of {} bytes: resize it first, then give that size",
@@ -121,10 +127,28 @@ class OpenPrimary : public nbd::Source {
     }
     if (!is_device_ && ::lseek(file_.number(), static_cast<off_t>(size), SEEK_SET) < 0)
       throw Error(ErrorCode::kNoSpace, "the file system of {} allows no file that large", path_);
-    return Range::between(size_, real);
+    const Range added = Range::between(size_, real);
+    if (is_device_ && !added.empty()) forget_old_end(added);
+    return added;
   }
 
  private:
+  // The cache has zeros beyond a device's end, and keeps them when it grows. It lets go only of what is
+  // clean.
+  void forget_old_end(Range added) {
+    const Range folio{added.offset / kHugePage * kHugePage, kHugePage};
+    const Range beyond = added.within(folio);
+    const Descriptor direct(fmt::format("/proc/self/fd/{}", file_.number()), O_RDONLY | O_DIRECT);
+    const Bytes on_disk = read_aligned(direct, beyond.offset, beyond.length);
+    for (int tries = 0; file_.read(beyond.offset, beyond.length) != on_disk; ++tries) {
+      if (tries == kTriesToForget)
+        throw Error(ErrorCode::kFailed, "the last page of {} is being written all the time: try again",
+                    path_);
+      sync(false);
+      ::posix_fadvise(file_.number(), static_cast<off_t>(folio.offset), kHugePage, POSIX_FADV_DONTNEED);
+    }
+  }
+
   void make(const Edit& edit) {
     const Record& record = edit.record;
     if (record.kind == RecordKind::kWrite) {
@@ -158,6 +182,7 @@ class OpenPrimary : public nbd::Source {
   std::mutex tracing_;
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
+  bool is_as_restored_ = varve::is_as_restored(file_);
   uint32_t sector_size_ = nbd::kUsualSectorSize;
   std::atomic<uint64_t> size_ = 0;
   std::mutex syncing_;  // Guards the next.
@@ -168,17 +193,27 @@ class OpenPrimary : public nbd::Source {
 class ThreadedPrimary : public FilePrimary {
  public:
   ThreadedPrimary(const std::shared_ptr<Descriptor>& file, uint64_t most)
-      : open_(std::make_shared<OpenPrimary>(file, most)), write_back_(file->path()) {}
+      : open_(std::make_shared<OpenPrimary>(file, most)),
+        write_back_(std::make_unique<WriteBack>(file->path())) {}
 
-  std::shared_ptr<Descriptor> file() const override { return open_->file(); }
+  ThreadedPrimary(std::filesystem::path path, std::shared_ptr<UseCheck> check) {
+    opening_.spawn(open(std::move(path), std::move(check)));
+  }
+
+  Task<> wait_until_open() override {
+    co_await opening_.join();
+    if (failure_) throw Error(*failure_);
+  }
+
+  std::shared_ptr<Descriptor> file() const override { return open_ ? open_->file() : nullptr; }
   bool is_being_edited() const override { return edits_.use_count() > 1; }
 
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
-  bool is_as_restored() const override { return is_as_restored_; }
-  uint64_t size() const override { return open_->size(); }
+  bool is_as_restored() const override { return open_->is_as_restored(); }
+  uint64_t size() const override { return open_ ? open_->size() : 0; }
   bool can_shrink() const override { return !open_->is_device(); }
-  uint32_t sector_size() const override { return open_->sector_size(); }
+  uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
 
   Task<Traces> traces() override { return on_worker(&OpenPrimary::traces); }
@@ -200,20 +235,34 @@ class ThreadedPrimary : public FilePrimary {
   }
 
   Task<> apply(std::shared_ptr<EditBatch> batch) override {
-    for (const Edit& edit : batch->edits) write_back_.note_write(edit.record.payload.size());
+    for (const Edit& edit : batch->edits) write_back_->note_write(edit.record.payload.size());
     return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(*batch); });
   }
 
-  Task<> write_back() override { return write_back_.run(size()); }
+  Task<> write_back() override { return write_back_->run(size()); }
 
   Task<> sync(bool with_times) override {
-    write_back_.note_sync();
+    write_back_->note_sync();
     return on_worker(&OpenPrimary::sync, with_times);
   }
 
   Task<Range> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
 
  private:
+  Task<> open(std::filesystem::path path, std::shared_ptr<UseCheck> check) {
+    auto work = [path = std::move(path), check = std::move(check)] {
+      auto opened = std::make_shared<OpenPrimary>(claim_primary(path, *check), UINT64_MAX);
+      return std::pair(std::move(opened), WriteBack(path));
+    };
+    try {
+      auto opened = co_await in_background(std::move(work));
+      open_ = std::move(opened.first);
+      write_back_ = std::make_unique<WriteBack>(std::move(opened.second));
+    } catch (const Error& error) {
+      failure_ = error;
+    }
+  }
+
   template <class Call, class... Arguments>
   Task<std::invoke_result_t<Call&, OpenPrimary&, Arguments&...>> on_worker(Call call,
                                                                            Arguments... arguments) {
@@ -223,10 +272,11 @@ class ThreadedPrimary : public FilePrimary {
   }
 
   std::shared_ptr<OpenPrimary> open_;
-  WriteBack write_back_;
+  std::unique_ptr<WriteBack> write_back_;
   std::shared_ptr<int> edits_ = std::make_shared<int>();  // Each job of apply() has a share.
   std::string boot_ = boot_id();
-  bool is_as_restored_ = varve::is_as_restored(*open_->file());
+  std::optional<Error> failure_;  // Of opening it.
+  Scope opening_;
 };
 
 }  // namespace
@@ -241,6 +291,11 @@ std::shared_ptr<Descriptor> claim_primary(const std::filesystem::path& path, Use
 
 std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& file, uint64_t most) {
   return std::make_unique<ThreadedPrimary>(file, most);
+}
+
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
+                                                   std::shared_ptr<UseCheck> check) {
+  return std::make_unique<ThreadedPrimary>(std::move(path), std::move(check));
 }
 
 }  // namespace varve::splitter

@@ -12,6 +12,7 @@ namespace varve::splitter {
 
 class FilePrimary : public Primary {
  public:
+  // Null unless it is open.
   virtual std::shared_ptr<Descriptor> file() const = 0;
 
   // Whether an apply() is still at work, perhaps one that was cancelled.
@@ -25,5 +26,9 @@ std::shared_ptr<Descriptor> claim_primary(const std::filesystem::path& path, Use
 // Of a device, no more than the first `most` bytes are the volume.
 std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& file,
                                           uint64_t most = UINT64_MAX);
+
+// Claims and opens it on another thread, since its disk may hang. Nobody else may use `check` until then.
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
+                                                   std::shared_ptr<UseCheck> check);
 
 }  // namespace varve::splitter

@@ -16,7 +16,9 @@ struct Host {
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore journal_reads{16};
   Semaphore rechecking{1};
-  Semaphore rolling_back{8};  // Volumes, each of which holds one reply.
+  Semaphore comparing_before_copy{8};
+  Signal comparison_is_stuck;  // One volume's wait for history will do for those in that queue.
+  Semaphore rolling_back{8};   // Volumes, each of which holds one reply.
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

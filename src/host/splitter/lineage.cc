@@ -66,6 +66,24 @@ Task<bool> lacks_last_writes(Replica& replica, const VolumeView& view, Duration 
   co_return lacks && !co_await foreign.are_proven();
 }
 
+// On the log's clock.
+std::optional<Timestamp> modified_at(const Replica& replica, const VolumeView& view) {
+  if (!replica.modified_at_start) return std::nullopt;
+  return *replica.modified_at_start + (view.time - runtime().wall_time());
+}
+
+bool is_written_since_last_splitter(const Replica& replica, const VolumeView& view) {
+  return modified_at(replica, view) > view.state.clean_at + kTimeSlack;
+}
+
+// It is the volume's own disk, and nothing shows that more than its state directory has changed.
+bool should_equal_history(const Replica& replica, const VolumeView& view) {
+  const VolumeState& volume = view.state;
+  return volume.succession.primary == fingerprint(replica.primary) &&
+         volume.phase == VolumePhase::kProtected && volume.size == replica.primary.size() &&
+         !is_written_since_last_splitter(replica, view);
+}
+
 // A file's time can show that it is stale, but not that it is fresh: a touch or a copy renews it.
 Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& view, Duration patience) {
   const Note& note = replica.ledger.note();
@@ -75,19 +93,16 @@ Task<std::optional<std::string>> why_stale(Replica& replica, const VolumeView& v
   const std::string superseded = fmt::format("another disk has been protected as this volume since, until {}",
                                              format_time(volume.clean_at));
   if (note.lineage != 0 || (is_noted && !note.is_ours(volume.session))) co_return superseded;
-  bool is_changed_since = false;
-  if (replica.modified_at_start) {
-    const Timestamp modified = *replica.modified_at_start + (view.time - runtime().wall_time());
+  if (const std::optional<Timestamp> modified = modified_at(replica, view)) {
     const bool was_swapped_in_use = note.sighting.traces && note.sighting.traces->is_unnamed;
-    if (modified + (was_swapped_in_use ? 0s : kTimeSlack) < volume.written_at) {
+    if (*modified + (was_swapped_in_use ? 0s : kTimeSlack) < volume.written_at) {
       co_return fmt::format("its file was last changed at {}, and history has writes until {}",
-                            format_time(modified), format_time(volume.written_at));
+                            format_time(*modified), format_time(volume.written_at));
     }
-    is_changed_since = modified > volume.clean_at + kTimeSlack;
   }
   if (!replica.primary.is_as_restored() && co_await was_left_behind(replica.primary, volume.succession))
     co_return superseded;
-  if (!is_changed_since && co_await lacks_last_writes(replica, view, patience))
+  if (!is_written_since_last_splitter(replica, view) && co_await lacks_last_writes(replica, view, patience))
     co_return "it lacks some of its last saved writes, and its state directory is gone";
   co_return std::nullopt;
 }
@@ -137,6 +152,8 @@ Task<> claim_lineage(Replica& replica, const VolumeView& view, Duration patience
                 *why, replica.name.group, format_time(view.time));
   }
   if (note.lineage != 0) begin_anew(replica);
+  if (replica.has_another_primary && !replica.primary.is_as_restored() && should_equal_history(replica, view))
+    note.uncompared_from = 0;
   note.lineage = runtime().random() | 1;
   note.replaced_lineage = current;
 }

@@ -23,6 +23,7 @@ struct Comparison {
   std::optional<Timestamp> began;  // and when it began, on the log's clock.
   bool is_due_again = false;       // Once that one has ended.
   bool has_cause = false;          // Another program may have written, and it is not merely the weekly one.
+  Range unread;                    // It covers what was passed over, since the primary could not be read.
 
   // What has been compared so far counts no longer.
   void ask() { *this = {.is_asked_for = true, .has_cause = has_cause}; }
@@ -89,6 +90,9 @@ struct Note {
   Range added_data;
 
   std::vector<uint64_t> rolled_back;  // The tokens of the last rollback that this primary has finished.
+
+  // Set until the primary has been compared before its copy, to the offset reached. See recheck.h.
+  std::optional<uint64_t> uncompared_from;
 
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {

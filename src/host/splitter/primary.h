@@ -23,6 +23,9 @@ class Primary {
  public:
   virtual ~Primary() = default;
 
+  // Nothing but size() and sector_size() may be called before this has returned.
+  virtual Task<> wait_until_open() { co_return; }
+
   // The same across restarts of the host, and different for any other file, or device that has a name.
   virtual std::string identity() const = 0;
 

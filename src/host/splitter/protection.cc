@@ -235,7 +235,6 @@ bool Protection::admit_differences(VolumeView& view) {
   return differs;
 }
 
-// Without a log, the next attachment opens it.
 void Protection::open_gap() {
   if (!log_) return;
   lapse();
@@ -338,6 +337,7 @@ Task<> Protection::keep_copying() {
           spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
         }
       });
+      co_await replica_.before_copy();
       co_await copy();
       co_await wait_for_calm();
       if (has_to_copy()) continue;
@@ -398,8 +398,8 @@ void Protection::report_check() {
   if (!replica_.path.logging_period() || reporting_.size() > 0) return;
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
-  const WriteId check = log_->append(
-      make_record(RecordKind::kChecked, encode(Checked{reported_, replica_.ledger.saved_checkpoint()})));
+  const Checked checked{reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until};
+  const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
   const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
     co_await log.wait_until_saved(write);
     replica.hear_time(log.progress().time);

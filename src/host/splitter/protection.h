@@ -36,6 +36,9 @@ class Protection {
   // Makes every finished change durable on the primary, and notes which they are.
   Task<> flush();
 
+  // Or tells the log more about the one that is open. Without a log, the next attachment does.
+  void open_gap();
+
   // For ranges that history has wrong: records a gap, and returns once they have been copied.
   Task<> correct(const std::vector<Range>& ranges);
 
@@ -101,7 +104,6 @@ class Protection {
   void report_check();
   Task<> save_and_serve();
   void lapse();
-  void open_gap();
   void leave();
   void fail(const Error& reason);
   void note_acknowledged();

@@ -57,6 +57,7 @@ Replica::Replica(Host& shared, VolumeName of, Primary& on)
       path(primary, ledger, sentry) {}
 
 Task<> Replica::open() {
+  co_await primary.wait_until_open();
   co_await ledger.load(primary.size());
   Note& note = ledger.note();
   if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);

@@ -17,7 +17,7 @@ struct VolumeName {
 };
 
 // What needs an operator on the host, the most pressing first.
-enum class Trouble : uint8_t { kRollback, kUnnamed, kCopy, kState, kOtherWriter, kBadSector };
+enum class Trouble : uint8_t { kRollback, kUnnamed, kCopy, kState, kOtherWriter, kBadSector, kComparison };
 
 class Replica {
  public:
@@ -77,6 +77,9 @@ class Replica {
   // Called when a look or a checkpoint has found another's write, and made everything dirty.
   std::function<void()> on_outside_write;
 
+  // Awaited before each try at a copy.
+  std::function<Task<>()> before_copy;
+
   // Awaited before the log is told that history equals the primary again.
   std::function<Task<>()> before_synced;
 
@@ -89,6 +92,7 @@ class Replica {
   std::optional<Timestamp> modified_at_start;  // Of a file, on the host's clock.
   bool has_another_primary = false;            // Than the note was written for.
   bool was_attached_in_rollback = false;
+  Timestamp withdrawn_until;  // For the next Checked.
 
  private:
   struct Heard {

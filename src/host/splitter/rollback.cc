@@ -187,7 +187,7 @@ Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
   const BeginRollbackRequest request{.rollback = {.token = promise->declared_as,
                                                   .target = promise->target,
                                                   .volumes = {protection_.volume()}},
-                                     .deadline = log.time + kLogPatience,
+                                     .deadline = std::max(log.time, log.withdrawn_until) + kLogPatience,
                                      .follows = log.last_rollback};
   co_await replica_.ledger.save();
   co_await replica_.host.cluster.call_leader(replica_.name.group, request, kLogPatience);
@@ -243,12 +243,24 @@ Task<> Rollback::note_beginning(uint64_t token) {
   co_await replica_.ledger.save();
 }
 
+// The log's time stands still after its nodes' clocks have stepped back, and then no deadline passes by
+// itself.
+void Rollback::withdraw_old_promises() {
+  std::erase_if(known_since_, [this](const auto& entry) { return find_promise(entry.first) == nullptr; });
+  for (const RollbackPromise& promise : note_.rollback_promises) {
+    if (now() - known_since_.try_emplace(promise.token, now()).first->second > kTimeToBeginRollback)
+      replica_.withdrawn_until = std::max(replica_.withdrawn_until, promise.deadline);
+  }
+}
+
 // Another volume may have declared again a decision that this one never saw.
 Task<> Rollback::drop_promises(const RollbackView& log) {
+  withdraw_old_promises();
   const RollbackPromise* current = log.part ? find_promise(log.part->token) : nullptr;
   const uint64_t kept = current != nullptr ? current->token : 0;
   const size_t dropped = std::erase_if(note_.rollback_promises, [&](const RollbackPromise& promise) {
-    return promise.deadline < log.time && promise.token != kept && !(promise.is_shared && log.is_under_way);
+    const bool cannot_begin = promise.deadline < log.time || promise.deadline <= log.withdrawn_until;
+    return cannot_begin && promise.token != kept && !(promise.is_shared && log.is_under_way);
   });
   if (dropped > 0) co_await replica_.ledger.save();
 }

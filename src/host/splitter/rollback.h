@@ -43,6 +43,7 @@ class Rollback {
   Task<bool> declare_if_lost(const RollbackView& log);
   Task<bool> has_log_lost_records();
   Task<bool> do_part(RollbackPart part);
+  void withdraw_old_promises();
   Task<> drop_promises(const RollbackView& log);
   Task<> note_beginning(uint64_t token);
   Task<> put_back(uint64_t token, Position target);
@@ -56,10 +57,11 @@ class Rollback {
   Note& note_;
   Semaphore& reshaping_;
   Resize resize_;
-  OrderStatus progress_;    // Of the rollback with the token
-  uint64_t under_way_ = 0;  // that is here.
-  uint64_t left_open_ = 0;  // The last one that this volume cannot end.
-  bool has_part_ = false;   // In a rollback that had not ended when the log was last asked.
+  OrderStatus progress_;                     // Of the rollback with the token
+  uint64_t under_way_ = 0;                   // that is here.
+  uint64_t left_open_ = 0;                   // The last one that this volume cannot end.
+  bool has_part_ = false;                    // In a rollback that had not ended when the log was last asked.
+  std::map<uint64_t, Instant> known_since_;  // Each promise, by its token.
   Semaphore turn_{1};
   Signal promised_;
   Scope following_;

@@ -28,11 +28,11 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
   }
 }
 
-Task<> Splitter::start() {
+Task<> Splitter::start(Instant began) {
   for (auto& [group, freezer] : freezers_) co_await freezer.start();
   starting_ = volumes_.size();
   for (Volume& volume : volumes_) running_.spawn(run(volume));
-  for (const Instant deadline = now() + kWaitForAll; starting_ > 0 && now() < deadline;)
+  for (const Instant deadline = began + kWaitForAll; starting_ > 0 && now() < deadline;)
     co_await changed_.wait_for(deadline - now());
   while (starting_ > 0 && started_ == 0) co_await changed_.wait();
   if (started_ == 0 && last_failure_) throw Error(*last_failure_);

@@ -31,8 +31,8 @@ class Splitter {
   Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options);
 
   // Volumes start one by one. Returns once each has started or failed, or a few seconds have passed and one
-  // has started. Throws if none can be served.
-  Task<> start();
+  // has started. Those count from `began`. Throws if none can be served.
+  Task<> start(Instant began = now());
 
   // By GROUP/VOLUME. A client of one that is still starting waits.
   nbd::Exports exports();

@@ -45,7 +45,7 @@ class Verification {
   Verification(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status)
       : replica_(replica), protection_(protection), options_(options), status_(status) {}
 
-  Task<> run() {
+  Task<Range> run() {
     status_.total = replica_.primary.size();
     const uint64_t begin = std::min(status_.progress, status_.total);
     for (Range rest{begin, std::min(options_.span, status_.total - begin)}; !rest.empty();) {
@@ -59,6 +59,13 @@ class Verification {
       }
       status_.progress = rest.offset;
     }
+    co_return unread_;
+  }
+
+  Task<bool> run_before_copy() {
+    precedes_copy_ = true;
+    co_await run();
+    co_return wrong_.count() > 0;
   }
 
   // For ranges that are about to be sent again, so damage is no news.
@@ -70,7 +77,7 @@ class Verification {
 
  private:
   DigestVolumeRequest request_for(std::vector<Range> ranges) const {
-    if (!protection_.is_mirrored())
+    if (precedes_copy_ ? !replica_.path.logging_period() : !protection_.is_mirrored())
       throw Error(ErrorCode::kFailed,
                   "it is not fully protected now: `varve wait --protected`, and try again");
     return {.group = replica_.name.group,
@@ -80,10 +87,15 @@ class Verification {
             .check = options_.check};
   }
 
+  Task<> check(const Digests& reply, std::function<void(Range)> differs) {
+    const Range unread = co_await check_digests(replica_.primary, reply, std::move(differs));
+    unread_ = hull_of(unread_, unread);
+  }
+
   Task<std::optional<uint64_t>> first_pass(Range span) {
     const auto use = [&](const Digests& reply) -> Task<> {
       const Instant began = now();
-      co_await check_digests(replica_.primary, reply, [&](Range range) { candidates_.add(range); });
+      co_await check(reply, [&](Range range) { candidates_.add(range); });
       const Duration reading = now() - began;
       for (const Digest& digest : reply.digests) {
         if (digest.kind == Digest::Kind::kDamaged) damaged_.add(digest.range);
@@ -114,6 +126,10 @@ class Verification {
       }
       window.length = std::min(window.length, kMaxVolumeSize);
     }
+    if (precedes_copy_) {
+      damaged_ = {};  // The copy replaces it.
+      co_return;
+    }
     // A copy that began meanwhile may have mended what the log is about to hear of.
     const Defer look_again_later([this, generation, has_found = wrong_.count() > 0] {
       if (has_found && !options_.repair && generation != replica_.ledger.generation())
@@ -139,7 +155,7 @@ class Verification {
       for (const Digest& digest : reply.digests) {
         if (digest.kind == Digest::Kind::kDamaged) damaged_.add(digest.range);
       }
-      if (!watch.overflowed()) co_await check_digests(replica_.primary, reply, differs);
+      if (!watch.overflowed()) co_await check(reply, differs);
     };
     DigestVolumeRequest request = request_for(ranges);
     const std::optional<uint64_t> reached =
@@ -198,14 +214,26 @@ class Verification {
   RangeSet candidates_;  // They differed from history at a moment that may have passed.
   RangeSet wrong_;
   RangeSet damaged_;
+  Range unread_;
   bool reports_damage_ = true;
+  bool precedes_copy_ = false;
   Compared found_{.is_repaired = options_.repair};
 };
 
 }  // namespace
 
-Task<> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status) {
-  co_await Verification(replica, protection, options, status).run();
+Task<Range> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status) {
+  co_return co_await Verification(replica, protection, options, status).run();
+}
+
+std::string describe_unread(Range unread) {
+  return fmt::format(
+      "some of the {} bytes at offset {} of its primary cannot be read, so they are not compared",
+      unread.length, unread.offset);
+}
+
+Task<bool> differs_before_copy(Replica& replica, Protection& protection, uint64_t span, OrderStatus& status) {
+  co_return co_await Verification(replica, protection, {.span = span}, status).run_before_copy();
 }
 
 Task<> compare_and_resend(Replica& replica, Protection& protection, std::vector<Range> ranges) {

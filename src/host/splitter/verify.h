@@ -17,7 +17,13 @@ struct VerifyOptions {
 };
 
 // Begins at `status.progress`, and fills in `status` as it goes. The log is told of whatever it finds.
-Task<> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status);
+// Returns a range that covers all that it had to pass over, since the primary could not be read there.
+Task<Range> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status);
+
+std::string describe_unread(Range unread);
+
+// For a primary that is about to be copied, although nothing is known to differ. The log is told nothing.
+Task<bool> differs_before_copy(Replica& replica, Protection& protection, uint64_t span, OrderStatus& status);
 
 // Sends `ranges` again. That would take another's write into history unseen, so it first compares them, as
 // far as history can be read.

@@ -29,7 +29,9 @@ Task<Range> find_data(Primary& primary, Range room) {
 Volume::Volume(Host& host, VolumeName name, Primary& primary)
     : replica_(host, std::move(name), primary),
       protection_(replica_),
-      rollback_(replica_, protection_, reshaping_, std::bind_front(&Volume::change_size, this)) {}
+      rollback_(replica_, protection_, reshaping_, std::bind_front(&Volume::change_size, this)) {
+  replica_.before_copy = [this] { return compare_before_copy(replica_, protection_); };
+}
 
 Task<> Volume::start() {
   const Defer release_clients([this] { started_.set(); });
@@ -131,9 +133,10 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
 Task<> Volume::verify_whole(const Order& order, OrderStatus& status) {
   const bool repair = order.kind == OrderKind::kRepair;
   const Timestamp began = (co_await describe_volume(replica_)).time;
-  co_await verify(replica_, protection_,
-                  {.repair = repair, .check = order.token != 0 ? order.token : order.id}, status);
+  const Range unread = co_await verify(
+      replica_, protection_, {.repair = repair, .check = order.token != 0 ? order.token : order.id}, status);
   if (status.bytes > 0 && !repair) co_return;
+  if (!unread.empty()) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
   co_await report_equal(replica_, protection_, began, true);
   if (repair) replica_.ledger.note().recheck.reset();
 }

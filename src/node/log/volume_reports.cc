@@ -28,9 +28,14 @@ Task<Done> VolumeReports::commit(RecordKind kind, VolumeId volume, Bytes payload
   co_return Done{};
 }
 
-// A splitter gives its promise up once a committed record is past the deadline, so none may precede this one.
+// A splitter gives its promise up once a committed record is past the deadline, or withdraws it. So no such
+// record may precede this one.
 std::optional<std::string_view> VolumeReports::object_to(const BeginRollbackRequest& request) const {
-  if (leader_->head().time > request.deadline) return "its splitters took too long to promise it";
+  const auto has_withdrawn = [&](VolumeId id) {
+    return leader_->head().volumes.at(id).withdrawn_until >= request.deadline;
+  };
+  if (leader_->head().time > request.deadline || std::ranges::any_of(request.rollback.volumes, has_withdrawn))
+    return "its splitters took too long to promise it";
   if (leader_->head().last_rollback != request.follows) return "another rollback has begun meanwhile";
   if (request.rollback.volumes.empty() || request.rollback.target > leader_->head().position)
     return "it names no volume, or no point of this log";
@@ -52,8 +57,10 @@ Task<Done> VolumeReports::handle(Identity caller, BeginRollbackRequest request) 
 Task<RollbackView> VolumeReports::handle(Identity caller, DescribeRollbackRequest request) {
   if (!request.quick) co_await leader_->tick();
   const GroupState& state = leader_->committed();
-  co_return RollbackView{leader_->group().id, state.time, find_volume(state, caller, request.volume).rollback,
-                         state.last_rollback, state.is_rolling_back()};
+  const VolumeState& volume = find_volume(state, caller, request.volume);
+  co_return RollbackView{leader_->group().id,     state.time,
+                         volume.rollback,         state.last_rollback,
+                         state.is_rolling_back(), volume.withdrawn_until};
 }
 
 Task<Done> VolumeReports::handle(Identity caller, RolledBackRequest request) {

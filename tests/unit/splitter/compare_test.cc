@@ -69,6 +69,71 @@ TEST(Comparison, OfAnAgedVolumeDownloadsLittleAndFindsNothing) {
   });
 }
 
+// The host writes meanwhile, which is no difference.
+TEST(Comparison, PrecedesTheCopyOfADiskThatHasLostItsStateDirectory) {
+  for (const bool has_outside_write : {false, true}) {
+    simulate(
+        [&](Estate& estate) -> Task<> {
+          TestHost host(estate, kAgedSize);
+          co_await age(estate, host);
+          if (has_outside_write)
+            host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(8)), sim::SimPrimary::Trace::kNone);
+          const Timestamp lacking = co_await Estate::moment();
+          co_await host.stop();
+          host.state.wipe();
+          co_await host.start();
+          co_await parallel_for(200, 4, [&](size_t page) {
+            return host.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
+          });
+          co_await host.expect_mirrored();
+          const GroupState state = co_await estate.state();
+          EXPECT_THAT(state.suspect, SizeIs(has_outside_write ? 1 : 0));
+          EXPECT_EQ(find_outage(state.suspect, lacking) != nullptr, has_outside_write);
+          EXPECT_EQ(find_outage(state.suspect, co_await Estate::moment()), nullptr);
+        },
+        {}, 2);
+  }
+}
+
+TEST(Comparison, ThatHistoryDoesNotAnswerHoldsNoCopyUpAndLeavesItsPointsSuspect) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate, kAgedSize);
+        co_await age(estate, host);
+        const Timestamp unchecked = co_await Estate::moment();
+        co_await host.stop();
+        host.state.wipe();
+        estate.store.faults().down = true;
+        co_await host.start();
+        co_await sleep_for(1min);
+        const GroupState state = co_await estate.state();
+        EXPECT_TRUE(state.is_protected());
+        EXPECT_NE(find_outage(state.suspect, unchecked), nullptr);
+      },
+      {}, 1);
+}
+
+TEST(Comparison, GoesOnPastABadSectorAndEndsOnceThatCanBeRead) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        TestHost host(estate, kAgedSize);
+        co_await age(estate, host);
+        const Timestamp compared = (co_await volume_state(estate)).compared_at;
+        host.primary->bad_sector = {3 * kMiB + 64 * kKiB, 512};
+        EXPECT_EQ(co_await failure_of(estate.order({.kind = OrderKind::kVerify})), ErrorCode::kFailed);
+        host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(8)), sim::SimPrimary::Trace::kNone);
+        co_await restart_and_ask(host);
+        co_await sleep_for(2min);
+        co_await host.expect_mirrored();
+        EXPECT_THAT((co_await estate.state()).suspect, SizeIs(1));
+        EXPECT_EQ((co_await volume_state(estate)).compared_at, compared);
+        co_await host.volume().write(host.primary->bad_sector.offset, estate.noise(512));
+        co_await sleep_for(1min);
+        EXPECT_GT((co_await volume_state(estate)).compared_at, compared);
+      },
+      {}, 1);
+}
+
 TEST(Comparison, CopiesWhatDiffersInAShortGapAndLeavesEarlierPointsSuspect) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate, kAgedSize + kMiB);

@@ -422,6 +422,33 @@ TEST(Rollback, DoesNotBeginAfterItsPromisesHaveRunOut) {
   });
 }
 
+TEST(Rollback, ItsPromisesRunOutWhileTheLogsTimeStandsStill) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Bytes good = host.primary->content();
+    const Position target = (co_await estate.state()).position;
+    co_await host.scribble(20);
+    const Bytes before = host.primary->content();
+    const auto stall = [&]() -> Task<> {
+      static_cast<sim::Process&>(runtime()).shift_wall_clock(-10min);
+      co_await sleep_for(55s);
+      EXPECT_FALSE(admits_clients(host.volume()));
+      co_await sleep_for(15s);
+      EXPECT_TRUE(admits_clients(host.volume()));
+      estate.machines.at((co_await estate.admin.call_leader("g", LogStatusRequest{}, 10s)).leader)
+          .node.reset();
+    };
+    EXPECT_EQ(
+        co_await failure_of(roll_volumes_back(estate.admin, "g", {"v"}, target, {.on_promised = stall})),
+        ErrorCode::kFailed);
+    EXPECT_THAT((co_await estate.state()).first_copies, IsEmpty());
+    EXPECT_TRUE(host.primary->content() == before);
+    co_await roll_volumes_back(estate.admin, "g", {"v"}, target, {});
+    EXPECT_TRUE(host.primary->content() == good);
+  });
+}
+
 TEST(Rollback, ThatOnlyTheNoteKnowsOfIsDeclaredAndFinished) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
