@@ -85,7 +85,7 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
         {arrival,
          found->id,
          {request.volume, caller.name, request.session, request.size, 0, request.lineage, request.primary,
-          request.last_seen},
+          found->id == VolumeId{} ? Timestamp{} : request.last_seen},
          (!found->state.attached || found->state.given_up) && found->state.session != request.session});
   }
 

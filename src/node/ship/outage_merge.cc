@@ -8,6 +8,7 @@ namespace {
 // The protected time between two outages, both ends included.
 struct Stretch {
   bool is_retained = false;
+  bool has_thinned_point = false;  // It stands for a whole period, however short the stretch.
   Duration length{};
   size_t later_outage = 0;
 
@@ -25,8 +26,8 @@ bool merge(std::vector<Outage>& outages, const Retention& kept, std::span<const 
     const Timestamp first = outages[later - 1].to.value();
     const Timestamp last = outages[later].from;
     if (any_within(named, first, last)) continue;
-    stretches.push_back(
-        {last >= kept.all_since || any_within(kept.points, first, last), last - first, later});
+    const bool has_point = any_within(kept.points, first, last);
+    stretches.push_back({last >= kept.all_since || has_point, has_point, last - first, later});
   }
   std::ranges::sort(stretches);
 

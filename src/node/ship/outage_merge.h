@@ -16,8 +16,8 @@ inline bool has_many_outages(const GroupState& state) {
   return std::max(state.gaps.size(), state.first_copies.size()) > kOutagesListedExactly;
 }
 
-// Gives up the expired stretches, and then the shortest, but never one that holds a time of `named`, which is
-// in order. Returns whether anything changed.
+// Gives up the expired stretches, then the shortest without a point that thinning has kept, but never one
+// that holds a time of `named`, which is in order. Returns whether anything changed.
 bool merge_outages(GroupState& state, const Retention& kept, std::span<const Timestamp> named);
 
 }  // namespace varve

@@ -150,6 +150,11 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       insert_stretch(state.suspect, {volume.compared_at - 1ns, from + 1ns});
       limit_suspect(state.suspect);
     }
+    if (const Timestamp spared = std::min(details.spares_until.value_or(from), volume.settled_until(time));
+        from < spared) {
+      insert_within(state.withheld[volume.host], from, spared + 1ns, kMaxWithheldForHost);
+      leave_unproven(state, std::exchange(from, spared), spared + 1ns);
+    }
     open_outage(state.gaps, from);
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
@@ -527,13 +532,13 @@ void GroupState::lose_history(Timestamp since) {
   close_finished_outages();
 }
 
-void GroupState::lose_volume(VolumeId volume) {
+void GroupState::lose_volume(VolumeId volume, std::optional<Timestamp> spares_until) {
   VolumeState& lost = volumes.at(volume);
   if (lost.session_began == Position{}) {  // Even its attachment is lost, so its first copy may have ended.
     lost.phase = VolumePhase::kResync;
     lost.doubt = Doubt::kStrong;
   }
-  lapse(*this, lost, time, {.found_loss = true});
+  lapse(*this, lost, time, {.found_loss = true, .spares_until = spares_until});
   lost.session = {};
   lost.attached = false;
 }

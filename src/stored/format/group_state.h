@@ -243,7 +243,7 @@ struct GroupState {
   void lose_history(Timestamp since);
 
   // The same for one volume, from the last moment that was not in doubt.
-  void lose_volume(VolumeId volume);
+  void lose_volume(VolumeId volume, std::optional<Timestamp> spares_until = {});
 };
 
 // Throws unless a splitter may append `record` to this volume.

@@ -136,6 +136,9 @@ struct Lapse {
   bool cannot_vouch = false;
   bool forestalls_comparison =
       false;  // The copy erases what one was to look for, so all since the last is suspect.
+
+  // Set by the leader. Settled moments up to here are withheld, whatever the splitter says, and are no gap.
+  std::optional<Timestamp> spares_until;
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

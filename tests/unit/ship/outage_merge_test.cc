@@ -42,6 +42,14 @@ TEST(OutageMerge, TheShortestStretchesGoButNoneWithABookmark) {
   for (const Outage& gap : before.gaps) EXPECT_NE(find_outage(state.gaps, gap.from + 1ns), nullptr);
 }
 
+TEST(OutageMerge, AFloodOfNewGapsCostsNoThinnedPoint) {
+  GroupState state = with_gaps(kOutagesWithoutLoss + 500);
+  state.gaps[2].from = *state.gaps[1].to + 1ms;
+  const Timestamp point = *state.gaps[1].to;
+  EXPECT_TRUE(merge_outages(state, {*state.gaps[2].to, {point}}, {}));
+  EXPECT_EQ(find_outage(state.gaps, point), nullptr);
+}
+
 TEST(OutageMerge, AtTheLimitTheNewestGapStaysOpenUntilOthersAreMerged) {
   GroupState state = with_gaps(kMaxOutages - 1);
   for (const RecordKind kind :
