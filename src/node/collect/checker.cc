@@ -55,6 +55,7 @@ Task<> Checker::run(std::vector<Catalogue> catalogues, bool read_data, std::set<
 
   std::set<PackId> doubted = unreadable_;
   for (const auto& [pack, damage] : damaged_) doubted.insert(pack);
+  doubted.insert(trace.too_short.begin(), trace.too_short.end());
   if (!read_data && doubted.empty()) co_return;
   Taint taint(frames_, std::move(doubted), unreadable_);
   co_await read_groups(catalogues, walked, read_data ? nullptr : &taint);

@@ -161,6 +161,7 @@ struct Traced {
   EncodedWants of_others;
   std::map<PackId, std::string> unreadable;
   uint64_t opened_bytes = 0;
+  std::set<PackId> too_short;
 };
 
 // To share the work: follows the copies of what is wanted of `packs`, until they lead to other packs.

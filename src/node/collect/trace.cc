@@ -166,6 +166,12 @@ class ShareTracer {
     const Wants wanted = take_wants(pack);
     if (!directories_.contains(pack)) co_return;
     const PackDirectory& directory = directories_.at(pack);
+    const uint32_t cells_held = Cells::count_in(directory.frames.back().content.end());
+    for (const Marks& marks : wanted) {
+      const Cells* cells = marks.packs().contains(pack) ? marks.cells(pack) : nullptr;
+      if (cells != nullptr && !cells->empty() && cells->bitmap().maximum() >= cells_held)
+        traced_.too_short.insert(pack);
+    }
     std::vector<Cells> by_depth;
     Cells shallower;
     for (size_t depth = 0; depth + 1 < kDepths; ++depth)
@@ -305,6 +311,7 @@ class Tracer {
     else
       traced = co_await ShareTracer(bucket_, frames_, request).run();
     trace_.unreadable.merge(traced.unreadable);
+    trace_.too_short.merge(traced.too_short);
     trace_.opened_bytes += traced.opened_bytes;
     co_await exclusively([&] {
       for (const EncodedMarks& marks : traced.followed) trace_.needed.add(marks);

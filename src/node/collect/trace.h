@@ -11,6 +11,7 @@ struct Trace {
   std::map<PackId, std::string> unreadable;  // Needed, perhaps, but the directory is missing or damaged.
   uint64_t opened_bytes = 0;                 // Of the frames that were fetched.
   std::vector<Marks> followed;               // By depth.
+  std::set<PackId> too_short;                // What is wanted of them may reach past their ends.
 };
 
 struct TraceScope {
