@@ -7,8 +7,9 @@
 namespace varve {
 
 // A kName says that its holder's name was revoked, last at `expires`. That shuts out every certificate of the
-// name that an administrator has not listed since.
-enum class CredentialKind : uint8_t { kCertificate, kToken, kName };
+// name that an administrator has not listed since. A kEtcd is a node's certificate for etcd, and is revoked
+// with the one that its holder names.
+enum class CredentialKind : uint8_t { kCertificate, kToken, kName, kEtcd };
 
 // A certificate, or a token for the HTTP API. The list holds no secret.
 struct Credential {
@@ -29,6 +30,7 @@ struct RecordCertificateRequest {
   using Reply = Done;
   std::string certificate;  // PEM.
   std::string renews;       // The same, if it takes the place of one. Throws kDenied if that is revoked.
+  std::string for_etcd;     // A node's other one.
 };
 
 // Anyone but a host may make a token in their own name, with no more rights than they have.
@@ -42,6 +44,12 @@ struct RecordTokenRequest {
 
 struct ListCredentialsRequest {
   static constexpr std::string_view kMethod = "access.list";
+  using Reply = std::vector<Credential>;
+};
+
+// For a node that cannot reach etcd: what another knows of the names that have had a credential revoked.
+struct RevocationsRequest {
+  static constexpr std::string_view kMethod = "access.revocations";
   using Reply = std::vector<Credential>;
 };
 

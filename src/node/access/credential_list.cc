@@ -1,6 +1,9 @@
 #include "node/access/credential_list.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "clients/net/role.h"
 #include "config/enrolment.h"
@@ -14,7 +17,21 @@ constexpr Duration kLongestToken = kCertificateLifetime;
 
 constexpr Duration kArchivePatience = 8s;
 
+constexpr size_t kPeersAsked = 3;
+constexpr Duration kAskPeersEvery = 1s;
+constexpr Duration kAskBucketEvery = 5s;
+
 std::string id_of_name(const std::string& name) { return "name:" + name; }
+
+// `name` is the entry of its holder's name, or null.
+bool is_revoked_under(const Credential& listed, const Credential* name) {
+  return listed.revoked || (listed.self_listed && name != nullptr && *listed.self_listed <= name->expires);
+}
+
+const Credential* find_in(const Credentials& all, std::string_view id) {
+  const auto found = all.find(id);
+  return found == all.end() ? nullptr : &found->second;
+}
 
 void check_id(const std::string& id) {
   if (id.empty() || id.size() > 64 || id.find_first_not_of("0123456789ABCDEF") != std::string::npos) {
@@ -64,7 +81,18 @@ Task<> put_in_service(Kv& kv, Identity holder, std::string id) {
   co_await mark_service(kv, id, true);
 }
 
-CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, credential_key("")) {
+std::vector<std::string> revoked_for_etcd(const Credentials& all) {
+  std::vector<std::string> serials;
+  for (const auto& [id, each] : all) {
+    const Credential* node = each.kind == CredentialKind::kEtcd ? find_in(all, each.holder.serial) : nullptr;
+    if (node != nullptr && is_revoked_under(*node, find_in(all, id_of_name(node->holder.name))))
+      serials.push_back(id);
+  }
+  return serials;
+}
+
+CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory)
+    : kv_(kv), rpc_(rpc), directory_(directory), known_(kv, credential_key("")) {
   const Roles people = {Role::kAdmin, Role::kOperator, Role::kViewer};
   server.handle<RecordCertificateRequest>({Role::kAdmin},
                                           [this](Identity, RecordCertificateRequest request) -> Task<Done> {
@@ -79,6 +107,41 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server) : kv_(kv), known_(kv, 
                                [this](auto, auto request) { return revoke(request.holder_or_id); });
   server.handle<CheckTokenRequest>({Role::kNode},
                                    [this](auto, auto request) { return check_token(request.id); });
+  server.handle<RevocationsRequest>({Role::kNode}, [this](auto, auto) -> Task<std::vector<Credential>> {
+    Credentials all = known_.all();
+    for (const auto& [id, each] : heard_) merge(all, each);
+    const auto values = std::views::values(all);
+    co_return of_revoked_names({values.begin(), values.end()});
+  });
+  tasks_.spawn(repeat("asking nodes for revocations", kAskPeersEvery, [this] { return hear_from_peers(); }));
+  tasks_.spawn(repeat("reading the revocations", kAskBucketEvery, [this] { return hear_from_bucket(); }));
+}
+
+Task<> CredentialList::hear_from_peers() {
+  if (known_.is_following() || known_.state_age() < kAskPeersEvery) co_return;
+  std::vector<Address> peers = directory_.addresses();
+  for (size_t left = peers.size(); left > 1; --left)
+    std::swap(peers[left - 1], peers[runtime().random() % left]);
+  co_await parallel_for(std::min(peers.size(), kPeersAsked), kPeersAsked, [&](size_t index) -> Task<> {
+    try {
+      for (const Credential& each : co_await rpc_.call(peers[index], RevocationsRequest{}, kAskPeersEvery))
+        merge(heard_, each);
+    } catch (const Error& error) {
+      spdlog::debug("{} tells of no revocations: {}", peers[index], error.what());
+    }
+  });
+}
+
+Task<> CredentialList::hear_from_bucket() {
+  if (known_.is_following() || !archive_) co_return;
+  for (const auto& [id, each] : co_await archive_->read_all()) merge(heard_, each);
+}
+
+const Credential* CredentialList::find(std::string_view id) const {
+  const Credential* known = known_.find(id);
+  const Credential* heard = find_in(heard_, id);
+  if (known == nullptr || heard == nullptr) return known != nullptr ? known : heard;
+  return heard->revoked && (!known->revoked || heard->expires > known->expires) ? heard : known;
 }
 
 Task<> CredentialList::wait_for_archive() {
@@ -92,14 +155,12 @@ void CredentialList::keep_in(Bucket bucket, const std::string& authority) {
 Task<> CredentialList::wait_until_loaded() { return known_.wait_until_loaded(); }
 
 bool CredentialList::is_revoked(const Credential& listed) const {
-  if (listed.revoked || !listed.self_listed) return listed.revoked;
-  const Credential* name = known_.find(id_of_name(listed.holder.name));
-  return name != nullptr && *listed.self_listed <= name->expires;
+  return is_revoked_under(listed, listed.self_listed ? find(id_of_name(listed.holder.name)) : nullptr);
 }
 
 bool CredentialList::is_revoked(const Identity& holder) const {
-  const Credential* listed = known_.find(holder.serial);
-  return listed != nullptr ? is_revoked(*listed) : known_.find(id_of_name(holder.name)) != nullptr;
+  const Credential* listed = find(holder.serial);
+  return listed != nullptr ? is_revoked(*listed) : find(id_of_name(holder.name)) != nullptr;
 }
 
 bool CredentialList::is_shut_out(const Identity& peer) const {
@@ -157,6 +218,11 @@ Task<> CredentialList::record_certificate(RecordCertificateRequest request, bool
                    .expires = facts.expires,
                    .self_listed = is_own ? std::optional(facts.issued) : std::nullopt,
                    .renews = request.renews.empty() ? "" : inspect_certificate(request.renews).serial});
+  if (!request.for_etcd.empty()) {
+    const CertificateFacts other = inspect_certificate(request.for_etcd);
+    co_await record(
+        {other.serial, CredentialKind::kEtcd, {*role, facts.subject.name, facts.serial}, other.expires});
+  }
   const Credential* listed = known_.find(facts.serial);
   if (is_own && (listed == nullptr || !listed->in_service))
     co_await put_in_service(kv_, {*role, facts.subject.name}, facts.serial);
@@ -172,10 +238,10 @@ Task<> CredentialList::require_not_revoked(std::string pem) {
   }
 }
 
-Task<> CredentialList::stay_listed(std::string pem) {
+Task<> CredentialList::stay_listed(std::string pem, std::string for_etcd) {
   Scope listing;
-  listing.spawn(
-      repeat("listing this node's certificate", 10s, [&] { return record_certificate({pem}, true); }));
+  listing.spawn(repeat("listing this node's certificate", 10s,
+                       [&] { return record_certificate({pem, "", for_etcd}, true); }));
   for (const std::string serial = inspect_certificate(pem).serial;; co_await known_.changed().wait()) {
     if (const Credential* own = known_.find(serial); own != nullptr && is_revoked(*own)) {
       throw Error(ErrorCode::kDenied,
@@ -224,7 +290,9 @@ Task<> CredentialList::drop_expired_tokens() {
 
 Task<std::vector<Credential>> CredentialList::list() {
   std::vector<Credential> all = co_await load_all<Credential>(kv_, credential_key(""));
-  std::erase_if(all, [](const Credential& each) { return each.kind == CredentialKind::kName; });
+  std::erase_if(all, [](const Credential& each) {
+    return each.kind == CredentialKind::kName || each.kind == CredentialKind::kEtcd;
+  });
   for (Credential& each : all) each.revoked = is_revoked(each);
   std::ranges::sort(all, {}, [](const Credential& each) { return std::tie(each.holder.name, each.expires); });
   co_return all;
@@ -271,7 +339,7 @@ Task<Identity> CredentialList::check_token(std::string id) {
   check_id(id);
   // A token that was made a moment ago may not have reached this node's memory.
   if (known_.find(id) == nullptr) co_await known_.changed().wait_for(300ms);
-  const Credential* token = known_.find(id);
+  const Credential* token = find(id);
   if (token == nullptr || token->kind != CredentialKind::kToken || token->revoked ||
       token->expires < runtime().wall_time() || !has_live_maker(*token)) {
     throw Error(ErrorCode::kDenied,

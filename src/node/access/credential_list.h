@@ -1,8 +1,9 @@
 // The certificates and tokens that have been issued, in etcd. Checks are from memory, so they go on while
-// etcd is down.
+// etcd is down. A node that cannot reach etcd learns of revocations from other nodes, and from the bucket.
 #pragma once
 
 #include "node/access/revocation_archive.h"
+#include "protocol/directory.h"
 
 namespace varve {
 
@@ -16,9 +17,12 @@ std::map<std::pair<std::string, Role>, Timestamp> certificate_expiries(
 // Marks that certificate, and no other of its holder, as in service. Does nothing unless it is `holder`'s.
 Task<> put_in_service(Kv& kv, Identity holder, std::string id);
 
+// The serials of the certificates for etcd whose nodes are revoked.
+std::vector<std::string> revoked_for_etcd(const Credentials& all);
+
 class CredentialList {
  public:
-  CredentialList(Kv& kv, RpcServer& server);
+  CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory);
 
   // Until then it does not know what is revoked.
   Task<> wait_until_loaded();
@@ -33,10 +37,13 @@ class CredentialList {
   // Whether the host has had certificates, and all are revoked.
   bool is_host_revoked(const std::string& host) const;
 
-  // Keeps this node's certificate on the list. Ends by throwing kDenied, once it is revoked.
-  Task<> stay_listed(std::string pem);
+  // Keeps this node's certificates on the list. Ends by throwing kDenied, once it is revoked.
+  Task<> stay_listed(std::string pem, std::string for_etcd = {});
 
  private:
+  const Credential* find(std::string_view id) const;
+  Task<> hear_from_peers();
+  Task<> hear_from_bucket();
   bool is_revoked(const Credential& listed) const;
   bool is_revoked(const Identity& holder) const;
   bool has_live_maker(const Credential& token) const;
@@ -50,8 +57,12 @@ class CredentialList {
   Task<> drop_expired_tokens();
 
   Kv& kv_;
+  RpcClient& rpc_;
+  Directory& directory_;
   Mirror<Credential> known_;
+  Credentials heard_;  // While that could not follow etcd.
   std::optional<RevocationArchive> archive_;
+  Scope tasks_;
 };
 
 }  // namespace varve

@@ -17,22 +17,27 @@ constexpr Duration kLookEvery = 1min;
 // The node that revokes writes at once. The others leave it that long, so that they seldom write too.
 constexpr Duration kLongestDeference = 10s;
 
-void merge(Credential& into, const Credential& other) {
+void merge_one(Credential& into, const Credential& other) {
   into.revoked = into.revoked || other.revoked;
   into.expires = std::max(into.expires, other.expires);
   if (!other.self_listed) into.self_listed.reset();
 }
 
-// Returns whether that changes the list.
-bool merge(std::map<std::string, Credential>& list, const Credential& credential) {
+std::vector<Credential> worth_keeping(std::vector<Credential> all) {
+  std::erase_if(all, [](const Credential& each) { return each.kind == CredentialKind::kToken; });
+  return of_revoked_names(std::move(all));
+}
+
+}  // namespace
+
+bool merge(Credentials& list, const Credential& credential) {
   const auto [entry, is_new] = list.try_emplace(credential.id, credential);
   const Credential before = entry->second;
-  merge(entry->second, credential);
+  merge_one(entry->second, credential);
   return is_new || entry->second != before;
 }
 
-std::vector<Credential> worth_keeping(std::vector<Credential> all) {
-  std::erase_if(all, [](const Credential& each) { return each.kind == CredentialKind::kToken; });
+std::vector<Credential> of_revoked_names(std::vector<Credential> all) {
   std::set<std::string> names;
   for (const Credential& each : all) {
     if (each.revoked) names.insert(each.holder.name);
@@ -40,8 +45,6 @@ std::vector<Credential> worth_keeping(std::vector<Credential> all) {
   std::erase_if(all, [&](const Credential& each) { return !names.contains(each.holder.name); });
   return all;
 }
-
-}  // namespace
 
 RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket bucket, std::string authority)
     : kv_(kv), known_(known), bucket_(bucket), authority_(std::move(authority)) {
@@ -65,8 +68,8 @@ Task<> RevocationArchive::keep_exchanging() {
 Task<> RevocationArchive::exchange() {
   const auto turn = co_await turn_.acquire();
   co_await read_newest();
-  List wanted = kept_;
-  List listed;
+  Credentials wanted = kept_;
+  Credentials listed;
   for (Credential& each : co_await load_all<Credential>(kv_, credential_key(""))) listed[each.id] = each;
   for (const auto& [id, credential] : kept_) {
     if (merge(listed, credential)) co_await give_to_etcd(credential);
@@ -79,7 +82,15 @@ Task<> RevocationArchive::exchange() {
     has_news = merge(wanted, each) || has_news;
   if (!has_news) co_return;
   const std::string key = key_of(newest_ + 1);
-  co_await bucket_.store.put(key, {wrap(bucket_.key, key, encode(wanted))}, Urgency::kMetadata);
+  co_await bucket_.store.put(
+      key, {wrap(bucket_.key, key, encode(std::map<std::string, Credential>(wanted.begin(), wanted.end())))},
+      Urgency::kMetadata);
+}
+
+Task<Credentials> RevocationArchive::read_all() {
+  const auto turn = co_await turn_.acquire();
+  co_await read_newest();
+  co_return kept_;
 }
 
 // It needs no listing: the step doubles while objects are there, and halves where they are not.
@@ -100,7 +111,8 @@ Task<bool> RevocationArchive::read(uint64_t number) {
   const std::optional<Bytes> stored = co_await bucket_.store.get(key, Urgency::kMetadata);
   if (!stored) co_return false;
   try {
-    for (const auto& [id, credential] : decode<List>(unwrap(bucket_.key, key, *stored)))
+    for (const auto& [id, credential] :
+         decode<std::map<std::string, Credential>>(unwrap(bucket_.key, key, *stored)))
       merge(kept_, credential);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
@@ -114,7 +126,7 @@ Task<> RevocationArchive::give_to_etcd(Credential credential) {
   for (const std::string key = credential_key(credential.id);;) {
     auto [listed, revision] = co_await load<Credential>(kv_, key);
     if (revision == Revision{}) listed = credential;
-    merge(listed, credential);
+    merge_one(listed, credential);
     if (co_await replace(kv_, key, revision, listed)) co_return;
   }
 }

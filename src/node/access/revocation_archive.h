@@ -11,6 +11,14 @@
 
 namespace varve {
 
+using Credentials = std::map<std::string, Credential, std::less<>>;  // By id.
+
+// A revocation is never undone. Returns whether that changes the list.
+bool merge(Credentials& list, const Credential& credential);
+
+// Those of the names that have had one revoked.
+std::vector<Credential> of_revoked_names(std::vector<Credential> all);
+
 class RevocationArchive {
  public:
   // A bucket may have served other clusters, so the objects are kept by `authority`, the serial of ours.
@@ -20,9 +28,10 @@ class RevocationArchive {
   Task<> exchange();
   Task<> wait_until_read() const { return was_read_.get(); }
 
- private:
-  using List = std::map<std::string, Credential>;
+  // What the bucket has now. It needs no etcd.
+  Task<Credentials> read_all();
 
+ private:
   Task<> keep_exchanging();
   Task<> read_newest();
   Task<bool> read(uint64_t number);
@@ -34,7 +43,7 @@ class RevocationArchive {
   Bucket bucket_;
   std::string authority_;
   uint64_t newest_ = 0;
-  List kept_;  // By the objects up to that one.
+  Credentials kept_;  // By the objects up to that one.
   Promise<> was_read_;
   Semaphore turn_{1};
   Scope tasks_;

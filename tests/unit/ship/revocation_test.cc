@@ -1,0 +1,40 @@
+#include "config/pki.h"
+#include "protocol/access_messages.h"
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+TEST(Revocation, ReachesANodeWithoutEtcdThroughItsPeersOrTheBucket) {
+  for (const bool has_peers : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      const KeyPair authority = create_authority("ours");
+      const std::string pem = issue_certificate(authority, {"bob", "operator", {}}).certificate;
+      const Identity bob{Role::kOperator, "bob", inspect_certificate(pem).serial, Timestamp::max()};
+      const Identity unlisted{Role::kOperator, "bob", "AB", Timestamp::max()};
+      co_await site.admin.call_any(RecordCertificateRequest{pem}, kPatience);
+      const auto direct = store.attach();
+      const auto list_of = [&](const char* node) -> CredentialList& {
+        return site.machines.at(node).node->credentials();
+      };
+      for (const char* node : {"n1", "n2"}) {
+        if (!has_peers) list_of(node).keep_in({*direct, site.key}, authority.certificate);
+      }
+      co_await sleep_for(1s);
+      site.kv.cut("n1");
+      for (const char* node : {"n2", "n3"}) {
+        if (!has_peers) site.network.cut("n1", node);
+      }
+      co_await site.admin.rpc().call("n2:1", RevokeRequest{"bob"}, kPatience);
+      EXPECT_FALSE(list_of("n1").is_shut_out(bob));
+      co_await sleep_for(20s);
+      EXPECT_TRUE(list_of("n1").is_shut_out(bob));
+      EXPECT_TRUE(list_of("n1").is_shut_out(unlisted));
+      for (const char* node : {"n1", "n2"}) site.kill(node);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace varve::rig
