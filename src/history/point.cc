@@ -212,6 +212,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
     if (!co_await source.ask_leader_for_gaps(kWaitForLeader))
       spdlog::warn("{} has no leader that answers, so only its shipped gaps are known", source.group());
+    co_await source.wait_until_checked(*time);
     co_await check_no_gap_is_known(source, *time);
     check_clock(source.group(), point, *time, source.newest_state());
     co_await check_against(source, *catalogue, *time, catalogue->state, false);
@@ -227,6 +228,8 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
     time = co_await last_point_until(source, *catalogue, *time, state);
   }
   co_await check_against(source, *catalogue, *time, state, false);
+  co_await source.wait_until_checked(*time);
+  co_await check_no_gap_is_known(source, *time);
   co_return *time;
 }
 

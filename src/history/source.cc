@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/units.h"
 #include "protocol/noted_refusals.h"
 
 namespace varve {
@@ -113,11 +114,30 @@ void Source::note(GroupState& state) {
   if (!live_ || live_->position < state.position) live_ = state;
 }
 
+void Source::note(LogStatus& status) {
+  unchecked_ = status.unchecked;
+  note(status.state);
+}
+
+Task<> Source::wait_until_checked(Timestamp moment) {
+  for (const Instant deadline = now() + kPatience; find_outage(unchecked_, moment) != nullptr;) {
+    if (now() >= deadline) {
+      throw Error(
+          ErrorCode::kUnavailable,
+          "every node of {} was down at that moment, and its leader cannot ask the store whether they "
+          "have lost writes: mend the store, or name {}",
+          group_, format_time(find_outage(unchecked_, moment)->from));
+    }
+    co_await sleep_for(kAnswerLasts);
+    co_await ask_leader_for_gaps(kLastLookPatience);
+  }
+}
+
 Task<bool> Source::ask_leader_for_gaps(Duration patience) {
   try {
     LogStatus status = co_await cluster_->call_leader(group_, LogStatusRequest{.quick = true}, patience);
     check_same_group(status.group.id);
-    note(status.state);
+    note(status);
     co_return true;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;
@@ -161,7 +181,7 @@ Task<> Source::look_once_more() {
 
 Task<LogStatus> Source::status() {
   LogStatus status = co_await ask_status({.to_read = true});
-  note(status.state);
+  note(status);
   co_return status;
 }
 

@@ -57,6 +57,9 @@ class Source {
   // The same, but it waits for an answer that is from after the call: for the end of a command.
   Task<> look_once_more();
 
+  // Waits while the leader's last answer has `moment` as unchecked. Throws kUnavailable if that takes long.
+  Task<> wait_until_checked(Timestamp moment);
+
   // The moment that `latest` last stood for through the cluster, even if it was no point.
   Timestamp present() const { return present_; }
   void set_present(Timestamp time) { present_ = time; }
@@ -75,6 +78,7 @@ class Source {
   Task<> renew_pin();
   void use(Catalogue catalogue);
   void note(GroupState& state);
+  void note(LogStatus& status);
 
   Archive& archive_;
   std::string group_;
@@ -85,6 +89,7 @@ class Source {
   std::vector<std::string> only_;  // Empty for all.
   bool outlasts_gaps_ = false;
   std::optional<GroupState> live_;
+  std::vector<Outage> unchecked_;
   Timestamp present_;
   Instant next_look_;
   Semaphore looking_{1};

@@ -44,6 +44,7 @@ struct LogStatus {
   Position released;
   uint64_t backlog_bytes = 0;
   std::optional<double> write_limit;  // Bytes a second, while its hosts are being slowed.
+  std::vector<Outage> unchecked;      // Times at which every copy was down. They may yet become gaps.
 };
 
 // Commits a tick first, which proves that the leader is current and puts `state.time` after the call began.

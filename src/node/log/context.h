@@ -8,6 +8,7 @@
 #include "node/log/store_access.h"
 #include "protocol/paths.h"
 #include "protocol/timeouts.h"
+#include "stored/format/bucket.h"
 
 namespace varve {
 
@@ -18,6 +19,7 @@ struct LogContext {
   Journal& journal;
   RpcClient& rpc;
   RecentRecords recent;
+  std::optional<Bucket> bucket;
   Copies copies{journal};
   Paths paths{rpc.network()};
   Peers peers{directory, rpc};

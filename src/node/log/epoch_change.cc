@@ -196,6 +196,10 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement = old.value;
     next.placement.open = open;
     next.placement.abandoned.clear();
+    if (end.from_disks && context.bucket) {
+      const GroupState kept = state_at_end(end.tail);
+      next.placement.unchecked.push_back({kept.position, snapshot.position, {kept.time, snapshot.time}});
+    }
     next.placement.closed = close_spans(old.value, end.tail, open.holders, wanted_after(released.value),
                                         change.loss, is_out_of_room);
     next.released = released.value;

@@ -185,6 +185,11 @@ Task<Timestamp> Leader::tick() {
   co_return time;
 }
 
+Task<> Leader::skip_to(Timestamp time) {
+  co_await wait_for_room(now() + kTickPatience);
+  if (head_.time < time) sequence(make_record(RecordKind::kTick), time);
+}
+
 Task<> Leader::amend(std::function<bool(GroupState&)> edit) {
   co_await wait_for_room(now() + kTickPatience);
   const Timestamp time = read_clock();

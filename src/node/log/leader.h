@@ -50,6 +50,9 @@ class Leader : public GroupLog {
 
   Task<> note_served(Timestamp time) override;
 
+  // No later record has an earlier time.
+  Task<> skip_to(Timestamp time);
+
   // Whether it knows of gaps or mistimed stretches that neither the store nor etcd has yet, and notes them in
   // etcd.
   bool has_unnoted_refusals() const;

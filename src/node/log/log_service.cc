@@ -23,7 +23,8 @@ class RunningLogService : public LogService {
  public:
   explicit RunningLogService(const Parts& parts)
       : context_{parts.self,    parts.kv,  parts.directory,
-                 parts.journal, parts.rpc, RecentRecords(parts.record_memory)} {
+                 parts.journal, parts.rpc, RecentRecords(parts.record_memory),
+                 parts.bucket} {
     serve_peers(parts.server);
     serve_clients(parts.server);
     parts.server.handle_links(std::bind_front(&FrameServer::serve, &frames_));
@@ -228,18 +229,30 @@ class RunningLogService : public LogService {
   }
 
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {
-    const auto leader = supervisor_.find(request.group).leader;
-    if (!request.quick) co_await leader->tick();
-    LogStatus status = leader->status();
+    const Supervisor::Led led = supervisor_.find(request.group);
+    if (!request.quick) co_await led.leader->tick();
+    LogStatus status = led.leader->status();
+    status.unchecked = led.witness->unchecked();
     if (request.only)
       std::erase_if(status.state.volumes, [&](const auto& one) { return one.first != *request.only; });
-    try {
-      if (request.to_read) co_await with_timeout(1s, "asking etcd", leader->note_served(status.state.time));
-    } catch (const Error& error) {
-      // Restores go on while etcd is down.
-      spdlog::warn("{}: cannot record how far it was read: {}", status.group.name, error.what());
-    }
+    if (request.to_read) co_await note_served(led, status.state.time);
     co_return status;
+  }
+
+  static Task<> note_served(Supervisor::Led led, Timestamp time) {
+    try {
+      co_return co_await with_timeout(1s, "asking etcd", led.leader->note_served(time));
+    } catch (const Error& error) {
+      spdlog::debug("{}: {}", led.leader->group().name, error.what());
+    }
+    try {
+      co_await led.witness->note_served(time);
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kUnavailable,
+                  "neither etcd nor the store can record that an unshipped moment of {} is read ({}): mend "
+                  "either, or name a moment that is shipped",
+                  led.leader->group().name, error.what());
+    }
   }
 
   Task<std::vector<Record>> read(Identity /*caller*/, ReadLogRequest request) const {

@@ -31,6 +31,13 @@ struct LogSpan {
   }
 };
 
+// A recovery from disks. No record lies between its two positions, or in its stretch of time.
+struct Restart {
+  Position last;
+  Position resumed;
+  Outage when;
+};
+
 struct Placement {
   std::string group;
   std::vector<LogSpan> closed;  // In order. A position in no span was released, lost or jumped over.
@@ -39,8 +46,9 @@ struct Placement {
   bool deleted = false;         // The key stays, so that a node drops records only on a positive word.
   std::map<VolumeId, Attach> announced;           // Those attachments, until they are released.
   std::map<std::string, std::string> last_hosts;  // Of a deleted group, by volume, as far as they were known.
-  std::set<Position> abandoned;   // Unreadable records that an operator has given up, until the next epoch.
-  uint64_t tries_called_off = 0;  // No epoch is chosen that was prepared before this last rose.
+  std::set<Position> abandoned;    // Unreadable records that an operator has given up, until the next epoch.
+  uint64_t tries_called_off = 0;   // No epoch is chosen that was prepared before this last rose.
+  std::vector<Restart> unchecked;  // In order. See store_witness.h.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };
@@ -80,6 +88,7 @@ struct Served {
   std::optional<GroupState> refusals;  // At the last gap or step of the clock that was not shipped at once.
 };
 
+// In etcd, and in the bucket for what was given while etcd was down.
 inline std::string served_key(GroupId group) { return "served/" + id_text(group); }
 
 // The time of the last record in the store. It joins the transaction that commits it, which comes before the

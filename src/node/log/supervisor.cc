@@ -336,7 +336,10 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   stop_leading(group);
   const auto leader = std::make_shared<Leader>(context_, info, *next);
   group.led = {leader, std::make_shared<WriteAdmission>(context_, leader),
-               std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader)};
+               std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader),
+               std::make_shared<StoreWitness>(context_, leader)};
+  group.repairing.spawn(repeat("checking what was read of " + name, kRepairInterval,
+                               [witness = group.led.witness] { return witness->check_restarts(); }));
   group.repairing.spawn(repeat("restoring the copies of " + name, kRepairInterval,
                                [this, leader] { return repair_spans(context_, *leader); }));
 }

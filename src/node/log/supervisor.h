@@ -3,6 +3,7 @@
 
 #include "node/log/etcd_pulse.h"
 #include "node/log/relief.h"
+#include "node/log/store_witness.h"
 #include "node/log/volume_reports.h"
 #include "node/log/volume_roster.h"
 #include "node/log/write_admission.h"
@@ -16,6 +17,7 @@ class Supervisor {
     std::shared_ptr<WriteAdmission> admission;
     std::shared_ptr<VolumeRoster> roster;
     std::shared_ptr<VolumeReports> reports;
+    std::shared_ptr<StoreWitness> witness;
   };
 
   explicit Supervisor(LogContext& context);
