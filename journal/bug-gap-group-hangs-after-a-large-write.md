@@ -1,15 +1,16 @@
-# A `gap` group hangs after a large write
+# A `gap` group hung after a large write
 
-**Found by** a model tester of the commands and clients. **State:** open.
+Found by a model tester of the commands and clients.
 
 ## How it showed
 
-While the cluster is out of reach, a `gap` group's write of over 4 MiB can hold up the next until it is back.
+With all nodes paused, a `gap` group's first write of 32 MiB was answered after `--max-stall`, and its second only when the cluster was back. Beside a stalled `slow` group, 8 MiB were enough.
 
-## Suspected cause
+## The cause and the fix
 
-A write of over 4,200 KiB is not copied, so the dead link keeps its buffer after the write has been answered inside the gap. That buffer counts against the group's [reserve](bug-gap-group-hangs-behind-a-slow-one.md).
+The dead link kept the first write's buffer, which counts against the group's [reserve](bug-gap-group-hangs-behind-a-slow-one.md). It is the cause of
+[large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md), which has the options and the cost. A lapse ends the channel, and so the link gives the buffer back.
 
-## Test
+## Tests
 
-[`gap-group-hangs-after-a-large-write`](../tests/known_issues/hangs/gap-group-hangs-after-a-large-write.py) is expected to fail.
+`test_a_paused_node_keeps_no_buffer_of_a_client[all]`.

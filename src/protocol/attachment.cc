@@ -18,24 +18,14 @@ static_assert(kWindow + kMaxWriteSize + kFrameBytes <= kMaxBytesAhead);
 
 // A smaller frame goes at once: its time is in round trips, not in bytes.
 constexpr size_t kWorthCompressing = 16 * kKiB;
+
+// Threads and links keep their memory, so the rare huge write is neither compressed nor copied.
 constexpr size_t kLargestCompressed = 4200 * kKiB;
 
 // The result stays good until this thread's next call.
 std::span<const Record> compressed(std::span<const Record> records) {
   thread_local PayloadCompressor compressor;
   return compressor.compress(records);
-}
-
-// Threads and links keep their memory, so the rare huge write is neither compressed nor copied.
-void send_large(const Channel::Route& route, const WritesFrame& head, std::span<const Record> records) {
-  const WireFrame frame{route.channel, route.is_bulk, head};
-  if (footprint_of(records) <= kLargestCompressed)
-    return route.link->send_at_once(lay_out_frame(frame, compressed(records)));
-  const Bytes& payload = records.front().payload;  // Such a record has its frame to itself.
-  Chain pieces;
-  for (const ByteView piece : lay_out_frame(frame, records))
-    pieces.push_back(piece.data() == payload.data() ? payload : Bytes::copy_of(piece));
-  route.link->send_shared(std::move(pieces));
 }
 
 }  // namespace
@@ -144,11 +134,14 @@ void Attachment::send_unsent() {
     in_flight_ += bytes;
     if (bytes < Channel::kWorthAnotherThread) {
       channel_->send(head, bytes < kWorthCompressing ? records : compressed(records));
-      continue;
+    } else if (bytes > kLargestCompressed) {
+      channel_->send_shared(head, records.front());  // Such a record has its frame to itself.
+    } else {
+      runtime().submit(Pool::kUrgent, [head, route = channel_->route_for(bytes),
+                                       own = std::vector(records.begin(), records.end())] {
+        route.link->send_at_once(lay_out_frame({route.channel, route.is_bulk, head}, compressed(own)));
+      });
     }
-    runtime().submit(Pool::kUrgent,
-                     [head, route = channel_->route_for(bytes),
-                      own = std::vector(records.begin(), records.end())] { send_large(route, head, own); });
   }
 }
 

@@ -59,6 +59,11 @@ class Path final : public WireLink::Reader, public std::enable_shared_from_this<
     return {bulk_[++bulk_frames_ % std::min(wanted, bulk_.size())], channel, true};
   }
 
+  void stop_sharing() const {
+    if (small_) small_->stop_sharing();
+    for (const auto& link : bulk_) link->stop_sharing();
+  }
+
   // Returns whether all of it is unused.
   bool close_unused() {
     if (!std::exchange(is_bulk_used_, false)) close_bulk_links();
@@ -165,7 +170,13 @@ Channel::Channel(Paths& paths, const Callee& to, Listener& listener)
   path_->add(id_, listener);
 }
 
-Channel::~Channel() { path_->remove(id_); }
+Channel::~Channel() {
+  if (has_ended_) {
+    *has_ended_ = true;
+    path_->stop_sharing();
+  }
+  path_->remove(id_);
+}
 
 bool Channel::is_open() const { return path_->is_open(); }
 void Channel::distrust_path() { path_->distrust(); }
@@ -179,6 +190,19 @@ void Channel::send(FrameBody body, std::span<const Record> records) {
   runtime().submit(Pool::kUrgent, [link = route.link, frame = std::move(frame),
                                    own = std::vector(records.begin(), records.end())] {
     link->send_at_once(lay_out_frame(frame, own));
+  });
+}
+
+void Channel::send_shared(FrameBody body, Record record) {
+  if (!has_ended_) has_ended_ = std::make_shared<std::atomic<bool>>();
+  const Route route = route_for(record.footprint());
+  runtime().submit(Pool::kUrgent, [link = route.link, frame = WireFrame{id_, route.is_bulk, std::move(body)},
+                                   own = std::move(record), has_ended = has_ended_] {
+    Chain pieces;
+    for (const ByteView piece : lay_out_frame(frame, {&own, 1}))
+      pieces.push_back(piece.data() == own.payload.data() ? own.payload : Bytes::copy_of(piece));
+    link->send_shared(std::move(pieces));
+    if (*has_ended) link->stop_sharing();
   });
 }
 

@@ -6,6 +6,7 @@
 // unless every channel of the path fails.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/runtime/scope.h"
@@ -68,12 +69,17 @@ class Channel {
   void send(FrameBody body, std::span<const Record> records = {});
   Route route_for(size_t bytes);
 
+  // For one record that is too large to copy. A link keeps its payload until it has left, or the channel
+  // ends.
+  void send_shared(FrameBody body, Record record);
+
   // The peer has long been silent, so later channels get new links.
   void distrust_path();
 
  private:
   std::shared_ptr<Path> path_;
   ChannelId id_;
+  std::shared_ptr<std::atomic<bool>> has_ended_;  // Only once it has shared a payload.
 };
 
 }  // namespace varve

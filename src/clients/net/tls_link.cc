@@ -56,8 +56,16 @@ class TlsLink : public WireLink {
 
   void send_shared(Chain pieces) override {
     with_output([&] {
+      shares_ = true;
       hold_back(std::move(pieces));
       send_queued();
+    });
+  }
+
+  void stop_sharing() override {
+    with_output([&] {
+      if (!std::exchange(shares_, false)) return;
+      for (Bytes& piece : held_back_) piece = Bytes::copy_of(piece);
     });
   }
 
@@ -171,10 +179,11 @@ class TlsLink : public WireLink {
   std::shared_ptr<const TlsContext> context_;
   std::string whom_;
 
-  std::mutex mutex_;  // Guards the next five. All else is the loop's alone.
+  std::mutex mutex_;  // Guards the next six. All else is the loop's alone.
   TlsSession session_;
   bool is_over_ = false;
   bool awaits_room_ = false;
+  bool shares_ = false;
   std::deque<Bytes> held_back_;  // They come after all that the session has.
   size_t held_bytes_ = 0;        // At least their size.
 

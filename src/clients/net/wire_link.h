@@ -42,6 +42,9 @@ class WireLink : public std::enable_shared_from_this<WireLink> {
   virtual void send_shared(Chain pieces) {
     send_at_once(std::vector<ByteView>(pieces.begin(), pieces.end()));
   }
+
+  // Copies those that it still keeps after all, so that their owners have them back. Any thread may call it.
+  virtual void stop_sharing() {}
 };
 
 }  // namespace varve
