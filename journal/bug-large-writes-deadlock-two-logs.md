@@ -1,15 +1,45 @@
-# Large writes deadlock two logs
+# Large writes deadlocked two logs, and livelocked on slow links
 
-**Found by** a model in the first check of 0.2.0. **State:** open.
+Found by a model in the first check of 0.2.0. The second half had the name `slow-link-livelocks-epoch-changes`.
 
 ## How it showed
 
-Writes of 32 MiB can stop logs for good, on small journals or slow links.
+Two groups on two journals of 64 MiB each got a write of 32 MiB, and neither was ever answered. On links of 100 Mbit/s, six such writes kept the links full for minutes.
 
-## Suspected cause
+## Room
 
-Each log holds room that the other needs (`node/log/copies.cc`). On a slow link, opening an epoch has a fixed time limit, so it is begun again for ever (`node/log/epoch_change.cc`). Only time without progress should count.
+Each leader put its own write into its own journal, and then had no room for the other's. A record that is sequenced cannot be taken back, and one that is not committed cannot be shipped.
 
-## Test
+| Option | Verdict |
+| --- | --- |
+| A higher least size for journals | Thirty groups do the same to 1 GiB |
+| Let a journal overrun its size by one write | The disk may not have it, and three copies need more than one |
+| Feed the copies one after another, in the order of their names | A copy that refuses counts as stuck, and the change of epoch then gives the write to all new copies at once |
+| A leader leaves room for one write of another | A journal of 64 MiB would never take one of its own |
+| Get the room on every copy before the write is sequenced | Built (`room_keeper.h`) |
 
-[`large-writes-deadlock-two-logs`](../tests/known_issues/hangs/large-writes-deadlock-two-logs.py), [`slow-link-livelocks-epoch-changes`](../tests/known_issues/hangs/slow-link-livelocks-epoch-changes.py) are expected to fail.
+The copies are asked in the order of their names, and a leader that is refused gives back what it got. Asking only in journals that are nearly half full was rejected: three leaders with three copies each can all see empty journals.
+
+## Time
+
+A copy that is 1.2 s behind is replaced, which sends the write again. That had 3 s, so it was begun again for ever. A leader's 5 s for a copy, and a splitter's 8 s for a leader, did the same on slower links.
+
+| Option | Verdict |
+| --- | --- |
+| A limit that grows with the size | It must assume a rate, and any number of groups share the link |
+| Double the limit after each failure | Ends, but the failed tries take most of the link |
+| A copy is not late while bytes move | A link that trickles would keep its log for minutes, beside a fast node |
+| Count only the time since bytes last moved | Built (`crawl.h`), for every call and for both kinds of link |
+
+Only a backlog of over 4 MiB that has been on its way for 500 ms counts. Otherwise a busy lane would keep a hung call alive for ever.
+
+## Tests
+
+`LargeWrites.*` and `test_a_write_that_crawls_is_not_begun_again_for_ever`.
+
+## Cost
+
+A write of over 2 MiB, and of over 1/4,096 of a journal, waits for one more round trip to each copy. On the slow links the six writes take under 23 s and 220 MB on each link, of which 134 MB are needed: the log still moves once, and a splitter that
+hears nothing for 8 s still sends again.
+
+Smaller writes get no room beforehand. To fill two journals of 64 MiB with those, some sixty groups would have to write 2 MiB in the same millisecond. A failover also copies its tail without asking first.

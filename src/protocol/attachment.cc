@@ -100,7 +100,7 @@ Task<Location> Attachment::keep_asking(Address leader) {
   do {
     co_await sleep_for(cluster_.beat().until_next(kSplitterHeartbeat));
     if (!awaits_answer()) ask();
-  } while (now() - quiet_since_ < kWriteTimeout);
+  } while (now() - std::max(quiet_since_, channel_->crawled_at()) < kWriteTimeout);
   channel_->distrust_path();
   throw Error(ErrorCode::kUnavailable, "{} did not answer in time", leader);
 }

@@ -38,6 +38,12 @@ class Path final : public WireLink::Reader, public std::enable_shared_from_this<
     return !small_->is_resending() && std::ranges::none_of(bulk_, &WireLink::is_resending);
   }
 
+  Instant crawled_at() const {
+    Instant latest = small_ ? small_->crawled_at() : Instant::min();
+    for (const auto& link : bulk_) latest = std::max(latest, link->crawled_at());
+    return latest;
+  }
+
   void distrust() { is_distrusted_ = true; }
   void add(ChannelId channel, Channel::Listener& listener) { channels_[channel] = &listener; }
 
@@ -179,6 +185,7 @@ Channel::~Channel() {
 }
 
 bool Channel::is_open() const { return path_->is_open(); }
+Instant Channel::crawled_at() const { return path_->crawled_at(); }
 void Channel::distrust_path() { path_->distrust(); }
 Channel::Route Channel::route_for(size_t bytes) { return path_->route_for(id_, bytes); }
 

@@ -62,6 +62,9 @@ class Channel {
 
   bool is_open() const;
 
+  // When a large frame of its path last made slow progress. Until then, no answer was overdue.
+  Instant crawled_at() const;
+
   // Encrypting and sending a frame of this size would hold up the loop for longer than waking a thread does.
   static constexpr size_t kWorthAnotherThread = 128 * kKiB;
 

@@ -45,6 +45,9 @@ class Connection {
   };
   virtual Resending resending() const = 0;
 
+  // When a large message last made slow progress, either way. See crawl.h.
+  virtual Instant crawled_at() const { return Instant::min(); }
+
   // One task at a time. Throws kUnavailable once the connection is broken.
   virtual Task<Bytes> receive() = 0;
 

@@ -116,10 +116,7 @@ class RpcClient::Channel {
     call.unsent = frame({.call = id, .method = std::string(method)}, std::move(body));
     call.callee = &callee;
     if (connection_) send(call);
-    const auto timer = runtime().at(now() + timeout, [&] {
-      call.reply.fail(
-          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_)));
-    });
+    time_out(call, now(), timeout);
     co_return co_await call.reply.get();
   }
 
@@ -138,7 +135,17 @@ class RpcClient::Channel {
     Chain unsent;
     const Callee* callee = nullptr;
     Promise<Bytes> reply;
+    std::unique_ptr<Runtime::Timer> timer;
   };
+
+  void time_out(Call& call, Instant from, Duration timeout) {
+    call.timer = runtime().at(from + timeout, [this, &call, from, timeout] {
+      if (connection_ && connection_->crawled_at() > from)
+        return time_out(call, connection_->crawled_at(), timeout);
+      call.reply.fail(
+          std::make_exception_ptr(Error(ErrorCode::kUnavailable, "{} did not answer in time", to_)));
+    });
+  }
 
   void send(Call& call) {
     if (const auto objection = call.callee->objection_to(connection_->peer()))

@@ -46,6 +46,7 @@ class RpcClient {
   ~RpcClient();
 
   // Throws kUnavailable if the connection fails or `timeout` passes. The handler may still have run.
+  // The time begins anew whenever a large message on that lane makes slow progress.
   template <class Request>
   Task<typename Request::Reply> call(Callee to, Request request, Duration timeout,
                                      Lane lane = Lane::kControl) {

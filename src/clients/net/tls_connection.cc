@@ -7,6 +7,7 @@
 #include "base/runtime/event_loop.h"
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "clients/net/crawl.h"
 #include "clients/net/tls_link.h"
 
 namespace varve {
@@ -69,6 +70,7 @@ class TlsConnection : public Connection {
   size_t unsent_bytes() const override { return unsent_bytes_; }
 
   Resending resending() const override { return resending_of(descriptor_); }
+  Instant crawled_at() const override { return std::max(in_.moved_at(), out_.moved_at()); }
 
   std::shared_ptr<WireLink> into_link() override {
     tasks_.cancel();
@@ -95,6 +97,7 @@ class TlsConnection : public Connection {
       message_filling_ = {message_.emplace(size_).span()};
     }
     co_await finish(message_filling_.missing(), [&] { return session_.read(message_filling_); });
+    in_.note(0);
     if (context_->is_revoked(peer_)) fail(ErrorCode::kUnavailable, "its certificate was revoked");
     Bytes message = message_->share();
     message_.reset();
@@ -116,6 +119,8 @@ class TlsConnection : public Connection {
         fail(error.code(), error.what());
       }
       if (need == Need::kNothing) co_return;
+      if (need == Need::kWritable) out_.note(unsent_bytes_);
+      if (need == Need::kReadable && message_) in_.note(message_filling_.missing());
       co_await ready(need);
     }
   }
@@ -151,7 +156,10 @@ class TlsConnection : public Connection {
       portion_bytes_ += portion_.emplace_back(std::move(unsent_.front())).size();
   }
 
-  void end_portion() { unsent_bytes_ -= std::exchange(portion_bytes_, 0); }
+  void end_portion() {
+    unsent_bytes_ -= std::exchange(portion_bytes_, 0);
+    if (unsent_bytes_ == 0) out_.note(0);
+  }
 
   // send_queued() has been woken, and finishes what this leaves.
   void send_now() {
@@ -206,6 +214,8 @@ class TlsConnection : public Connection {
   TlsSession::Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};
   std::optional<Buffer> message_;
   TlsSession::Filling message_filling_;
+  Crawl in_;
+  Crawl out_;
 
   std::deque<Bytes> unsent_;
   std::deque<Bytes> portion_;  // Taken from its front, and being sent.

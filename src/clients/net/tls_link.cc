@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/runtime/deferred.h"
+#include "clients/net/crawl.h"
 
 namespace varve {
 namespace {
@@ -48,6 +49,7 @@ class TlsLink : public WireLink {
 
   const Identity& peer() const override { return peer_; }
   bool is_resending() const override { return resending_of(descriptor_).now; }
+  Instant crawled_at() const override { return out_.moved_at(); }
 
   void send(std::span<const ByteView> pieces) override {
     if (!queue(pieces, kWorthSendingNow) && flushing_) flushing_->request();
@@ -121,11 +123,13 @@ class TlsLink : public WireLink {
 
   void await_room() {
     if (reader_ == nullptr) return;
+    with_output([this] { out_.note(held_back_.empty() ? 0 : held_bytes_); });
     socket_.async_wait(TcpSocket::wait_write,
                        [link = self()](boost::system::error_code /*sending will tell*/) {
                          link->with_output([&] {
                            link->awaits_room_ = false;
                            link->send_queued();
+                           if (link->held_back_.empty()) link->out_.note(0);
                          });
                        });
   }
@@ -189,6 +193,7 @@ class TlsLink : public WireLink {
 
   Identity peer_ = session_.peer();
   Reader* reader_ = nullptr;
+  Crawl out_;
   uint32_t size_ = 0;
   TlsSession::Filling size_filling_{{reinterpret_cast<uint8_t*>(&size_), sizeof size_}};
   std::optional<Buffer> frame_;

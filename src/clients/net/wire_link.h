@@ -33,6 +33,9 @@ class WireLink : public std::enable_shared_from_this<WireLink> {
   // Whether packets are being lost just now.
   virtual bool is_resending() const = 0;
 
+  // When a large frame last made slow progress out. See crawl.h.
+  virtual Instant crawled_at() const { return Instant::min(); }
+
   // Both take a copy of one frame, and neither waits nor throws. A peer that reads too little breaks the
   // link. Small frames that the loop sends in one turn leave together. Any thread may call the second.
   virtual void send(std::span<const ByteView> pieces) = 0;

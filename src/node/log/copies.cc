@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kSpareCopyLimit = 0.86;
 constexpr Duration kLostTrimNoticed = 60s;  // Unless the journal is filling.
+constexpr Duration kRoomIsKeptFor = 60s;
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
@@ -89,6 +90,7 @@ void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record>
   journal_.queue({head.group, head.epoch}, records);
   for (const Record& record : records) live.tail.push_back(record);
   const size_t bytes = footprint_of(records);
+  if (bytes > kLargeRecord) live.room = 0;
   intake_.add_new(head.group, bytes);
   intake_.add_stored(bytes);
   live.rate = head.rate;
@@ -128,6 +130,21 @@ Task<SealReply> Copies::handle(SealRequest request) {
            !is_only_opened(journal_.streams().at(stream));
   });
   co_return reply;
+}
+
+Task<bool> Copies::handle(KeepRoomRequest request) {
+  const auto found = live_.find(request.stream);
+  if (found == live_.end()) co_return true;  // The record's refusal will tell its leader why.
+  found->second.room = 0;
+  free_released_if_crowded();
+  uint64_t wanted = request.bytes;
+  for (const auto& [stream, live] : live_) {
+    if (stream.group != request.stream.group && !live.sealed && now() < live.room_until) wanted += live.room;
+  }
+  if (!has_room(wanted, kAppendLimit)) co_return false;
+  found->second.room = request.bytes;
+  found->second.room_until = now() + kRoomIsKeptFor;
+  co_return true;
 }
 
 Task<std::vector<Record>> Copies::handle(FetchRequest request) {
@@ -249,11 +266,12 @@ std::vector<StreamId> Copies::streams_of(GroupId group) const {
   return streams;
 }
 
+bool Copies::has_room(uint64_t bytes, double limit) const {
+  return static_cast<double>(journal_.used() + bytes) <= limit * static_cast<double>(journal_.capacity());
+}
+
 void Copies::need_room(std::span<const Record> records, double limit) const {
-  if (static_cast<double>(journal_.used() + footprint_of(records)) >
-      limit * static_cast<double>(journal_.capacity())) {
-    throw Error(ErrorCode::kNoSpace, "the journal is full");
-  }
+  if (!has_room(footprint_of(records), limit)) throw Error(ErrorCode::kNoSpace, "the journal is full");
 }
 
 Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Room room) {

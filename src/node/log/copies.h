@@ -15,6 +15,9 @@ class Copies {
   // them.
   static constexpr double kAppendLimit = 0.97;
 
+  // No other record of its log is sequenced until a larger one is committed.
+  static constexpr uint64_t kLargeRecord = 2 * kMiB;
+
   explicit Copies(Journal& journal);
   Copies(const Copies&) = delete;
   Copies& operator=(const Copies&) = delete;
@@ -29,6 +32,7 @@ class Copies {
 
   Task<OpenReply> handle(OpenRequest request);
   Task<SealReply> handle(SealRequest request);
+  Task<bool> handle(KeepRoomRequest request);
   Task<std::vector<Record>> handle(FetchRequest request);
   Task<uint64_t> handle(StoreRequest request);
   Task<bool> handle(HoldsRequest request);
@@ -73,6 +77,8 @@ class Copies {
     double rate = 0;
     Instant heard;
     Instant trimmed;
+    uint64_t room = 0;  // Kept for its next large record.
+    Instant room_until;
     Resequencer<&Record::position> arriving;
     ReturnPath leader;
     std::function<void(Position)> own_leader;
@@ -87,6 +93,7 @@ class Copies {
   std::vector<StreamId> streams_of(GroupId group) const;
   void trim(const TrimRequest& request);
   void free_released_if_crowded();
+  bool has_room(uint64_t bytes, double limit) const;
   void need_room(std::span<const Record> records, double limit) const;
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});

@@ -181,8 +181,10 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   bool is_out_of_room = false;
   co_await parallel_for(copies.size(), copies.size(), [&](size_t index) -> Task<> {
     const OpenRequest request{{group.id, open.epoch}, snapshot, change.from, end.tail.records};
-    const OpenReply reply = co_await with_timeout(
-        kOpenTimeout, "opening an epoch", context.ask(copies[index], request, kOpenTimeout, Lane::kEpochs));
+    Task<OpenReply> opening = context.ask(copies[index], request, kOpenTimeout, Lane::kEpochs);
+    if (copies[index] == context.self)
+      opening = with_timeout(kOpenTimeout, "opening an epoch", std::move(opening));
+    const OpenReply reply = co_await std::move(opening);
     open.holders[index] = {copies[index], reply.journal};
     is_out_of_room = is_out_of_room || reply.fullness > Copies::kAppendLimit;
     context.peers.note_pressure(copies[index], {reply.fullness, context.pressure(copies[index]).group_limit});

@@ -110,7 +110,7 @@ class RunningLogService : public LogService {
   }
 
   void serve_peers(RpcServer& server) {
-    serve_copies<SealRequest, FetchRequest, StoreRequest, HoldsRequest, TrimRequest>(server);
+    serve_copies<SealRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest, TrimRequest>(server);
     server.handle<OpenRequest>({Role::kNode}, [this](Identity, OpenRequest request) -> Task<OpenReply> {
       const StreamId stream = request.stream;
       const OpenReply reply = co_await context_.copies.handle(std::move(request));

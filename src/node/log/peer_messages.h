@@ -45,6 +45,14 @@ struct SealRequest {
   StreamId stream;
 };
 
+// Keeps room for the epoch's next large record, in place of any that it had. See room_keeper.h.
+struct KeepRoomRequest {
+  static constexpr std::string_view kMethod = "copy.keep_room";
+  using Reply = bool;
+  StreamId stream;
+  uint64_t bytes = 0;
+};
+
 struct FetchRequest {
   static constexpr std::string_view kMethod = "copy.fetch";
   using Reply = std::vector<Record>;

@@ -82,7 +82,8 @@ void Replicator::look_after(Copy& copy) {
     copy.waiting_since.reset();
   } else if (!copy.waiting_since) {
     copy.waiting_since = now();
-  } else if (now() - *copy.waiting_since >= kAppendTimeout && copy.channel) {
+  } else if (copy.channel &&
+             now() - std::max(*copy.waiting_since, copy.channel->crawled_at()) >= kAppendTimeout) {
     copy.channel->distrust_path();
     note_failure(copy, Error(ErrorCode::kUnavailable, "{} did not answer in time", copy.node));
   }

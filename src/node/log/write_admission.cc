@@ -121,8 +121,12 @@ void WriteAdmission::admit_waiting() {
 bool WriteAdmission::admit(Feed& feed, bool is_groups_turn) {
   if (!leader_->has_room()) return false;
   const auto records = first_frame_of(feed.records.ready());
-  if (const uint64_t bytes = content_bytes(records); bytes > 0 && !(is_groups_turn && may_append(bytes)))
-    return false;
+  if (const uint64_t bytes = content_bytes(records); bytes > 0) {
+    if (!is_groups_turn) return false;
+    feed.has_paid = feed.has_paid || may_append(bytes);
+    if (!feed.has_paid || !room_.take(bytes)) return false;
+    feed.has_paid = false;
+  }
   try {
     append(feed, records.size());
   } catch (const Error& error) {

@@ -6,6 +6,7 @@
 
 #include "node/log/leader.h"
 #include "node/log/resequencer.h"
+#include "node/log/room_keeper.h"
 #include "node/log/throttle.h"
 
 namespace varve {
@@ -33,6 +34,7 @@ class WriteAdmission {
     bool has_asked = false;  // It wants an answer, also if it has nothing new.
     bool has_resent = false;
     bool is_refused = false;
+    bool has_paid = false;                 // The throttle has let its next frame pass.
     std::optional<Instant> waiting_since;  // Set while it is in `waiting_`.
     Position last_answer;
     const Answer* due = nullptr;  // Only for follow_log().
@@ -68,6 +70,7 @@ class WriteAdmission {
   std::unique_ptr<Runtime::Timer> next_look_;
   Fifo<Answer> answers_;  // Until their positions are committed.
   std::list<ReturnPath> awaiting_verdicts_;
+  RoomKeeper room_{context_, *leader_, [this] { admit_waiting(); }};
   Scope verdicts_;
 };
 
