@@ -21,11 +21,22 @@ A leader learns of its successor from etcd. Writes are safe without that, since 
 
 A leader also steps down as soon as a node that it has asked to take over says that it has.
 
+That left half a second, in which the follower did not yet count as down. No timer can close it, since a successor waits for none.
+
+| Option | Verdict |
+| --- | --- |
+| A lease, which a successor waits out | Every failover would take that much longer |
+| Read the placement in etcd for each look | Ten reads a second for each reader, and no answer while etcd is down |
+| Ask each copy whether the epoch is sealed, and etcd only if one is or does not answer | Built, for the calls by which readers look for gaps |
+
+A successor seals a copy before it does anything else, so the first proof is as good as a commit, and needs no disk.
+
 ## Tests
 
-`Identity.ALeaderThatMayHaveBeenReplacedUnseenDoesNotAnswerAsOne`, and `Fitness.ALogGoesOnWithoutEtcdOnceItsFollowerAnswersAgain` for what must stay.
+`Identity.ALeaderThatMayHaveBeenReplacedUnseenDoesNotAnswerAsOne` and `ALeaderThatHasJustBeenReplacedConfirmsNoAnswer`, and
+ `Fitness.ALogGoesOnWithoutEtcdOnceItsFollowerAnswersAgain` for what must stay.
 
 ## Cost
 
-It takes half a second after the follower counts as down. A gap that the successor records in that time reaches an open reader that much later. While etcd and a group's follower
+One call to each other copy for each look of a reader. While etcd and a group's follower
 are both down, `status` shows no leader.

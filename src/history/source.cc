@@ -135,7 +135,8 @@ Task<> Source::wait_until_checked(Timestamp moment) {
 
 Task<bool> Source::ask_leader_for_gaps(Duration patience) {
   try {
-    LogStatus status = co_await cluster_->call_leader(group_, LogStatusRequest{.quick = true}, patience);
+    LogStatus status =
+        co_await cluster_->call_leader(group_, LogStatusRequest{.quick = true, .confirmed = true}, patience);
     check_same_group(status.group.id);
     note(status);
     co_return true;

@@ -56,6 +56,7 @@ struct LogStatusRequest {
   bool quick = false;
   bool to_read = false;  // A point will be served from the answer, so no recovery may end the log before it.
   std::optional<VolumeId> only;  // Leave the other volumes out of the state.
+  bool confirmed = false;  // With `quick`: it first makes sure, without a commit, that it has no successor.
 };
 
 // Committed records from `from`, as GroupLog::read() gives them.

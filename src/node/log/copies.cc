@@ -132,6 +132,11 @@ Task<SealReply> Copies::handle(SealRequest request) {
   co_return reply;
 }
 
+Task<bool> Copies::handle(IsOpenRequest request) {
+  const auto found = live_.find(request.stream);
+  co_return found != live_.end() && !found->second.sealed;
+}
+
 Task<bool> Copies::handle(KeepRoomRequest request) {
   const auto found = live_.find(request.stream);
   if (found == live_.end()) co_return true;  // The record's refusal will tell its leader why.

@@ -32,6 +32,7 @@ class Copies {
 
   Task<OpenReply> handle(OpenRequest request);
   Task<SealReply> handle(SealRequest request);
+  Task<bool> handle(IsOpenRequest request);
   Task<bool> handle(KeepRoomRequest request);
   Task<std::vector<Record>> handle(FetchRequest request);
   Task<uint64_t> handle(StoreRequest request);

@@ -22,6 +22,7 @@ constexpr uint64_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr uint64_t kSnapshotEveryBytes = 256 * kMiB;
 
 constexpr Duration kTickPatience = 10s;
+constexpr Duration kConfirmPatience = 1s;
 
 // Shares of a journal: from this fullness, a log should hold no segment that is further back than that.
 constexpr double kFilling = 0.25;
@@ -183,6 +184,29 @@ Task<Timestamp> Leader::tick() {
   const Timestamp time = head_.time;
   co_await with_timeout(deadline - now(), "committing to the group's log", wait_until_committed(position));
   co_return time;
+}
+
+// A successor seals a copy first. While this node is changing the epoch itself, that may be one of the next.
+Task<bool> Leader::is_open_on_every_copy() {
+  if (!can_commit()) co_return false;
+  const LogSpan open = placement_.open;
+  try {
+    for (const Holder& holder : open.holders) {
+      const IsOpenRequest request{{group_.id, open.epoch}};
+      if (!co_await context_.ask(holder.node, request, kCopyIsSluggish, Lane::kControl)) co_return false;
+    }
+    co_return true;
+  } catch (const Error&) {
+    co_return false;
+  }
+}
+
+Task<> Leader::confirm_leading() {
+  if (co_await is_open_on_every_copy()) co_return;
+  const auto stored = co_await with_timeout(kConfirmPatience, "asking etcd",
+                                            load<Placement>(context_.kv, placement_key(group_.id)));
+  if (stored.value.open.epoch != placement_.open.epoch)
+    throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", group_.name);
 }
 
 Task<> Leader::skip_to(Timestamp time) {

@@ -50,6 +50,10 @@ class Leader : public GroupLog {
 
   Task<> note_served(Timestamp time) override;
 
+  // Returns only if no other node had taken over when it was called. It needs every copy, or etcd, but no
+  // disk.
+  Task<> confirm_leading();
+
   // No later record has an earlier time.
   Task<> skip_to(Timestamp time);
 
@@ -88,6 +92,7 @@ class Leader : public GroupLog {
   void depose();
 
  private:
+  Task<bool> is_open_on_every_copy();
   bool has_room_within(uint64_t bytes) const;
   void sequence(Record record, Timestamp clock);
   Timestamp read_clock();

@@ -110,7 +110,8 @@ class RunningLogService : public LogService {
   }
 
   void serve_peers(RpcServer& server) {
-    serve_copies<SealRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest, TrimRequest>(server);
+    serve_copies<SealRequest, IsOpenRequest, KeepRoomRequest, FetchRequest, StoreRequest, HoldsRequest,
+                 TrimRequest>(server);
     server.handle<OpenRequest>({Role::kNode}, [this](Identity, OpenRequest request) -> Task<OpenReply> {
       const StreamId stream = request.stream;
       const OpenReply reply = co_await context_.copies.handle(std::move(request));
@@ -231,6 +232,7 @@ class RunningLogService : public LogService {
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {
     const Supervisor::Led led = supervisor_.find(request.group);
     if (!request.quick) co_await led.leader->tick();
+    if (request.confirmed) co_await led.leader->confirm_leading();
     LogStatus status = led.leader->status();
     status.unchecked = led.witness->unchecked();
     if (request.only)

@@ -45,6 +45,13 @@ struct SealRequest {
   StreamId stream;
 };
 
+// Whether the node still takes appends in this epoch.
+struct IsOpenRequest {
+  static constexpr std::string_view kMethod = "copy.is_open";
+  using Reply = bool;
+  StreamId stream;
+};
+
 // Keeps room for the epoch's next large record, in place of any that it had. See room_keeper.h.
 struct KeepRoomRequest {
   static constexpr std::string_view kMethod = "copy.keep_room";

@@ -1,5 +1,6 @@
 // Who answers, or asks, is not who it should be.
 #include "log_cluster.h"
+#include "node/log/peer_messages.h"
 
 namespace varve {
 namespace {
@@ -83,6 +84,35 @@ TEST(Identity, ALeaderThatMayHaveBeenReplacedUnseenDoesNotAnswerAsOne) {
       EXPECT_EQ((co_await cluster.status()).leader, "n2");
     });
   }
+}
+
+TEST(Identity, ALeaderThatHasJustBeenReplacedConfirmsNoAnswer) {
+  for (const bool has_etcd : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+      co_await sleep_for(15s);
+      const GroupId group = (co_await cluster.status()).group.id;
+      const Epoch epoch = (co_await load<Placement>(*cluster.kv, placement_key(group))).value.open.epoch;
+      const LogStatusRequest confirmed{.group = group, .quick = true, .confirmed = true};
+      cluster.etcd.faults().watch_lag = 1min;
+      if (!has_etcd) cluster.etcd.cut("n1");
+      EXPECT_EQ(co_await failure_of(cluster.admin_rpc.call("n1:1", confirmed, 2s)), std::nullopt);
+      co_await cluster.machine("n3").running->rpc.call("n2:1", TakeOverRequest{group, epoch, {"n2", "n3"}},
+                                                       5s);
+      EXPECT_NE(co_await failure_of(cluster.admin_rpc.call("n1:1", confirmed, 2s)), std::nullopt);
+    });
+  }
+}
+
+TEST(Identity, ALeaderWithoutItsFollowerIsConfirmedByEtcd) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(2);
+    const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+    cluster.kill(copies[1]);
+    const LogStatusRequest confirmed{.quick = true, .confirmed = true};
+    EXPECT_EQ((co_await cluster.admin.call_leader("g", confirmed, 2s)).leader, copies[0]);
+  });
 }
 
 }  // namespace
