@@ -119,7 +119,9 @@ Task<Location> Attachment::watch_for_successor(Location at) {
     Scope search;
     search.spawn(deliver(cluster_.await_successor(at), successor));
     while (is_stalled() && !successor.settled()) co_await sleep_for(10ms);
-    if (successor.settled()) co_return co_await successor.get();
+    if (!successor.settled()) continue;
+    if (is_stalled()) channel_->distrust_path();  // The far end may be resending its answer ever more slowly.
+    co_return co_await successor.get();
   }
 }
 

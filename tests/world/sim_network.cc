@@ -80,6 +80,7 @@ struct SimNetwork::Fabric {
   Duration most = 500us;
   std::set<std::pair<std::string, std::string>> cuts;
   std::map<std::string, double> losses;
+  std::map<std::pair<std::string, std::string>, std::pair<Instant, Instant>> backoffs;  // Until, and due.
   std::map<Address, Port*> ports;
   std::vector<std::weak_ptr<Pipe>> pipes;
   Signal healed;
@@ -141,6 +142,9 @@ class SimNetwork::End : public Connection {
       for (Duration wait = 200ms; wait < 5s && fabric_->world.chance(loss->second); wait *= 2, ++out_->resent)
         due += wait;
     }
+    if (const auto backoff = fabric_->backoffs.find({out_->from, out_->to});
+        backoff != fabric_->backoffs.end() && fabric_->world.now() < backoff->second.first)
+      due = std::max(due, backoff->second.second);
     out_->resent += resending().now ? 1 : 0;
     out_->in_flight.emplace_back(due, std::move(message));
     out_->changed.notify();
@@ -223,6 +227,10 @@ std::unique_ptr<Network> SimNetwork::attach(Identity who) {
 void SimNetwork::cut(const std::string& from, const std::string& to) { fabric_->cuts.emplace(from, to); }
 
 void SimNetwork::lose_packets(const std::string& machine, double share) { fabric_->losses[machine] = share; }
+
+void SimNetwork::back_off(const std::string& from, const std::string& to, Duration spell, Duration delay) {
+  fabric_->backoffs[{from, to}] = {fabric_->world.now() + spell, fabric_->world.now() + delay};
+}
 
 void SimNetwork::heal() {
   fabric_->losses.clear();

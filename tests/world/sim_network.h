@@ -24,6 +24,10 @@ class SimNetwork {
   void lose_packets(const std::string& machine, double share);
   void heal();
 
+  // What `from` sends to `to` within `spell` arrives only after `delay`, and holds up its connection. No end
+  // can see why, as when TCP has backed off in a cut that has healed since.
+  void back_off(const std::string& from, const std::string& to, Duration spell, Duration delay);
+
   // Resets every connection of that machine, as a firewall might.
   void reset_connections(const std::string& machine);
 

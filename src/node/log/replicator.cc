@@ -32,7 +32,15 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
   }));
 }
 
-Replicator::~Replicator() { context_.copies.follow(stream_, {}); }
+Replicator::~Replicator() {
+  context_.copies.follow(stream_, {});
+  for (Copy& copy : copies_) distrust_if_down(copy);
+}
+
+// Its end may be resending an answer ever more slowly, which this end cannot see.
+void Replicator::distrust_if_down(Copy& copy) {
+  if (copy.channel && context_.peers.is_down(copy.node)) copy.channel->distrust_path();
+}
 
 Replicator::Copy::Copy(Replicator& of, NodeName on, uint64_t in_life, Position opened)
     : owner(of), node(std::move(on)), life(in_life), sent(opened), synced(opened), told_committed(opened) {
@@ -77,7 +85,7 @@ void Replicator::feed(Copy& copy) {
 }
 
 void Replicator::look_after(Copy& copy) {
-  if (copy.channel && context_.peers.is_down(copy.node)) copy.channel->distrust_path();
+  distrust_if_down(copy);
   if (copy.synced == end() || copy.retry) {
     copy.waiting_since.reset();
   } else if (!copy.waiting_since) {

@@ -68,6 +68,7 @@ class Replicator {
   Position end() const { return committed_ + uncommitted_.size(); }
   std::span<const Record> between(Position after, Position through) const;
   void feed(Copy& copy);
+  void distrust_if_down(Copy& copy);
   void look_after(Copy& copy);
   void note_failure(Copy& copy, const Error& error);
   void note_synced(Copy& copy, Position through);

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "log_cluster.h"
 
 namespace varve {
@@ -95,6 +97,29 @@ TEST(DataPlane, APathThatWasLeftWhileCutIsNotUsedAgain) {
     EXPECT_FALSE(after.channel.is_open());
     co_await after.wait_until_open();
   });
+}
+
+TEST(DataPlane, AMoveBackWaitsForNoPathWhoseFarEndHasBackedOff) {
+  for (const bool was_leader : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      const MoveLogRequest move{.copies = {was_leader ? "n2" : "n1", was_leader ? "n1" : "n2"}};
+      co_await cluster.admin.call_leader("g", move, 5s);
+      TestHost host(cluster);
+      co_await host.attach();
+      host.keep_writing(20ms);
+      co_await sleep_for(1s);
+      for (const char* other : {"n1", "n3", "host"}) cluster.network.back_off("n2", other, 2s, 25s);
+      co_await sleep_for(18s);
+      EXPECT_THAT((co_await cluster.status()).copies, testing::UnorderedElementsAre("n1", "n3"));
+      host.longest_wait = {};
+      co_await cluster.admin.call_leader("g", move, 5s);
+      co_await sleep_for(2s);
+      co_await host.stop();
+      EXPECT_LT(host.longest_wait, 1s);
+      EXPECT_EQ((co_await cluster.status()).copies, move.copies);
+    });
+  }
 }
 
 TEST(DataPlane, ALeaderHoldsOnlySoMuchBehindAHole) {
