@@ -2,8 +2,9 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
-from lab.harness.programs import wait_until
+from lab.harness.programs import VARVE, Background, wait_until
 
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
@@ -100,6 +101,24 @@ def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):
         for node in nodes:
             node.result()
     assert groups_in_etcd(lab) == ["last", "next", "only-on-1-and-3"]
+
+
+def test_members_that_start_on_slow_disks_elect_a_leader(lab):
+    slowly = (
+        "strace",
+        "-Dfqo/dev/null",
+        "--seccomp-bpf",
+        "-efdatasync",
+        "-einject=fdatasync:delay_enter=600ms",
+    )
+    lab.kill(*MEMBERS)
+    with ExitStack() as members:
+        for member in MEMBERS:
+            command = (*slowly, VARVE, "etcd", "--config", lab.process(member)["config"])
+            members.enter_context(Background(*command, log=lab.fresh_path("etcd"), env=lab.env))
+        wait_until(
+            lambda: "already" in lab.varve("group", "create", "g", expect=None).stderr, "a commit", 180
+        )
 
 
 def test_a_second_copy_of_a_running_member_changes_nothing(lab):

@@ -1,10 +1,12 @@
 #include "node/etcd/member.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "base/io/descriptor.h"
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
 #include "clients/net/address_book.h"
@@ -39,6 +41,30 @@ Task<bool> accepts_connections(Address address) {
   socket.async_connect({numbers.front(), static_cast<uint16_t>(std::stoi(port_of(address)))},
                        [connected](auto error) { connected.set(!error); });
   co_return co_await connected.get();
+}
+
+// A failover waits for an election, which takes one to two timeouts. But none succeeds while a vote, with its
+// sync, takes longer than that. The fastest of several syncs counts, so that a busy moment does not.
+std::chrono::milliseconds choose_election_timeout(const fs::path& data_dir) {
+  constexpr Duration kShortest = 250ms;
+  constexpr Duration kLongest = 10s;
+  constexpr int kSyncsInTimeout = 3;
+  constexpr int kTries = 5;
+  Descriptor probe(data_dir / "sync-probe", O_WRONLY | O_CREAT);
+  fs::remove(probe.path());
+  Duration timeout = kLongest;
+  for (int tries = 0; tries < kTries && timeout > kShortest; ++tries) {
+    probe.write_from(as_view("probe"), 0);
+    const Instant began = now();
+    probe.sync();
+    timeout = std::clamp(kSyncsInTimeout * (now() - began), kShortest, timeout);
+  }
+  const auto chosen = std::chrono::ceil<std::chrono::milliseconds>(timeout);
+  if (timeout > kShortest) {
+    spdlog::warn("this disk is slow to sync, so elections get {} ms until this member is restarted",
+                 chosen.count());
+  }
+  return chosen;
 }
 
 class Preparation {
@@ -86,10 +112,8 @@ class Preparation {
         "--listen-client-urls=" + url_of(listen_address(endpoint)),
         "--advertise-client-urls=" + url_of(endpoint),
         "--listen-peer-urls=" + url_of(listen_address(config_.member)),
-        "--initial-advertise-peer-urls=" + url_of(config_.member),
-        // A failover waits for an election, which takes one to two timeouts. But none succeeds while a
-        // vote, with its sync, takes longer than that.
-        "--pre-vote", "--heartbeat-interval=50", "--election-timeout=250",
+        "--initial-advertise-peer-urls=" + url_of(config_.member), "--pre-vote", "--heartbeat-interval=50",
+        fmt::format("--election-timeout={}", election_timeout_.count()),
         // Old revisions fill the quota, and by count they would be dropped only every five minutes.
         "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
         "--quota-backend-bytes=8000000000", "--snapshot-count=10000", "--logger=zap",
@@ -233,6 +257,7 @@ class Preparation {
   }
 
   const EtcdConfig& config_;
+  std::chrono::milliseconds election_timeout_ = choose_election_timeout(config_.data_dir);
   size_t self_;
   std::vector<EtcdPeerView> members_;
   std::map<size_t, RaftLogEnd> last_said_;
