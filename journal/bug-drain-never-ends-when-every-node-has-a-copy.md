@@ -15,10 +15,13 @@ A drain never leaves a group with fewer copies, and only checked that two other 
 It is refused at once, with the groups and both ways on: add a node, or lower `--copies`. Going down to two copies unasked was rejected: unlike a hung disk,
 a drain is planned, and the operator can choose. A node that is dead can still be removed.
 
+Raising `--copies` beyond the nodes that remain is refused during a drain, but not in one transaction with the drain's check. And a dead node may be removed meanwhile, which has the same effect.
+Making groups and drains conflict in etcd would mend only the first. So the command that waits repeats the check every 5 s, and ends with the same refusal.
+
 ## Tests
 
-`Membership.ADrainThatCouldNeverEndIsRefused`.
+`Membership.ADrainThatCouldNeverEndIsRefused` and `test_a_drain_that_can_no_longer_end_says_so`.
 
 ## Cost
 
-A drain lists the groups once. Raising `--copies` during a drain still stalls it.
+A drain lists the groups at its start, and every 5 s while the node is in an open epoch.

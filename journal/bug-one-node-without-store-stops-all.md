@@ -35,12 +35,17 @@ make small writes for the proof. For etcd, the proof is that a watch is open, wh
 The first compactor copied each stretch by itself, and read 512 KiB for each. Copies fell between fresh records, so every round cut the stream
 into more parts, and the journal filled all the same. Parts that meet are now joined.
 
+## Draining such a node
+
+A node without etcd cannot learn that its copies are spent, so it never reported itself empty. Passing placements on to it from other nodes was rejected: it would drop records on the word of a peer.
+`node drain` now has another node read in etcd whether any open epoch or unreleased span names it.
+
 ## Tests
 
 `JournalRoom.ALeaderThatAloneLacksTheStoreHandsItsGroupOver`, `Fitness.ALeaderThatAloneLacksEtcdHandsItsLogOver`, `Fitness.AGroupThatShipsNothingStopsNoOther` and
-`JournalCompaction.*`. Two more show that an outage which all nodes share moves nothing.
+`JournalCompaction.*`. Two more show that an outage which all nodes share moves nothing. `test_a_node_without_etcd_is_drained` is for the drain.
 
 ## Cost
 
 A journal over 40% full writes again the records of segments that are under half live and have not changed for 2 s: at worst as much as it frees.
-A group that is left behind waits sooner than it did. A node without etcd still cannot finish a drain, since it cannot learn that its copies are spent.
+A group that is left behind waits sooner than it did.

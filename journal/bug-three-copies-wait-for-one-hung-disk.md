@@ -32,3 +32,6 @@ restart a journal needs a new segment, and only asked for a whole one.
 ## Cost
 
 A group with three copies has two while no third node is fit. If every disk of a group has not a byte left at a restart, it still waits for room.
+
+That was looked at again, and left. A reserve that is given back to the file system goes to whoever filled the disk, unless it is written in place, and so it would have to be a segment that is always kept ready.
+That is a change to the layout of every journal, for a wait in which nothing is lost and which ends when room is made. It was not built.

@@ -8,6 +8,7 @@
 #include "config/enrolment.h"
 #include "config/text.h"
 #include "node/admin/report_json.h"
+#include "protocol/node_need.h"
 
 namespace varve::cli {
 namespace {
@@ -71,19 +72,48 @@ Task<> hurry_all_groups(ClusterClient& cluster) {
   });
 }
 
+// A node that lacks etcd cannot learn that its copies are spent.
+Task<NodeNeed> need_of(ClusterClient& cluster, NodeHealth node) {
+  if (node.etcd == Contact::kFails) {
+    try {
+      co_return co_await cluster.call_any_able(NodeNeedRequest{node.name}, kPatience, Lane::kControl);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kUnavailable) throw;
+    }
+  }
+  if (node.groups_led + node.groups_followed > 0) co_return NodeNeed::kOpenEpoch;
+  co_return node.streams_held > 0 ? NodeNeed::kUnshippedRecords : NodeNeed::kNothing;
+}
+
+// Another node may have been removed since the drain began, or a group given more copies.
+Task<> require_drain_can_end(Invocation& invocation, NodeName node) {
+  try {
+    co_await change(invocation, node, NodeChange::kDrain);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+  }
+}
+
 Task<> hand_over(Invocation& invocation, const Options& options) {
   co_await change(invocation, options.node, NodeChange::kDrain);
   const Instant deadline = now() + options.timeout;
   Progress progress("Draining " + options.node);
+  constexpr Duration kBetweenChecks = 5s;
+  Instant next_check = now() + kBetweenChecks;
   uint64_t most = 0;
   Scope hurrying;
   // It must look empty twice, as a log may have been on its way to it when the drain began.
   for (int times_empty = 0; times_empty < 2; co_await sleep_for(500ms)) {
-    const auto health = (co_await look_up(invocation, options.node)).health;
-    times_empty = health && health->streams_held + health->groups_led + health->groups_followed == 0
-                      ? times_empty + 1
-                      : 0;
-    if (health && health->groups_led + health->groups_followed == 0 && hurrying.size() == 0)
+    const NodeReport node = co_await look_up(invocation, options.node);
+    const auto& health = node.health;
+    std::optional<NodeNeed> need;
+    if (health) need = co_await need_of(invocation.cluster(), *health);
+    times_empty = need == NodeNeed::kNothing ? times_empty + 1 : 0;
+    if (need == NodeNeed::kOpenEpoch && node.info.draining && now() >= next_check) {
+      co_await require_drain_can_end(invocation, options.node);
+      next_check = now() + kBetweenChecks;
+    }
+    if (need && need != NodeNeed::kOpenEpoch && hurrying.size() == 0)
       hurrying.spawn(
           repeat("asking the groups to ship", 1min, [&] { return hurry_all_groups(invocation.cluster()); }));
     if (health) {

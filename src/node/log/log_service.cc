@@ -8,6 +8,7 @@
 #include "node/log/frame_server.h"
 #include "node/log/read_span.h"
 #include "node/log/witness.h"
+#include "protocol/node_need.h"
 #include "protocol/noted_refusals.h"
 
 namespace varve {
@@ -136,6 +137,7 @@ class RunningLogService : public LogService {
         kViewersAndUp, [this](Identity, NotedRefusalsRequest request) -> Task<std::optional<GroupState>> {
           co_return (co_await load<Served>(context_.kv, served_key(request.group))).value.refusals;
         });
+    server.handle<NodeNeedRequest>({Role::kAdmin}, std::bind_front(&RunningLogService::need_of, this));
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
     server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));
     serve_as_leader<AttachRequest>(server, {Role::kHost});
@@ -227,6 +229,25 @@ class RunningLogService : public LogService {
     const Placement placement = (co_await load<Placement>(context_.kv, placement_key(request.group))).value;
     const auto last = placement.last_hosts.find(request.volume);
     co_return placement.deleted && (last == placement.last_hosts.end() || last->second == caller.name);
+  }
+
+  Task<NodeNeed> need_of(Identity /*caller*/, NodeNeedRequest request) {
+    const KvListing listing = co_await context_.kv.list(std::string(kPlacementPrefix));
+    std::map<GroupId, Position> held_through;
+    for (const KvEntry& entry : listing.entries) {
+      const auto placement = decode<Placement>(entry.value);
+      if (placement.deleted) continue;
+      if (placement.open.is_held_by(request.node)) co_return NodeNeed::kOpenEpoch;
+      for (const LogSpan& span : placement.closed) {
+        if (span.is_held_by(request.node))
+          held_through[id_from(entry.key.substr(kPlacementPrefix.size()))] = span.last;
+      }
+    }
+    for (const auto& [group, last] : held_through) {
+      if ((co_await load<GroupState>(context_.kv, released_key(group))).value.position < last)
+        co_return NodeNeed::kUnshippedRecords;
+    }
+    co_return NodeNeed::kNothing;
   }
 
   Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {

@@ -62,6 +62,7 @@ inline Epoch epoch_after(Epoch epoch) {
 
 constexpr std::string_view kPlacementPrefix = "placement/";
 inline std::string id_text(GroupId group) { return fmt::format("{:016x}", group); }
+inline GroupId id_from(const std::string& text) { return {std::stoull(text, nullptr, 16)}; }
 inline std::string placement_key(GroupId group) { return std::string(kPlacementPrefix) + id_text(group); }
 
 // The GroupState at the last released record. It changes often, so it has its own key that nobody watches.

@@ -28,8 +28,6 @@ Task<bool> has_volume_in(Kv& kv, GroupId group, std::string host) {
   co_return std::ranges::any_of((co_await load<GroupState>(kv, released_key(group))).value.volumes, is_its);
 }
 
-GroupId id_from(const std::string& text) { return {std::stoull(text, nullptr, 16)}; }
-
 }  // namespace
 
 Supervisor::Supervisor(LogContext& context)
