@@ -90,8 +90,13 @@ Task<> serve(Invocation& invocation) {
       race(node->wait_until_removed(), node->credentials().stay_listed(config.credentials.certificate)));
 }
 
+Task<> wait_for_signal(EventLoop& loop) {
+  co_await loop.stop_requested();
+  spdlog::info("stopping, as SIGTERM, SIGINT or SIGHUP asks");
+}
+
 // A node is built to be killed at any moment, so stopping needs no steps of its own.
-Task<> run(Invocation& invocation) { return race(invocation.loop().stop_requested(), serve(invocation)); }
+Task<> run(Invocation& invocation) { return race(wait_for_signal(invocation.loop()), serve(invocation)); }
 
 const Registration kNode([](CLI::App& varve) {
   CLI::App& command =

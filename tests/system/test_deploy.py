@@ -90,6 +90,8 @@ def test_from_cluster_create_to_a_restore(prefix, folder):
 def test_units_man_pages_and_completion(prefix):
     unit = (prefix / "lib/systemd/system/varve-node.service").read_text()
     assert f"ExecStart={prefix}/bin/varve node" in unit
+    for name in ("node", "etcd"):
+        assert "\nRestart=always\n" in (prefix / f"lib/systemd/system/varve-{name}.service").read_text()
     page = gzip.decompress((prefix / "share/man/man1/varve-group-create.1.gz").read_bytes()).decode()
     assert "varve-group-create \\- Create a group" in page and "keep-all" in page.replace("\\", "")
 
