@@ -26,6 +26,19 @@ have spoken and none has seen more than they hold. Waiting for nodes costs nothi
 The first version took a member's port for Raft to be the one after its clients'. That is so in a deployed cluster, but not always in a lab, where a test then hung once. The first guess at the
 cause, a race between the two members, could not be repeated; the logs showed the port. Nodes now learn the addresses from etcd, and note them with the index.
 
+## Why the last second stays
+
+Two members that wait cannot tell "nothing more was committed" from "more was, and only the third has it". Only a witness can, and it must have the commit on disk before the commit is acted on.
+
+| Option | Verdict |
+| --- | --- |
+| The node that commits syncs its note before it goes on | It alone knows. It may be on the machine that is late, or on the one whose disk is old, as in any cluster of three machines |
+| Two nodes on other machines sync it first | That is a second quorum under etcd's. With one of three machines down, as here, there is only one other, and it is the one whose disk goes back |
+| Wait for the third member | Safe, but a power cut that kills one machine would keep the site down until an operator acts |
+
+So on three machines, with one down during the commit, one put back and one late, no disk that is present ever had it. That is more than three members bear, and no rule can both start then and lose nothing. A note each second narrows it for clusters
+whose nodes are on other disks. Noting faster would narrow it further, and not close it.
+
 ## Tests
 
 `test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one`, and `EtcdRule.ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut`.

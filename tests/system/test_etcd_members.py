@@ -103,6 +103,26 @@ def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):
     assert groups_in_etcd(lab) == ["last", "next", "only-on-1-and-3"]
 
 
+def test_an_old_disk_and_a_lagging_member_wait_for_a_paused_one(lab):
+    lab.kill("etcd3")
+    old = copy_disk(lab, "etcd2")
+    create_groups_until_nodes_note_it(lab)
+    lab.pause("etcd1")
+    lab.kill("etcd2")
+    swap_disk(lab, "etcd2", old)
+    logs = [lab.root / "logs" / f"{member}.log" for member in ("etcd2", "etcd3")]
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(start_together, lab, "etcd2", "etcd3")
+        try:
+            wait_until(
+                lambda: any("only the missing member has" in log.read_text() for log in logs), "one to wait"
+            )
+        finally:
+            lab.resume("etcd1")
+        starting.result()
+    assert groups_in_etcd(lab) == ["last", "next"]
+
+
 def test_members_that_start_on_slow_disks_elect_a_leader(lab):
     slowly = (
         "strace",

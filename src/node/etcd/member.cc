@@ -138,6 +138,7 @@ class Preparation {
     const bool has_come_back = view.state == State::kWaiting && before.state != State::kWaiting &&
                                !has_waited_.insert(member).second;
     view.failed_starts = before.failed_starts + (has_come_back ? 1 : 0);
+    view.answers = before.answers && view.state == State::kRunning;
     if (view != before && !keeps_failing(before)) changed_at_ = now();
     members_[member] = view;
   }
@@ -152,10 +153,12 @@ class Preparation {
     // One that has just started on its disk may not answer yet, and has what it last said.
     RaftLogEnd log = running ? last_said_[member] : RaftLogEnd{};
     if (running) see(member, {State::kRunning, log, members_[member].seen_empty});
+    bool answers = false;
     try {
       if (running) {
         log.index = std::max(log.index, co_await etcd.committed_index_of(member));
         last_said_[member] = log;
+        answers = true;
       } else {
         const CompareDisksRequest request{config_.member, members_[self_].log};
         co_return heard_from(member, co_await rpc.call(config_.peers[member], request, 2s));
@@ -164,6 +167,7 @@ class Preparation {
       spdlog::debug("{}: {}", config_.peers[member], error.what());
     }
     see(member, {running ? State::kRunning : State::kSilent, log, members_[member].seen_empty});
+    members_[member].answers = answers;
   }
 
   Task<> confer() {
@@ -193,7 +197,8 @@ class Preparation {
   static void explain(EtcdMove wait) {
     if (wait == EtcdMove::kWaitForNodes) {
       spdlog::info(
-          "a member is missing: waiting for it, even on an empty disk, or for two nodes to confirm that no "
+          "a member is missing or frozen: waiting for it, even on an empty disk, or for two nodes to confirm "
+          "that no "
           "change is lost without "
           "it");
     } else {

@@ -12,6 +12,25 @@ constexpr Duration kWaitForQuorum = 15s;
 // One may share its machine, and so its old disk, with a member.
 constexpr size_t kLeastWitnesses = 2;
 
+namespace {
+
+uint64_t furthest_of(const std::vector<EtcdPeerView>& members) {
+  uint64_t furthest = 0;
+  for (const EtcdPeerView& member : members) furthest = std::max(furthest, member.log.index);
+  return furthest;
+}
+
+// How far the running members reach at least, whichever of those that do not answer is the frozen one.
+uint64_t reach_without_frozen(std::vector<EtcdPeerView> members) {
+  std::erase_if(members, [](const EtcdPeerView& one) { return one.state != EtcdPeerView::State::kRunning; });
+  uint64_t least = UINT64_MAX;
+  for (const EtcdPeerView& member : members) least = std::min(least, member.log.index);
+  std::erase_if(members, [](const EtcdPeerView& one) { return !one.answers; });
+  return std::max(least, furthest_of(members));
+}
+
+}  // namespace
+
 bool keeps_failing(const EtcdPeerView& member) { return member.failed_starts >= 2; }
 
 EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Duration unchanged_for,
@@ -39,12 +58,12 @@ EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Durati
     const RaftLogEnd& log = members[other].log;
     if (members[other].state == State::kWaiting && (log > own || (log == own && other < self))) ++fresher;
   }
-  const bool needed = running + fresher < majority || (fresher == 0 && unchanged_for > kWaitForQuorum);
-  if (!needed) return EtcdMove::kWait;
-  if (silent == 0) return EtcdMove::kResume;
+  const bool replaces_frozen = running + fresher >= majority;
+  if (replaces_frozen && (fresher > 0 || unchanged_for <= kWaitForQuorum)) return EtcdMove::kWait;
+  if (silent == 0 && !replaces_frozen) return EtcdMove::kResume;
 
-  uint64_t furthest = 0;
-  for (const EtcdPeerView& member : members) furthest = std::max(furthest, member.log.index);
+  const uint64_t furthest =
+      replaces_frozen ? std::max(own.index, reach_without_frozen(members)) : furthest_of(members);
   if (std::ranges::any_of(seen_by_nodes, [&](uint64_t seen) { return seen > furthest; }))
     return EtcdMove::kWaitForFresher;
   return seen_by_nodes.size() < kLeastWitnesses ? EtcdMove::kWaitForNodes : EtcdMove::kResume;

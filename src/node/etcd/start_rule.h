@@ -4,7 +4,8 @@
 // the others have a quorum, a starting member always rejoins as a new one, and this rule is not asked.
 // Without a quorum, some must use their disks. The rule picks a bare majority, with the freshest logs first:
 // a leader then needs the vote of the freshest, and so has every committed entry that any of them has.
-// While a member is silent, those may all be out of date, so the nodes must bear them out (witness.h).
+// While a member is silent or frozen, those may all be out of date, so the nodes must bear them out
+// (witness.h).
 #pragma once
 
 #include <vector>
@@ -20,6 +21,7 @@ struct EtcdPeerView {
   RaftLogEnd log;           // While it is waiting. While it runs, how far it is known to reach at least.
   bool seen_empty = false;  // It has said that its disk is empty, since we began to wait.
   int failed_starts = 0;    // How often it has left, and come back to wait.
+  bool answers = false;     // It runs, and has just told its index. If not, it may be starting, or frozen.
   bool operator==(const EtcdPeerView&) const = default;
 };
 

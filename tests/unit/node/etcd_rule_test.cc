@@ -55,6 +55,17 @@ TEST(EtcdRule, AFrozenMemberDoesNotBlockTheOthersForEver) {
   EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 20s), "R--");
 }
 
+TEST(EtcdRule, AFrozenMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
+  const EtcdPeerView started_old{State::kRunning, {2, 10}};
+  const EtcdPeerView started_fresh{State::kRunning, {3, 51}};
+  const EtcdPeerView answering{.state = State::kRunning, .log = {0, 51}, .answers = true};
+  EXPECT_EQ(moves({kRunning, started_old, waiting(2, 9)}, 1h, {51, 51}), "--S");
+  EXPECT_EQ(moves({kRunning, started_old, waiting(3, 51)}, 1h, {51}), "--N");
+  EXPECT_EQ(moves({started_fresh, started_old, waiting(2, 9)}, 1h, {51, 51}), "--S");
+  EXPECT_EQ(moves({started_fresh, started_fresh, waiting(2, 9)}, 1h, {51, 51}), "--R");
+  EXPECT_EQ(moves({kRunning, answering, waiting(2, 9)}, 1h, {51, 51}), "--R");
+}
+
 TEST(EtcdRule, ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
   const Members two = {waiting(2, 10), waiting(3, 51), kSilent};
   EXPECT_EQ(moves(two, 1h, {}), "NN-");
