@@ -230,6 +230,11 @@ void Copies::free_released_if_crowded() {
   }
 }
 
+std::optional<GroupState> Copies::committed(StreamId stream) const {
+  const auto found = live_.find(stream);
+  return found == live_.end() ? std::nullopt : std::optional(found->second.committed);
+}
+
 std::set<GroupId> Copies::groups() const {
   std::set<GroupId> groups;
   for (const auto& [stream, extent] : journal_.streams()) {

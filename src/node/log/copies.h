@@ -48,6 +48,9 @@ class Copies {
   // They can never be chosen.
   void drop(const std::set<StreamId>& tries);
 
+  // As far as this process has heard, if it opened that epoch.
+  std::optional<GroupState> committed(StreamId stream) const;
+
   // Those that still need this node.
   std::set<GroupId> groups() const;
 

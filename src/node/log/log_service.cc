@@ -7,6 +7,7 @@
 #include "node/log/choose_nodes.h"
 #include "node/log/frame_server.h"
 #include "node/log/read_span.h"
+#include "node/log/refusals.h"
 #include "node/log/witness.h"
 #include "protocol/node_need.h"
 #include "protocol/noted_refusals.h"
@@ -119,6 +120,10 @@ class RunningLogService : public LogService {
       supervisor_.expect_epoch(stream);
       co_return reply;
     });
+    server.handle<RecallRequest>({Role::kNode},
+                                 [this](Identity, RecallRequest request) -> Task<std::optional<GroupState>> {
+                                   co_return recall(context_, supervisor_, request.group);
+                                 });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
@@ -133,10 +138,9 @@ class RunningLogService : public LogService {
         });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
-    server.handle<NotedRefusalsRequest>(
-        kViewersAndUp, [this](Identity, NotedRefusalsRequest request) -> Task<std::optional<GroupState>> {
-          co_return (co_await load<Served>(context_.kv, served_key(request.group))).value.refusals;
-        });
+    server.handle<NotedRefusalsRequest>(kViewersAndUp, [this](const Identity&, NotedRefusalsRequest request) {
+      return gather_refusals(context_, supervisor_, request.group);
+    });
     server.handle<NodeNeedRequest>({Role::kAdmin}, std::bind_front(&RunningLogService::need_of, this));
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
     server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));

@@ -3,8 +3,9 @@
 namespace varve {
 namespace {
 
-TEST(Leaderless, AShippedMomentInAGapThatIsNotShippedIsRefused) {
-  simulate([](Estate& estate) -> Task<> {
+// A gap opens around a shipped moment. Then `fail` gets the group's copies, the leader first.
+void expect_gap_is_known_after(const std::function<void(Estate&, const std::vector<NodeName>&)>& fail) {
+  simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
     const Timestamp before = co_await Estate::moment();
@@ -20,12 +21,27 @@ TEST(Leaderless, AShippedMomentInAGapThatIsNotShippedIsRefused) {
     co_await host.protect();
     EXPECT_NE(find_outage((co_await estate.state()).gaps, inside), nullptr);
     co_await sleep_for(200ms);
-    for (const NodeName& node : copies) estate.machines.at(node).node.reset();
+    fail(estate, copies);
     estate.store.faults().down = false;
     TestReader reader(estate);
     EXPECT_EQ(co_await failure_of(reader.open(inside)), ErrorCode::kInGap);
     EXPECT_EQ(co_await failure_of(reader.open(before)), std::nullopt);
   });
+}
+
+TEST(Leaderless, AShippedMomentInAGapThatIsNotShippedIsRefused) {
+  expect_gap_is_known_after([](Estate& estate, const std::vector<NodeName>& copies) {
+    for (const NodeName& node : copies) estate.machines.at(node).node.reset();
+  });
+}
+
+TEST(Leaderless, WithoutEtcdEitherCopyKnowsThatGap) {
+  for (const size_t lost : {0, 1}) {
+    expect_gap_is_known_after([&](Estate& estate, const std::vector<NodeName>& copies) {
+      estate.etcd.faults().down = true;
+      estate.machines.at(copies[lost]).node.reset();
+    });
+  }
 }
 
 }  // namespace
