@@ -166,6 +166,18 @@ Task<> Source::look_for_new_gaps() {
   if (now() < next_look_) co_return;
   const bool answered = co_await ask_leader_for_gaps(kLookPatience);
   next_look_ = now() + (answered ? kAnswerLasts : kPauseAfterSilence);
+  if (answered) co_return;
+  // Meanwhile reads do not wait, but there may be a leader again at any moment.
+  tasks_.spawn([this, until = next_look_]() -> Task<> {
+    try {
+      while (now() < until) {
+        co_await ask_leader_for_gaps(kLastLookPatience);
+        co_await sleep_for(kAnswerLasts / 2);
+      }
+    } catch (const Error&) {
+      next_look_ = now();  // The next read meets it.
+    }
+  });
 }
 
 Task<> Source::look_once_more() {

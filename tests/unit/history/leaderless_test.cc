@@ -44,5 +44,29 @@ TEST(Leaderless, WithoutEtcdEitherCopyKnowsThatGap) {
   }
 }
 
+TEST(Leaderless, AnOpenMomentLearnsOfAGapJustAfterAFailover) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.stop();
+    co_await sleep_for(5s);
+    host.primary->tamper(make_write(0, estate.noise(100)));
+    co_await sleep_for(5s);
+    const Timestamp inside = co_await Estate::moment();
+    co_await estate.ship();
+    TestReader reader(estate);
+    const auto moment = co_await reader.open(inside);
+    co_await sleep_for(1s);
+    for (const auto& [node, machine] : estate.machines) estate.network.cut(node, "admin");
+    co_await moment->confirm();
+    estate.network.heal();
+    co_await sleep_for(500ms);
+    co_await host.start();
+    while (find_outage((co_await estate.state()).gaps, inside) == nullptr) co_await sleep_for(10ms);
+    co_await sleep_for(100ms);
+    EXPECT_EQ(co_await failure_of(moment->confirm()), ErrorCode::kInGap);
+  });
+}
+
 }  // namespace
 }  // namespace varve
