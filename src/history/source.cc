@@ -53,7 +53,7 @@ Task<> Source::unpin() {
 }
 
 Task<> Source::hold(Timestamp moment) {
-  held_ = moment;
+  held_.insert(moment);
   if (pin_ != PinId{}) co_await reload();
 }
 
@@ -61,15 +61,23 @@ Task<std::shared_ptr<const Catalogue>> Source::catalogue() {
   co_return catalogue_ ? catalogue_ : co_await reload();
 }
 
-Task<std::shared_ptr<const Catalogue>> Source::reload() {
+// The pin may be new, as after an outage of etcd, so it is given every moment again.
+Task<Catalogue> Source::ask_and_hold() {
+  const std::set<Timestamp> held = held_;
+  std::vector<std::optional<Timestamp>> points(held.begin(), held.end());
+  if (points.empty()) points.emplace_back();
   Catalogue loaded;
-  if (cluster_ == nullptr) {
-    loaded = co_await find_catalogue(archive_.bucket, group_);
-  } else {
-    const std::optional<Timestamp> held = held_;
-    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, held}, kPatience);
-    if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;
+  for (const std::optional<Timestamp>& point : points) {
+    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, point}, kPatience);
+    if (loaded.may_lack_bookmarks) break;
   }
+  if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;
+  co_return loaded;
+}
+
+Task<std::shared_ptr<const Catalogue>> Source::reload() {
+  Catalogue loaded =
+      co_await (cluster_ == nullptr ? find_catalogue(archive_.bucket, group_) : ask_and_hold());
   check_same_group(loaded.group.id);
   if (!catalogue_ || loaded.sequence >= catalogue_->sequence) use(std::move(loaded));
   co_return catalogue_;

@@ -1,6 +1,8 @@
 // Where a group's history comes from: the store alone, or the store and the journals of a cluster.
 #pragma once
 
+#include <set>
+
 #include "history/archive.h"
 #include "protocol/catalogue_messages.h"
 #include "protocol/cluster_client.h"
@@ -75,6 +77,7 @@ class Source {
  private:
   void check_same_group(GroupId id);
   Task<LogStatus> ask_status(LogStatusRequest request);
+  Task<Catalogue> ask_and_hold();
   Task<> renew_pin();
   void use(Catalogue catalogue);
   void note(GroupState& state);
@@ -94,7 +97,7 @@ class Source {
   Instant next_look_;
   Semaphore looking_{1};
   PinId pin_;
-  std::optional<Timestamp> held_;
+  std::set<Timestamp> held_;
   bool lacks_pin_ = false;  // The last answer came from the store, for want of etcd, so nothing is held.
   Scope tasks_;
 };

@@ -40,10 +40,11 @@ TEST(Holds, OneThatEtcdCouldNotTakeIsMadeOnceItCan) {
       if (request.what.starts_with("commit pins/")) throw Error(ErrorCode::kUnavailable, "no quorum");
       co_return;
     };
+    co_await source.hold(kAllLater);
     co_await source.hold(time);
     site.hook = {};
     co_await sleep_for(10s);
-    EXPECT_EQ(co_await count_holds(site), 1);
+    EXPECT_EQ(co_await count_holds(site), 2);
   });
 }
 
