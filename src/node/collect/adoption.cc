@@ -73,7 +73,7 @@ Task<> take_over_group(const Collector::Parts& parts, uint32_t era, Catalogue ca
       {bookmarks_key(catalogue.group.id), encode(BookmarkList{catalogue.bookmarks})});
   GroupState state = catalogue.state;
   if (!state.volumes.empty()) state.lose_history(state.time);
-  co_await parts.logs.continue_group(catalogue.group, std::move(state), std::move(transaction));
+  co_await parts.logs.continue_group(catalogue.group, std::move(state), era, std::move(transaction));
 }
 
 // The old collector deletes only what these catalogues do not name, and leaves a note before it hollows.

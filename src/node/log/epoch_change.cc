@@ -175,7 +175,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   NewEpoch next;
   const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock);
   next.clock_offset = context.clock.offset();
-  LogSpan open{.epoch = epoch_after(change.from),
+  LogSpan open{.epoch = epoch_after(last_epoch(old.value)),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};
   bool is_out_of_room = false;

@@ -53,13 +53,13 @@ class RunningLogService : public LogService {
 
   void watch_store(StoreAccess& store) override { context_.store = &store; }
 
-  Task<> create_group(GroupInfo group) override { return continue_group(std::move(group), {}, {}); }
+  Task<> create_group(GroupInfo group) override { return continue_group(std::move(group), {}, 0, {}); }
 
-  Task<> continue_group(GroupInfo group, GroupState shipped, KvTransaction also) override {
+  Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
     check_name("group", group.name);
     const std::vector<NodeName> copies = co_await choose_nodes(context_, {.count = group.policy.copies});
     if (copies.empty()) throw Error(ErrorCode::kUnavailable, "no node can take the group");
-    Placement placement{.group = group.name, .attachments = shipped.attachments};
+    Placement placement{.group = group.name, .attachments = shipped.attachments, .era = era};
     for (const NodeName& node : copies) placement.open.holders.push_back({node});
     const std::string key = group_key(group.name);
     also.expect.insert(also.expect.end(), {{key, {}}, {placement_key(group.id), {}}});
@@ -319,7 +319,7 @@ class RunningLogService : public LogService {
   // Each try at an epoch leaves a snapshot, and its swap may be on its way. So they are called off in etcd
   // first.
   Task<> drop_failed_tries(GroupId group, Versioned<Placement> placement) {
-    const std::set<StreamId> tries = context_.copies.tries_after({group, placement.value.open.epoch});
+    const std::set<StreamId> tries = context_.copies.tries_after({group, last_epoch(placement.value)});
     if (tries.size() < kTriesToCallOff) co_return;
     ++placement.value.tries_called_off;
     if (co_await replace(context_.kv, placement_key(group), placement.revision, placement.value))

@@ -34,8 +34,9 @@ class LogService : public LedLogs {
   // with another id, so it is safe to repeat. A policy is changed by writing group_key().
   virtual Task<> create_group(GroupInfo group) = 0;
 
-  // The same for a group whose history up to `shipped` is in the store already. `also` joins the transaction.
-  virtual Task<> continue_group(GroupInfo group, GroupState shipped, KvTransaction also) = 0;
+  // The same for a group whose history up to `shipped` is in the store already, from before `era`. `also`
+  // joins the transaction.
+  virtual Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
 
   // Unlists the group and drops its log, in one transaction with `also`.
   virtual Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts) = 0;

@@ -49,6 +49,7 @@ struct Placement {
   std::set<Position> abandoned;    // Unreadable records that an operator has given up, until the next epoch.
   uint64_t tries_called_off = 0;   // No epoch is chosen that was prepared before this last rose.
   std::vector<Restart> unchecked;  // In order. See store_witness.h.
+  uint32_t era = 0;                // Of the bucket, if the log was adopted.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };
@@ -58,6 +59,15 @@ struct Placement {
 inline uint64_t epoch_count(Epoch epoch) { return epoch.value >> 32; }
 inline Epoch epoch_after(Epoch epoch) {
   return {((epoch_count(epoch) + 1) << 32) | (runtime().random() >> 32)};
+}
+
+// What the next epoch comes after. An adopted log counts on from beyond its earlier eras, whose streams a
+// node may still have.
+inline Epoch last_epoch(const Placement& placement) {
+  constexpr uint64_t kEpochsInEra = 1'000'000;
+  constexpr uint64_t kMostEras = 4000;
+  const uint64_t before = std::min<uint64_t>(placement.era, kMostEras) * kEpochsInEra;
+  return std::max(placement.open.epoch, Epoch{before << 32});
 }
 
 constexpr std::string_view kPlacementPrefix = "placement/";

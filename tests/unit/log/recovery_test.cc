@@ -308,6 +308,37 @@ TEST(Recovery, APlacementFromThePastIsAGap) {
   });
 }
 
+TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    const auto move = [&](NodeName leader, NodeName follower) {
+      return cluster.admin.call_leader("g", MoveLogRequest{.copies = {leader, follower}}, 5s);
+    };
+    co_await cluster.begin(3);
+    for (int round = 0; round < 5; ++round) {
+      co_await move("n1", "n2");
+      co_await move("n3", "n2");
+    }
+    const GroupInfo group = (co_await cluster.status()).group;
+    for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
+    auto only_nodes = cluster.etcd.snapshot();
+    std::erase_if(only_nodes.entries,
+                  [](const auto& entry) { return !entry.first.starts_with(node_key("")); });
+    cluster.etcd.roll_back(only_nodes);
+    for (const NodeName node : {"n1", "n2"}) cluster.machine(node).disk.wipe();
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+    co_await sleep_for(1s);
+    co_await cluster.machine("n1").running->logs->continue_group(group, {}, 1, {});
+    co_await cluster.start("n3");
+    co_await sleep_for(1s);
+    co_await move("n1", "n3");
+    TestHost host(cluster);
+    co_await host.attach();
+    cluster.kill("n1");
+    EXPECT_EQ(co_await failure_of(host.write()), std::nullopt);
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
+  });
+}
+
 TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
