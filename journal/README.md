@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 62 |
-| [Wrong answers](#wrong-answers) | 3 | 47 |
+| [Lost data](#lost-data) | 1 | 65 |
+| [Wrong answers](#wrong-answers) | 2 | 50 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 12 | 39 |
-| [The rest](#the-rest) | 8 | 19 |
+| [Hangs and outages](#hangs-and-outages) | 8 | 43 |
+| [The rest](#the-rest) | 8 | 20 |
 
 ## Lost data
 
@@ -25,6 +25,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pin-expires-while-off](bug-alarm-pin-expires-while-off.md) | Fixed |
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
+| [bisect-begun-without-etcd-loses-its-range](bug-bisect-begun-without-etcd-loses-its-range.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
 | [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
@@ -56,9 +57,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [new-cluster-collects-an-unlabelled-bucket](bug-new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
+| [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [paused-etcd-member-needs-no-witness](bug-paused-etcd-member-needs-no-witness.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -83,7 +86,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Open |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Open |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Open |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
@@ -94,7 +96,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [clocks-wrong-in-two-steps-mislabel-history](bug-clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
-| [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed |
 | [diff-leaves-out-ranges](bug-diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
@@ -108,6 +110,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
@@ -115,6 +118,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
+| [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
@@ -126,6 +130,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-tears-a-group](bug-rollback-tears-a-group.md) | Fixed |
 | [running-old-splitter-becomes-latest-at-failback](bug-running-old-splitter-becomes-latest-at-failback.md) | Fixed |
 | [second-clock-jump-unrefuses-wrong-times](bug-second-clock-jump-unrefuses-wrong-times.md) | Fixed |
+| [serve-misses-a-gap-after-a-failover](bug-serve-misses-a-gap-after-a-failover.md) | Fixed |
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
@@ -163,18 +168,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Open |
 | [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Open |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Open |
-| [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Open |
-| [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Open |
-| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Open |
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
-| [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Open |
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
 | [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [dead-splitter-is-taken-for-a-live-one](bug-dead-splitter-is-taken-for-a-live-one.md) | Fixed |
-| [drain-never-ends-when-every-node-has-a-copy](bug-drain-never-ends-when-every-node-has-a-copy.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [drain-never-ends-when-every-node-has-a-copy](bug-drain-never-ends-when-every-node-has-a-copy.md) | Fixed |
 | [ended-volume-gives-up-after-two-seconds](bug-ended-volume-gives-up-after-two-seconds.md) | Fixed |
 | [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
 | [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
@@ -183,15 +184,19 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
+| [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |
+| [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Fixed |
+| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Fixed |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
+| [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
-| [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
@@ -219,6 +224,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
 | [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
+| [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |

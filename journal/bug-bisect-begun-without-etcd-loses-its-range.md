@@ -16,7 +16,7 @@ It remembers all, and names each whenever it loads a catalogue. Naming only thos
 
 ## Tests
 
-The test in `holds_test.cc` of a hold that etcd missed now takes both.
+`Holds.OneThatEtcdCouldNotTakeIsMadeOnceItCan` now takes both.
 
 ## Cost
 

@@ -27,4 +27,5 @@ What the frozen member is known to hold must not count, and it may be either of 
 
 ## Cost
 
-Beside a frozen member, a restarted one now waits for two nodes, as it does beside a dead one.
+Beside a frozen member, a restarted one now waits for two nodes, as it does beside a dead one. In one run, the member on the old disk ended when the paused one woke, most likely because a leader remembered more of its log than it had.
+Its supervisor starts it again, and it rejoins as a new member.

@@ -118,7 +118,9 @@ def test_an_old_disk_and_a_lagging_member_wait_for_a_paused_one(lab):
                 lambda: any("only the missing member has" in log.read_text() for log in logs), "one to wait"
             )
         finally:
-            lab.resume("etcd1")
+            # Resumed as leader, it could make the old disk's member fail, for its supervisor to start again.
+            lab.kill("etcd1")
+            lab.start("etcd1")
         starting.result()
     assert groups_in_etcd(lab) == ["last", "next"]
 
