@@ -6,9 +6,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 65 |
-| [Wrong answers](#wrong-answers) | 2 | 50 |
+| [Wrong answers](#wrong-answers) | 0 | 56 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 8 | 43 |
+| [Hangs and outages](#hangs-and-outages) | 4 | 47 |
 | [The rest](#the-rest) | 8 | 20 |
 
 ## Lost data
@@ -39,7 +39,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [failed-write-back-is-taken-for-an-outside-write](bug-failed-write-back-is-taken-for-an-outside-write.md) | Fixed |
 | [fill-is-stranded-by-a-handover](bug-fill-is-stranded-by-a-handover.md) | Fixed |
 | [fill-takes-the-old-disk-for-its-target](bug-fill-takes-the-old-disk-for-its-target.md) | Fixed |
-| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [fill-undoes-writes-of-a-client-that-reconnects](bug-fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
 | [filled-device-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [finished-fill-cuts-a-grown-volume](bug-finished-fill-cuts-a-grown-volume.md) | Fixed |
@@ -86,8 +86,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Open |
-| [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Open |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
@@ -101,10 +99,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
+| [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [grown-devices-last-page-parts-from-history](bug-grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
 | [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
@@ -120,9 +120,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
+| [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
+| [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-keeps-a-regrown-devices-leftovers](bug-rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
@@ -136,6 +138,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
+| [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
+| [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bug-writes-made-alone-lose-their-gap.md) | Fixed |
 
@@ -165,15 +169,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Open |
-| [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Open |
-| [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Open |
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
-| [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
 | [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Open |
-| [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
+| [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
+| [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Fixed |
 | [dead-splitter-is-taken-for-a-live-one](bug-dead-splitter-is-taken-for-a-live-one.md) | Fixed |
 | [drain-never-ends-when-every-node-has-a-copy](bug-drain-never-ends-when-every-node-has-a-copy.md) | Fixed |
 | [ended-volume-gives-up-after-two-seconds](bug-ended-volume-gives-up-after-two-seconds.md) | Fixed |
@@ -182,6 +184,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
+| [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
@@ -196,6 +199,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
+| [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
 | [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -210,7 +214,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [store-outage-fails-a-running-fills-reads](bug-store-outage-fails-a-running-fills-reads.md) | Fixed |
 | [store-refuses-and-the-volume-is-left-out](bug-store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
-| [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bug-thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
 | [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
