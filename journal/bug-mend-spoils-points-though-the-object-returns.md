@@ -1,6 +1,6 @@
 # Mending spoiled points for good, though the lost object came back
 
-Found by a model that reviewed the code, and shown by a model tester. It is mended only in part.
+Found by a model that reviewed the code, and shown by a model tester.
 
 ## How it showed
 
@@ -9,22 +9,39 @@ A segment of a 20 GiB volume was away for nine seconds during `check`. A bookmar
 ## Cause
 
 An open span cannot close while a segment is lost. If waiting would make it too long, the leader closes it with a checkpoint that maps the unknown ranges to a pack that does not exist. It did that at once if over 16 GiB were unknown.
-And a walk skips what the moment before a checkpoint showed already, so once the segment was back, it never met those ranges.
+Nothing led back from those ranges to the span that had them. And a walk skips what the moment before a checkpoint showed already, so once the segment was back, it never met them.
 
-## What is fixed
+## The first fix
 
 - The size of the unknown ranges no longer counts. The span waits for 192 commits, as it did for small volumes. Our first form forgot that the leader looks at that limit only when it is asked to mend, so a terabyte's copy would have been one span. Healing now asks every minute.
 - A check reads every leaf anyway. If one names the missing pack, it walks that checkpoint whole, and so names the spoiled points. That finds those that 0.2.0 spoiled too.
 
-## What is not
+That left an object that is away for longer, while the copy from the primary has not ended.
 
-If the object is away for over 192 commits and the copy from the primary has not ended, the points from that checkpoint until the copy's end stay spoiled when it returns. We saw two ways, and built neither:
+## The second
 
-| Way | What stands in it |
+| Option | |
 | --- | --- |
+| Never close the span | The catalogue is one value in etcd, and grows with each segment while a host is off |
 | Add a layer to each such checkpoint once the object is back | The ledger, and a collection's second mark, rely on closed spans never changing. The new layer would be swept as an orphan |
-| Let a reader follow a lost range to the moment before the checkpoint | Every reader of extents must learn that, and retention must keep that moment for as long as a later one needs it. This is the one that we would build |
+| Let a lost range name the closed span's end | No retained point has that moment, so the walk, the sheets and thinning would each need a new kind of root |
+| **Let it name the moment one nanosecond before that end, and retain that like a pinned point** | Collection needs no change, and holds what the lost object may name, as for any spoiled point |
+
+That moment is the checkpoint's *fallback*. It differs from the end only in the last record's ranges, and those are known if the newest segment is. We had feared that every reader of extents must learn of it. But all read through one
+function of `Moment`, and checks through one of the walk.
+
+- The lost piece names its fallback by a checksum. A time does not fit a piece's stored offset. "The newest fallback before this moment" would give wrong bytes to a reader whose own fallback had expired.
+- Writes only ever cover lost ranges, so the first retained moment after a checkpoint shows all that any does. Thinning scans that one, stops at the first such range, and drops the fallback if there is none. If it cannot read that moment, it keeps it.
+- A fallback may show the lost ranges of an earlier checkpoint, so the newest is handled first.
+- Retention must only shrink, so the fallback must still be retained when the checkpoint is made. Thinning keeps that moment while the open span is too long.
+- If the newest segment is itself lost, the checkpoint waits for the next commit. At 384 commits it is made without a fallback, which takes a store that keeps losing each new segment.
+
+Points that 0.2.0 spoiled have no fallback, and stay spoiled. `check` names them.
 
 ## Tests and cost
 
-`LostTimelineObject.ACheckpointWaitsForItHoweverLargeTheVolumesAre` and `LostTimelineObject.ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack`. While a large volume is copied again, its open span grows to four times its usual length.
+`LostSegment.APointFromAfterTheCheckpointIsWholeOnceItIsBackAndCostsNothingOnceItHasExpired` runs real nodes, with collections before and after the return.
+`LostTimelineObject.EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinned` compares up to three nested losses with a model. The first fix has `LostTimelineObject.ACheckpointWaitsForItHoweverLargeTheVolumesAre` and `ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack`.
+
+The timeline's root has one more field. One more point is retained, and listed, until those ranges have been rewritten in every retained moment. If the object returns before a host has sent them, that may be long.
+Until then each collection scans a part of one moment's map. While a large volume is copied again, its open span grows to four times its usual length.

@@ -169,7 +169,8 @@ Task<std::shared_ptr<Moment::Opened>> Moment::open_on(std::shared_ptr<const Cata
 
   if (mark_.time != Timestamp::max()) co_await check_point_again(source_, *catalogue, mark_.time);
   Opened opened{.catalogue = catalogue,
-                .is_tail_only = source_.has_cluster() && mark_.includes(catalogue->timeline.end)};
+                .is_tail_only = source_.has_cluster() && mark_.includes(catalogue->timeline.end),
+                .fallbacks = std::make_unique<Fallbacks>(source_.archive().blocks, catalogue->timeline)};
   if (opened.is_tail_only) {
     // A backlog drains while it is read, and listing what is left of it each time would take quadratic time.
     opened.tail = opened_ ? opened_->tail : nullptr;
@@ -215,6 +216,7 @@ Task<Scan> Moment::scan_in(Opened& opened, SpotRange range) {
   if (scan.extents.empty()) {
     co_await add_shipped(opened);
     Scan shipped = co_await opened.view.scan(source_.archive().blocks, range);
+    shipped = co_await opened.fallbacks->fill_in(std::move(shipped));
     scan = co_await lay_over(std::move(shipped), tail.extents, range.from);
   }
   std::erase_if(scan.extents, [](const Extent& extent) { return extent.is_zeros(); });

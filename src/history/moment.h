@@ -9,6 +9,7 @@
 #include "history/source.h"
 #include "history/tail_copy.h"
 #include "history/tail_map.h"
+#include "stored/timeline/fallbacks.h"
 
 namespace varve {
 
@@ -59,6 +60,7 @@ class Moment {
     std::shared_ptr<const Catalogue> catalogue;
     bool is_tail_only = false;            // The store is not asked until a range needs it.
     std::shared_ptr<const TailMap> tail;  // It may begin before the catalogue's end.
+    std::unique_ptr<Fallbacks> fallbacks;
   };
   using Attempt = std::function<Task<>(Opened&)>;
 

@@ -143,7 +143,7 @@ class ClusterCheck {
       co_await save(pack, damage);
     }
     for (const auto& [object, damage] : known) {
-      if (is_back(object)) {
+      if (is_back(object) || (object == kLostPack && covers_all && is_sound(object))) {
         co_await clear_damage(parts_.kv, object);
       } else if (is_sound(object)) {
         co_await save(object, {damage.key, damage.what});

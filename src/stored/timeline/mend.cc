@@ -1,5 +1,6 @@
 #include "stored/timeline/mend.h"
 
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/layer_writer.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/pages.h"
@@ -8,13 +9,7 @@
 namespace varve {
 namespace {
 
-// Past either of these, a checkpoint does not wait for the unknown ranges to be written again, or for the
-// lost object to come back.
-constexpr size_t kMostSpans = 4;
-constexpr size_t kMostLayers = 64;
-
 constexpr size_t kMostRangesInVolume = 10'000;
-constexpr Piece kLostPiece{.pack = kLostPack, .length = 16 * kMiB};
 constexpr size_t kExtentsAtOnce = 4096;
 
 // Splits `range` by volume. `inside` lies within the volume's size, and `beyond` past it.
@@ -29,11 +24,11 @@ Task<> for_each_volume(const GroupState& state, SpotRange range,
   }
 }
 
-Task<> write_unknown(LayerWriter& writer, VolumeId volume, Range inside, Range beyond) {
+Task<> write_unknown(LayerWriter& writer, Piece lost, VolumeId volume, Range inside, Range beyond) {
   Extents extents;
-  for (uint64_t at = inside.offset; at < inside.end(); at += kLostPiece.length) {
-    const uint64_t length = std::min<uint64_t>(inside.end() - at, kLostPiece.length);
-    extents.push_back({.volume = volume, .offset = at, .length = length, .piece = kLostPiece});
+  for (uint64_t at = inside.offset; at < inside.end(); at += lost.length) {
+    const uint64_t length = std::min<uint64_t>(inside.end() - at, lost.length);
+    extents.push_back({.volume = volume, .offset = at, .length = length, .piece = lost});
     if (extents.size() == kExtentsAtOnce) co_await writer.add(std::exchange(extents, {}));
   }
   if (!beyond.empty())
@@ -44,7 +39,7 @@ Task<> write_unknown(LayerWriter& writer, VolumeId volume, Range inside, Range b
 // One layer takes the place of the lowest damaged one, of all above it, and of the segments.
 Task<Checkpoint> make_checkpoint(BlockCache& cache, const std::function<ObjectId()>& next_id,
                                  size_t block_entries, const Span& open, const Salvage& salvage,
-                                 const GroupState& state) {
+                                 const GroupState& state, Piece lost) {
   Checkpoint fresh{.mark = open.last(), .layers = open.base.layers};
   for (const auto& [id, volume] : state.volumes) fresh.volumes[id] = {volume.name, volume.size};
   if (const auto damaged = salvage.damaged_layers(); !damaged.empty())
@@ -53,7 +48,7 @@ Task<Checkpoint> make_checkpoint(BlockCache& cache, const std::function<ObjectId
   co_await salvage.scan_end(
       cache, fresh.layers.size(), [&](Extents extents) -> Task<> { co_await writer.add(extents); },
       [&](SpotRange range) {
-        return for_each_volume(state, range, std::bind_front(write_unknown, std::ref(writer)));
+        return for_each_volume(state, range, std::bind_front(write_unknown, std::ref(writer), lost));
       });
   if (const auto layer = co_await writer.finish(fresh.mark.position)) fresh.layers.push_back(*layer);
   co_return fresh;
@@ -77,11 +72,19 @@ Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, co
       ranges.back() = Range::between(ranges.back().offset, inside.end());
     });
   });
-  const bool may_wait =
-      open.base.layers.size() < kMostLayers && open.segments.size() < kMostSpans * budget.span_segments;
-  if (!mending.unknown.empty() && may_wait) co_return mending;
+  std::optional<Timestamp> fallback;
+  if (!mending.unknown.empty()) {
+    if (!budget.is_overlong(open)) co_return mending;
+    const bool knows_last_record = !open.segments.empty() && !salvage.lost().contains(open.segments.back().id);
+    if (knows_last_record && (co_await load_retention(bucket, timeline)).keeps(fallback_of(open))) {
+      fallback = timeline.fallbacks.emplace_back(fallback_of(open));
+    } else if (!budget.is_overlong(open, 2)) {
+      co_return mending;  // The next commit gives it a fallback.
+    }
+  }
 
-  Checkpoint fresh = co_await make_checkpoint(cache, next_id, budget.block_entries, open, salvage, state);
+  Checkpoint fresh = co_await make_checkpoint(cache, next_id, budget.block_entries, open, salvage, state,
+                                              lost_piece(fallback));
   if (!open.segments.empty()) {
     open.end = open.last();
     for (const Changes& changes : salvage.sound_segments()) count_activity(changes, open.activity);
@@ -94,7 +97,8 @@ Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, co
 }
 
 Task<Timeline> relist_points(Bucket bucket, ObjectId id, Timeline timeline, std::vector<Timestamp> wanted) {
-  const Retention candidates{timeline.all_since, std::move(wanted)};
+  Retention candidates{timeline.all_since};
+  std::ranges::set_union(wanted, timeline.fallbacks, std::back_inserter(candidates.points));
   std::vector<Timestamp> points;
   co_await for_each_span(bucket, timeline, kBeforeLog, {timeline.all_since}, [&](const Span& span) -> Task<> {
     std::ranges::copy_if(points_in(span, candidates), std::back_inserter(points), [&](Timestamp point) {

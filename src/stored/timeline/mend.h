@@ -14,7 +14,7 @@ struct Mending {
 };
 
 // `state` is the one at `timeline.end`. A checkpoint is made once nothing is unknown. It is made sooner if
-// waiting would make the open span too long, and then has pieces of kLostPack for what is unknown.
+// waiting would make the open span too long, and then has lost pieces for what is unknown: see fallbacks.h.
 Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, const TimelineBudget& budget,
                             Timeline timeline, GroupState state);
 

@@ -108,6 +108,7 @@ struct Timeline {
   std::vector<PageRef> pages;
   Timestamp all_since;             // Every moment from here on is retained,
   std::optional<ObjectId> points;  // and before that, those listed here.
+  std::vector<Timestamp> fallbacks;  // Retained moments, in order. See fallbacks.h.
 };
 
 }  // namespace varve

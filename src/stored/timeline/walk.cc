@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/runtime/scope.h"
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/pages.h"
 #include "stored/timeline/salvage.h"
@@ -19,6 +20,7 @@ struct WalkState {
   Retention kept;
   Semaphore reporting{1};
   Semaphore room{kWeightInFlight};
+  std::optional<Fallbacks> fallbacks;
 };
 
 struct Harm {
@@ -156,11 +158,22 @@ class SpanWalk {
 
   Salvage::Use reporter(Timestamp from) const {
     return [this, from](Extents extents) -> Task<> {
-      std::vector<Piece> pieces(extents.size());
-      co_await offload(Pool::kCompute,
-                       [&] { std::ranges::transform(extents, pieces.begin(), &Extent::piece); });
-      co_await report(std::move(pieces), from);
+      if (!walk_.fallbacks) co_return co_await report_extents(std::move(extents), from);
+      while (!extents.empty()) {
+        const Spot end = extents.back().limit();
+        Scan filled = co_await walk_.fallbacks->fill_in({extents, end});
+        co_await report_extents(std::move(filled.extents), from);
+        Extents rest;
+        if (filled.end < end) append_within(extents, {filled.end, end}, rest);
+        extents = std::move(rest);
+      }
     };
+  }
+
+  Task<> report_extents(Extents extents, Timestamp from) const {
+    std::vector<Piece> pieces(extents.size());
+    co_await offload(Pool::kCompute, [&] { std::ranges::transform(extents, pieces.begin(), &Extent::piece); });
+    co_await report(std::move(pieces), from);
   }
 
   Task<> report(std::vector<Piece> pieces, Timestamp from) const {
@@ -183,6 +196,11 @@ class Walk {
  public:
   Walk(Bucket bucket, TimelineVisitor visitor, Retention kept, Position after)
       : state_{BlockCache(bucket), std::move(visitor), std::move(kept)}, after_(after) {}
+
+  // Otherwise it names every lost piece, and what those stand for only at their fallbacks.
+  void follow_fallbacks(const Timeline& timeline) {
+    if (!timeline.fallbacks.empty()) state_.fallbacks.emplace(state_.cache, timeline);
+  }
 
   Task<> take(const Span& span) {
     std::vector<LayerRef> layers = span.base.layers;
@@ -247,6 +265,7 @@ Task<> walk_timeline(Bucket bucket, Timeline timeline, TimelineVisitor visitor, 
   if (timeline.points) visitor.object(*timeline.points);
   for (const PageRef& page : timeline.pages) visitor.object(page.id);
   Walk walk(bucket, visitor, co_await load_retention(bucket, timeline), after);
+  walk.follow_fallbacks(timeline);
   for (auto page = timeline.pages.begin(); page != timeline.pages.end(); ++page) {
     std::vector<Span> listed;
     try {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stored/timeline/checkpointer.h"
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/objects.h"
 #include "stored/timeline/pages.h"
 
@@ -20,11 +21,12 @@ Record slim(Record record) {
 
 class TimelineWriter::Work {
  public:
-  Work(Bucket into, const std::function<ObjectId()>& ids, TimelineBudget& budget)
-      : bucket(into), next_id(ids), checkpointer(into, ids, budget) {}
+  Work(Bucket into, const std::function<ObjectId()>& ids, TimelineBudget& shared)
+      : bucket(into), next_id(ids), budget(shared), checkpointer(into, ids, shared) {}
 
   Bucket bucket;
   std::function<ObjectId()> next_id;
+  const TimelineBudget& budget;
   Checkpointer checkpointer;
 };
 
@@ -62,9 +64,11 @@ Task<Timeline> TimelineWriter::thin(Timeline timeline, Retention keep) {
   keep.all_since = std::max(had.all_since, std::min(keep.all_since, timeline.end.time));
   std::ranges::copy_if(had.points, std::back_inserter(keep.points),
                        [&](Timestamp at) { return at >= asked_since; });
+  if (work_->budget.is_overlong(timeline.open)) keep.points.push_back(fallback_of(timeline.open));
   std::erase_if(keep.points, [&](Timestamp at) { return at >= keep.all_since || !had.keeps(at); });
   std::ranges::sort(keep.points);
   keep.points.erase(std::ranges::unique(keep.points).begin(), keep.points.end());
+  timeline.fallbacks = co_await keep_fallbacks(work_->bucket, timeline, keep);
   if (keep == had) co_return timeline;
 
   timeline.all_since = keep.all_since;

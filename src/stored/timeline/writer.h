@@ -18,6 +18,12 @@ struct TimelineBudget {
   uint64_t span_weight = 256 * kKiB;
   size_t block_entries = 1024;
 
+  // An open span grows while it has lost an object. From here on, a checkpoint does not wait for the unknown
+  // ranges to be written again, or for the object to come back.
+  bool is_overlong(const Span& open, size_t times = 1) const {
+    return open.segments.size() >= times * 4 * span_segments || open.base.layers.size() >= times * 64;
+  }
+
   Semaphore checkpoints{600 * kKiB};  // Counts extents, as does the next.
   Semaphore small_merges{600 * kKiB};
   Semaphore large_merges{1};
@@ -41,7 +47,7 @@ class TimelineWriter {
   Task<Timeline> extend(Timeline timeline, const GroupState& before, std::span<const Record> records,
                         std::span<const Recipe> recipes);
 
-  // Keeps only the moments that both `timeline` and `keep` retain.
+  // Keeps only the moments that both `timeline` and `keep` retain, and the fallbacks that those need.
   Task<Timeline> thin(Timeline timeline, Retention keep);
 
   // The first id drawn by background work that the next call may adopt. It and later ones are no orphans,

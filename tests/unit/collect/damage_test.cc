@@ -234,7 +234,7 @@ TEST(Damage, ALostSegmentIsHealedUnaskedAndSpoilsNothingOnceItIsBack) {
       EXPECT_TRUE(named.from <= spoiled.time && spoiled.time < named.until);
       store.objects().merge(lost);
       co_await site.expect_exact(spoiled);
-      EXPECT_EQ((co_await site.check()).damage.empty(), commits_meanwhile == 0);
+      EXPECT_TRUE((co_await site.check()).damage.empty());
     });
   }
 }

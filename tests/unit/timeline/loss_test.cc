@@ -159,6 +159,72 @@ TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack
   });
 }
 
+// One object of the present after another is away while a checkpoint is made, and then all of them return.
+TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinned) {
+  size_t fallbacks = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    TimelineRig rig(seed);
+    rig.world.run([&]() -> Task<> {
+      const auto commit = [&](int count) -> Task<> {
+        for (int i = 0; i < count; ++i) {
+          rig.timeline = co_await rig.extended(rig.log.grow(6));
+          co_await sleep_for(1s);
+        }
+      };
+      co_await commit(30);
+      std::map<std::string, Bytes> away;
+      for (uint64_t losses = 1 + (seed % 3); losses > 0; --losses) {
+        rig.budget.span_segments = rig.budget.span_weight = 1000;
+        rig.replace_writer();
+        co_await commit(6);
+        const Span& open = rig.timeline.open;
+        const bool is_layer = rig.world.chance(0.4) && !open.base.layers.empty();
+        away.insert(rig.store.objects().extract(
+            timeline_key(is_layer ? open.base.layers[rig.world.below(open.base.layers.size())].root.object
+                                  : open.segments[rig.world.below(open.segments.size() - 1)].id)));
+        const Mending mending = co_await mend_timeline(
+            rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, {.span_segments = 1, .block_entries = 2},
+            rig.timeline, rig.log.state());
+        rig.timeline = mending.timeline.value();
+        rig.budget.span_segments = 3;
+        co_await commit(8);
+      }
+      rig.store.objects().merge(away);
+      fallbacks += rig.timeline.fallbacks.size();
+
+      Retention keep{rig.timeline.end.time};
+      for (const Record& record : rig.log.records()) keep.points.push_back(record.time);
+      while (!keep.points.empty()) {
+        std::erase_if(keep.points, [&](Timestamp) { return rig.world.chance(0.8); });
+        rig.timeline = co_await rig.writer->thin(rig.timeline, keep);
+        std::set<Piece> named = co_await rig.collect();
+        EXPECT_EQ(std::ranges::count(named, kLostPack, &Piece::pack), 0);
+        named.emplace();
+        std::vector<Timestamp> moments = keep.points;
+        moments.push_back(keep.all_since);
+        for (const Timestamp time : moments) {
+          const Picture found = co_await rig.picture_at({time});
+          EXPECT_TRUE(found == rig.log.at(time));
+          for (const auto& [volume, cells] : found)
+            EXPECT_TRUE(std::ranges::all_of(cells, [&](const Cell& cell) { return named.contains(cell.first); }));
+        }
+      }
+    });
+  }
+  EXPECT_GE(fallbacks, 40U);
+}
+
+TEST(LostTimelineObject, ACheckpointWaitsAWhileLongerIfItWouldHaveNoFallback) {
+  TimelineRig rig(1);
+  rig.budget.span_segments = rig.budget.span_weight = 1000;
+  rig.world.run([&]() -> Task<> {
+    while (rig.timeline.open.segments.size() < 8) rig.timeline = co_await rig.extended(rig.log.grow(6));
+    EXPECT_FALSE((co_await mend_without_last_segment(rig, rig.log.state(), 2)).timeline);
+    EXPECT_TRUE((co_await mend_without_last_segment(rig, rig.log.state(), 1)).timeline);
+  });
+}
+
 TEST(LostTimelineObject, ItExpiresLikeAnyOther) {
   with_each_loss([](TimelineRig& rig, const std::set<Piece>&) -> Task<> {
     rig.timeline = co_await rig.writer->thin(rig.timeline, {rig.timeline.end.time});

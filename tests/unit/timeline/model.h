@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "stored/timeline/view.h"
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/walk.h"
 #include "stored/timeline/writer.h"
 #include "world/sim_store.h"
@@ -130,13 +130,15 @@ struct TimelineRig {
       EXPECT_EQ(shape.name, fmt::format("v{}", id));
       picture[id].resize(shape.size);
     }
-    co_await view.scan_all(cache, {}, [&](Extents extents) -> Task<> {
-      for (const Extent& extent : extents) {
+    Fallbacks fallbacks(cache, timeline);
+    for (SpotRange rest; !rest.empty();) {
+      const Scan scan = co_await fallbacks.fill_in(co_await view.scan(cache, rest));
+      for (const Extent& extent : scan.extents) {
         for (uint32_t i = 0; !extent.is_zeros() && i < extent.length; ++i)
           picture.at(extent.volume).at(extent.offset + i) = {extent.piece, extent.skip + i};
       }
-      co_return;
-    });
+      rest.from = scan.end;
+    }
     co_return picture;
   }
 

@@ -1,0 +1,42 @@
+// A checkpoint that was made while an object was lost maps the unknown ranges to kLostPack. The moment just
+// before it, its fallback, has the same bytes there, and can be read again once the object is back.
+#pragma once
+
+#include "base/runtime/sync.h"
+#include "stored/timeline/retention.h"
+#include "stored/timeline/view.h"
+
+namespace varve {
+
+// That of a checkpoint at the end of `span`. It differs from that end only in the last record's ranges.
+inline Timestamp fallback_of(const Span& span) { return span.last().time - 1ns; }
+
+// Without a fallback, what it stands for is lost for good.
+Piece lost_piece(std::optional<Timestamp> fallback);
+
+// Adds to `keep` the fallbacks that its moments need, and returns those. `timeline` retains all of `keep`.
+Task<std::vector<Timestamp>> keep_fallbacks(Bucket bucket, const Timeline& timeline, Retention& keep);
+
+class Fallbacks {
+ public:
+  Fallbacks(BlockCache& cache, const Timeline& timeline) : cache_(cache), timeline_(timeline) {}
+
+  // Replaces each lost piece whose fallback can be read, and may lower the scan's end for that. Calls may run
+  // side by side.
+  Task<Scan> fill_in(Scan scan);
+
+ private:
+  struct Opened {
+    std::optional<View> view;
+    Instant tries_again_at = Instant::min();
+  };
+
+  Task<std::optional<Scan>> scan_at(Timestamp fallback, SpotRange range);
+
+  BlockCache& cache_;
+  const Timeline& timeline_;
+  std::map<Timestamp, Opened> opened_;
+  Semaphore opening_{1};
+};
+
+}  // namespace varve
