@@ -33,6 +33,7 @@ struct CatalogueRecord {
   NewObjects objects;                        // Of the last commit that stored any.
   std::set<std::string>
       dropped;  // The names of bookmarks that the catalogue before had, and this one has not.
+  Position inherited;  // The last news that the log had when that leader began.
 };
 
 inline std::string catalogue_key(std::string_view group) { return fmt::format("catalogues/{}", group); }

@@ -40,7 +40,7 @@ class Reducer::Pipeline {
     if (disk_ && options_.peers) peers_.emplace(*disk_, *options_.peers);
   }
 
-  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag, Duration patience) {
+  Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag, Duration patience, Search search) {
     const Instant written = now() - lag;
     Call call{.waits_until = now() + patience - lag};
     std::vector<std::vector<BuiltFrame>> packs;
@@ -62,7 +62,7 @@ class Reducer::Pipeline {
           co_await turn_changed_.wait();
         batch = co_await scan(std::move(writes));
         call.is_much_unfolded = batch->is_much_unfolded();
-        evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
+        if (search == Search::kCluster) evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
       }
       co_await drop_held(evidence);
       std::vector<OldFrame> lent;
@@ -284,8 +284,8 @@ Reducer::Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOption
 
 Reducer::~Reducer() = default;
 
-Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag, Duration patience) {
-  return pipeline_->reduce(std::move(writes), lag, patience);
+Task<Reduced> Reducer::reduce(std::vector<HostWrite> writes, Duration lag, Duration patience, Search search) {
+  return pipeline_->reduce(std::move(writes), lag, patience, search);
 }
 
 void Reducer::announce(Announcement announcement) { pipeline_->announce(std::move(announcement)); }

@@ -84,12 +84,15 @@ class Reducer {
   Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOptions options);
   ~Reducer();
 
+  // Where a batch looks for what it resembles. What other nodes have stored takes round trips to fetch.
+  enum class Search : uint8_t { kCluster, kThisNode };
+
   // Give each group's writes in log order; 32 to 128 MiB in all is best. `lag` is the age of the oldest.
   // Calls may overlap, and each leans only on those that began before it. A slow or failed store or index
   // costs bytes, never an error. The writes' memory is not kept. It may wait for `patience` if another node
   // is storing the same data, and for the disk cache until `lag` has reached that.
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag = {},
-                       Duration patience = kLongestReservationWait);
+                       Duration patience = kLongestReservationWait, Search search = Search::kCluster);
 
   // Call it as soon as a batch's packs are stored, and all that they lean on: other nodes may be waiting to
   // find them. They need not be committed, since another node's commit is checked like one of ours.

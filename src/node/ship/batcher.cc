@@ -198,7 +198,11 @@ Task<> Batcher::take(Share share) {
 Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   const Instant began = now();
   uint64_t host_bytes = 0;
-  for (const auto& window : windows) host_bytes += window->write_bytes;
+  uint64_t starving_bytes = 0;
+  for (const auto& window : windows) {
+    host_bytes += window->write_bytes;
+    if (window->is_starving) starving_bytes += window->write_bytes;
+  }
   ++reducing_;
   reducing_bytes_ += host_bytes;
   const auto batch = std::make_shared<Shipment>(Shipment{.hold = shared_.uploader.hold()});
@@ -217,7 +221,8 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   const Duration lag = std::max(shared_.catalogue.logs.cluster_time() - oldest, Duration{});
   Reduced reduced = co_await shared_.reducer.reduce(
       std::move(writes), lag,
-      std::min(kLongestReservationWait, from_seconds(kJournalLedInAWait * seconds_to_fill_journal())));
+      std::min(kLongestReservationWait, from_seconds(kJournalLedInAWait * seconds_to_fill_journal())),
+ starving_bytes > host_bytes / 2 ? Reducer::Search::kThisNode : Reducer::Search::kCluster);
 
   batch->needs = std::move(reduced.leans_on);
   uint64_t pack_bytes = 0;

@@ -72,11 +72,10 @@ Task<> CatalogueWriter::take_over(CatalogueRecord record, Series::Survey stored)
   published_ = std::move(record.catalogue);
 }
 
-Task<std::optional<GroupState>> CatalogueWriter::peek() const {
-  Catalogue catalogue =
-      (co_await load<CatalogueRecord>(parts_.kv, catalogue_key(log_.group().name))).value.catalogue;
-  if (catalogue.group.id != log_.group().id) co_return std::nullopt;
-  co_return std::move(catalogue.state);
+Task<std::optional<CatalogueRecord>> CatalogueWriter::peek() const {
+  CatalogueRecord record = (co_await load<CatalogueRecord>(parts_.kv, catalogue_key(log_.group().name))).value;
+  if (record.catalogue.group.id != log_.group().id) co_return std::nullopt;
+  co_return std::move(record);
 }
 
 Task<> CatalogueWriter::fence(std::function<Task<>(const Catalogue&)> meanwhile) {
@@ -116,6 +115,7 @@ Task<> CatalogueWriter::fence(std::function<Task<>(const Catalogue&)> meanwhile)
       throw Error(ErrorCode::kFenced, "a later leader ships the group");
     }
     record.term = log_.term();
+    record.inherited = inherited_;
     fence.changes = {{catalogue_key(name), encode_record(record)}};
     if (replaced) erase_bookmarks(*replaced, fence);
     const auto fenced = co_await parts_.kv.commit(std::move(fence));
@@ -143,29 +143,50 @@ RetentionClock CatalogueWriter::clock(const GroupPolicy& policy) const {
 }
 
 Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents, Rules still_right) {
+  co_await examine(published_.value(), next, referents);
+  const auto decided = co_await decide(std::move(next), referents, std::move(still_right));
+  if (!decided) co_return false;
+  co_await publish(decided->record.catalogue);
+  co_await confirm(*decided);
+  co_return true;
+}
+
+Task<> CatalogueWriter::examine(const Catalogue& last, const Catalogue& next, const Referents& referents) {
   co_await parts_.tenancy.confirm();
+  if (!referents.stored.empty() || next.state.position == last.state.position)
+    co_await parts_.proof.examine(last, referents);
+}
+
+Task<> CatalogueWriter::confirm(const Decided& decided) {
+  co_await parts_.proof.confirm(decided.record, BucketProof::Age::kNew);
+  objects_ = decided.record.objects;
+  published_ = decided.record.catalogue;
+  published_bookmarks_ = decided.bookmarks;
+}
+
+Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue next,
+                                                                      const Referents& referents,
+                                                                      Rules still_right) {
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);
-  if (!referents.stored.empty() || next.state.position == published_->state.position)
-    co_await parts_.proof.examine(*published_, referents);
   const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
   while (true) {
     const auto group = co_await load_group();
     next.group = group.value;
     const StoredBookmarks list = co_await load_list(next.group);
     next.bookmarks = list.value.bookmarks;
-    if (still_right && !still_right(next.group.policy, list.value)) co_return false;
+    if (still_right && !still_right(next.group.policy, list.value)) co_return std::nullopt;
     const CondemnedObjects& condemned = parts_.condemned.objects();
     const auto is_refused = [&] {
       return std::ranges::any_of(referents.all, [&](PackId pack) { return condemned.contains(pack); });
     };
     if (is_refused()) co_await parts_.condemned.refresh();  // Its writer may have enrolled just now.
-    if (is_refused()) co_return false;
+    if (is_refused()) co_return std::nullopt;
 
     next.clock = clock(next.group.policy);
     const auto clock_read_before = std::exchange(clock_read_, now());
     CatalogueRecord record{log_.term(), next, list.changes, objects,
-                           names_dropped(published_->bookmarks, next.bookmarks)};
+                           names_dropped(published_->bookmarks, next.bookmarks), inherited_};
     const auto committed = co_await parts_.kv.commit(
         {.expect = {{key, revision_},
                     {group_key(next.group.name), group.revision},
@@ -174,12 +195,7 @@ Task<bool> CatalogueWriter::commit(Catalogue next, Referents referents, Rules st
          .changes = {{key, encode_record(record)}, {shipped_key(next.group.id), encode(next.state.time)}}});
     if (committed) {
       revision_ = *committed;
-      co_await publish(next);
-      co_await parts_.proof.confirm(record, BucketProof::Age::kNew);
-      objects_ = objects;
-      published_ = std::move(next);
-      published_bookmarks_ = list.revision;
-      co_return true;
+      co_return Decided{std::move(record), list.revision};
     }
     clock_read_ = clock_read_before;
     if ((co_await load<CatalogueRecord>(parts_.kv, key)).revision != revision_)

@@ -24,11 +24,17 @@ class CatalogueWriter {
 
   using Rules = std::function<bool(const GroupPolicy&, const BookmarkList&)>;
 
-  CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log) {}
+  // A commit that etcd has.
+  struct Decided {
+    CatalogueRecord record;
+    Revision bookmarks;
+  };
 
-  // Where the last commit ended, from etcd alone. An earlier leader may still add to it, so it is only a
+  CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log), inherited_(log.committed().last_news) {}
+
+  // The last commit, from etcd alone. An earlier leader may still add to it, so it is only a
   // guess at what fence() will find. Not set before the group's first commit.
-  Task<std::optional<GroupState>> peek() const;
+  Task<std::optional<CatalogueRecord>> peek() const;
 
   // Fences earlier leaders, and settles whether a commit that threw took effect. Call it first, and again
   // after any error. Throws kFenced if a later leader has fenced the group, or it is deleted.
@@ -39,6 +45,13 @@ class CatalogueWriter {
   // if one of `referents` is condemned or missing, or if `still_right` rejects that policy or those
   // bookmarks.
   Task<bool> commit(Catalogue next, Referents referents, Rules still_right = {});
+
+  // The steps of commit(), for a caller that prepares the next one while this one ends. That may be examined
+  // once this one is published, and decided once it is confirmed.
+  Task<> examine(const Catalogue& last, const Catalogue& next, const Referents& referents);
+  Task<std::optional<Decided>> decide(Catalogue next, const Referents& referents, Rules still_right = {});
+  Task<> publish(const Catalogue& catalogue);
+  Task<> confirm(const Decided& decided);
 
   // The newest that is known to be in the bucket, and none while that has lost it. After fence() or commit()
   // returns, it is the committed one.
@@ -54,7 +67,6 @@ class CatalogueWriter {
  private:
   Task<Versioned<GroupInfo>> load_group();
   Task<StoredBookmarks> load_list(GroupInfo group);
-  Task<> publish(const Catalogue& catalogue);
   Task<> take_over(CatalogueRecord record, Series::Survey stored);
 
   Parts parts_;
@@ -63,6 +75,7 @@ class CatalogueWriter {
   Revision revision_;
   std::optional<Catalogue> published_;
   NewObjects objects_;  // Of its record.
+  Position inherited_;
   size_t published_size_ = 0;
   Revision published_bookmarks_;
   BookmarkBase bookmark_base_;

@@ -107,6 +107,7 @@ Task<> GroupShipper::take_committed(uint64_t max_bytes) {
   if (!queue_.can_take() || now() < read_again_at_) co_return;
   try {
     const auto window = co_await queue_.take(max_bytes, log_->committed().position);
+    if (window) window->is_starving = is_starving_;
     if (window && window->write_bytes > 0) shared_.taken.push_back(window);
   } catch (const Error& error) {
     trouble_ = fmt::format("reading the log: {}", error.what());
@@ -137,19 +138,20 @@ Task<> GroupShipper::run() {
 // leaders that last a few seconds would ship nothing. If the fence finds a later commit, the windows are
 // dropped.
 Task<> GroupShipper::start_ahead() {
-  const std::optional<GroupState> shipped = co_await catalogue_.peek();
-  if (!shipped) co_return;
+  const std::optional<CatalogueRecord> last = co_await catalogue_.peek();
+  if (!last) co_return;
+  is_starving_ = last->catalogue.state.position < last->inherited;
   co_await shared_.catalogue.condemned.refresh();
   co_await shared_.uploader.ids().stay_enrolled();
-  queue_.continue_from(*shipped);
+  queue_.continue_from(last->catalogue.state);
   is_ahead_ = true;
   if (queue_.untaken_bytes() > 0) hurry();
 }
 
 Task<> GroupShipper::draft_ahead(const Catalogue& last) {
-  const size_t count = is_ahead_ ? windows_to_draft() : 0;
-  if (count > 0 && queue_.windows().front()->after == last.state.position)
-    draft_ = co_await draft(last, count);
+  if (!is_ahead_) co_return;
+  if (Windows windows = windows_to_draft(last); !windows.empty() && windows[0] == queue_.windows().front())
+    draft_ = co_await draft(last, std::move(windows));
 }
 
 Task<> GroupShipper::ship() {
@@ -160,6 +162,7 @@ Task<> GroupShipper::ship() {
         draft_.reset();
         co_await shared_.uploader.ids().stay_enrolled();
         co_await catalogue_.fence(std::bind_front(&GroupShipper::draft_ahead, this));
+        if (!draft_) timeline_.begin();
         co_await after_publishing();
         co_await queue_.date_untaken();
         has_fenced_ = true;
@@ -173,10 +176,11 @@ Task<> GroupShipper::ship() {
         if (queue_.untaken_bytes() == 0) co_await take_committed(kWindowWithoutWrites);
       }
       if (!draft_ && is_commit_due()) {
-        if (const size_t count = windows_to_draft(); count > 0)
-          draft_ = co_await draft(catalogue_.published().value(), count);
+        const Catalogue& last = catalogue_.published().value();
+        if (Windows windows = windows_to_draft(last); !windows.empty())
+          draft_ = co_await draft(last, std::move(windows));
       }
-      if (draft_ && ready_windows() >= draft_->windows) {
+      if (draft_ && is_ready(*draft_)) {
         co_await commit(*std::exchange(draft_, std::nullopt));
         continue;
       }
@@ -185,21 +189,23 @@ Task<> GroupShipper::ship() {
   }
 }
 
-size_t GroupShipper::ready_windows() const {
-  const auto is_ready = [&](const std::shared_ptr<Window>& window) {
-    if (!window->batch) return window->write_bytes == 0;
-    return std::ranges::all_of(window->batch->needs,
-                               [&](PackId pack) { return shared_.uploader.is_stored(pack); });
-  };
-  return std::ranges::find_if_not(queue_.windows(), is_ready) - queue_.windows().begin();
+bool GroupShipper::is_ready(const std::shared_ptr<Window>& window) const {
+  if (!window->batch) return window->write_bytes == 0;
+  return std::ranges::all_of(window->batch->needs,
+                             [&](PackId pack) { return shared_.uploader.is_stored(pack); });
+}
+
+bool GroupShipper::is_ready(const Draft& draft) const {
+  return std::ranges::all_of(draft.windows, [&](const auto& window) { return is_ready(window); });
 }
 
 // Those that are ready. If none is, the timeline of the next batch is stored while its packs are.
-size_t GroupShipper::windows_to_draft() const {
-  const auto& windows = queue_.windows();
-  if (const size_t ready = ready_windows(); ready > 0 || windows.empty() || !windows.front()->batch)
-    return ready;
-  return std::ranges::find_if(windows.begin() + 1, windows.end(), &Window::write_bytes) - windows.begin();
+GroupShipper::Windows GroupShipper::windows_to_draft(const Catalogue& last) const {
+  const auto& all = queue_.windows();
+  const auto first = std::ranges::find(all, last.state.position, &Window::after);
+  const auto unready = std::find_if_not(first, all.end(), [&](const auto& window) { return is_ready(window); });
+  if (unready != first || first == all.end() || !(*first)->batch) return {first, unready};
+  return {first, std::ranges::find_if(first + 1, all.end(), &Window::write_bytes)};
 }
 
 bool GroupShipper::is_commit_due() const {
@@ -210,10 +216,8 @@ bool GroupShipper::is_commit_due() const {
          catalogue_.published().value().state.position < hurry_until_;
 }
 
-Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, size_t count) {
-  const std::vector windows(queue_.windows().begin(),
-                            queue_.windows().begin() + static_cast<ptrdiff_t>(count));
-  Draft draft{count, last};
+Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, Windows windows) {
+  Draft draft{windows, last};
   Catalogue& next = draft.catalogue;
   next.state = windows.back()->state;
   std::vector<Record> records;
@@ -244,9 +248,10 @@ Task<GroupShipper::Draft> GroupShipper::draft(Catalogue last, size_t count) {
 }
 
 Task<> GroupShipper::commit(Draft draft) {
-  const std::vector windows(queue_.windows().begin(),
-                            queue_.windows().begin() + static_cast<ptrdiff_t>(draft.windows));
-  if (!co_await catalogue_.commit(std::move(draft.catalogue), draft.referents)) {
+  if (now() > draft.is_examined_until)
+    co_await catalogue_.examine(catalogue_.published().value(), draft.catalogue, draft.referents);
+  const auto decided = co_await catalogue_.decide(std::move(draft.catalogue), draft.referents);
+  if (!decided) {
     spdlog::info("shipping {}: an object that it needs is condemned or missing; storing the data again",
                  log_->group().name);
     ++shared_.counters.retries;
@@ -258,6 +263,20 @@ Task<> GroupShipper::commit(Draft draft) {
     hurry();
     co_return;
   }
+  is_starving_ = false;
+  timeline_.begin();
+  Stage stage = Stage::kDecided;
+  co_await parallel_for(2, 2, [&](size_t part) {
+    return part == 0 ? finish(*decided, draft.windows, stage) : prepare_next(decided->record.catalogue, stage);
+  });
+}
+
+Task<> GroupShipper::finish(const CatalogueWriter::Decided& decided, const Windows& windows, Stage& stage) {
+  co_await catalogue_.publish(decided.record.catalogue);
+  stage = Stage::kPublished;
+  changed_.notify();
+  co_await catalogue_.confirm(decided);
+  stage = Stage::kOver;
   ++shared_.counters.commits;
   for (const auto& window : windows) drained_.add(window->write_bytes);
   co_await after_publishing();
@@ -269,6 +288,22 @@ Task<> GroupShipper::commit(Draft draft) {
   });
 }
 
+// While a backlog is waited for, the round trips before one commit run beside those after the last. Otherwise
+// a leader that lasts a few seconds commits less than was written meanwhile.
+Task<> GroupShipper::prepare_next(const Catalogue& last, const Stage& stage) {
+  const auto is_wanted = [&] { return last.state.position < hurry_until_ && !windows_to_draft(last).empty(); };
+  while (stage != Stage::kOver && !is_wanted()) co_await changed_.wait();
+  if (stage == Stage::kOver) co_return;
+  Draft next = co_await draft(last, windows_to_draft(last));
+  while (stage == Stage::kDecided || (stage == Stage::kPublished && !is_ready(next))) co_await changed_.wait();
+  if (stage == Stage::kPublished) {
+    const Instant began = now();
+    co_await catalogue_.examine(last, next.catalogue, next.referents);
+    next.is_examined_until = now() + (now() - began);  // It must not grow much older than it is.
+  }
+  draft_ = std::move(next);
+}
+
 Task<> GroupShipper::after_refusal() {
   timeline_.drop_if_condemned(shared_.catalogue.condemned.objects());
   co_await shared_.uploader.ids().stay_enrolled();
@@ -277,7 +312,6 @@ Task<> GroupShipper::after_refusal() {
 Task<> GroupShipper::after_publishing() {
   const GroupState shipped = catalogue_.published().value().state;
   queue_.continue_from(shipped);
-  if (!draft_) timeline_.begin();
   last_commit_ = now();
   trouble_.clear();
   changed_.notify();

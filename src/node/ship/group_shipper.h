@@ -67,12 +67,18 @@ class GroupShipper {
   double drain_rate() const { return drained_.rate(); }
 
  private:
+  using Windows = std::vector<std::shared_ptr<Window>>;
+
   // The next catalogue, whose timeline is stored. Its packs may still be on their way.
   struct Draft {
-    size_t windows = 0;  // How many of the queue's it covers.
+    Windows windows;
     Catalogue catalogue;
     Referents referents;
+    Instant is_examined_until = Instant::min();
   };
+
+  // How far a commit has come since etcd decided it.
+  enum class Stage : uint8_t { kDecided, kPublished, kOver };
 
   Task<> run();
   Task<> start_ahead();
@@ -80,12 +86,15 @@ class GroupShipper {
   Task<> wait_for_fence();
   Task<> take_committed(uint64_t max_bytes);
   Task<> move_time_on();
-  size_t ready_windows() const;
-  size_t windows_to_draft() const;
+  bool is_ready(const std::shared_ptr<Window>& window) const;
+  bool is_ready(const Draft& draft) const;
+  Windows windows_to_draft(const Catalogue& last) const;
   bool is_commit_due() const;
   Task<> draft_ahead(const Catalogue& last);
-  Task<Draft> draft(Catalogue last, size_t count);
+  Task<Draft> draft(Catalogue last, Windows windows);
   Task<> commit(Draft draft);
+  Task<> finish(const CatalogueWriter::Decided& decided, const Windows& windows, Stage& stage);
+  Task<> prepare_next(const Catalogue& last, const Stage& stage);
   Task<> after_refusal();
   Task<> after_publishing();
   Task<> between_commits(std::function<Task<>()> edit);
@@ -106,6 +115,7 @@ class GroupShipper {
   Semaphore committing_{1};
   std::optional<Draft> draft_;
   bool is_ahead_ = false;  // Gives batches while its first fence is under way.
+  bool is_starving_ = false;  // Its predecessor did not ship all that it had found, and it has yet to commit.
   bool has_fenced_ = false;
   bool stopped_ = false;
 

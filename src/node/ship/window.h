@@ -24,6 +24,7 @@ struct Window {
   uint64_t write_bytes = 0;
   std::vector<Record> records;
   std::set<Position> refreshes;  // Copies from a volume that is protected already, made to store them anew.
+  bool is_starving = false;      // Its group's leaders may not last long enough to look for it in the store.
 
   // Set once it is reduced, if it has writes.
   std::vector<Recipe> recipes;

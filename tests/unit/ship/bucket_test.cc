@@ -45,6 +45,42 @@ TEST(Bucket, NothingThatWentToABrieflyEmptyOneIsCalledShipped) {
   }
 }
 
+// Each commit is then prepared while the one before ends.
+TEST(Bucket, NorIsAnythingOfABacklog) {
+  for (const Duration spell : {Duration(120ms), Duration(2s)}) {
+    for (int upload = 3; upload <= 12; ++upload) {
+      SCOPED_TRACE(fmt::format("before upload {}, for {} ms", upload, spell / 1ms));
+      simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+        co_await site.create("g");
+        std::vector points = {co_await site.fill("g", 1)};
+        store.faults().least = 50ms;
+        store.faults().most = 100ms;
+        Scope tasks;
+        int uploads = 0;
+        site.hook = [&](Request request) -> Task<> {
+          if (request.is_done || !request.what.starts_with("put ") || ++uploads != upload) co_return;
+          tasks.spawn([&]() -> Task<> {
+            Objects disk = std::exchange(store.objects(), {});
+            co_await sleep_for(spell);
+            store.objects() = std::move(disk);
+          });
+        };
+        for (uint64_t round = 0; round < 8; ++round) {
+          co_await site.write("g", round * 8 * kKiB, noise(8 * kKiB, 2 + round));
+          points.push_back(co_await site.point("g"));
+          tasks.spawn([&]() -> Task<> { co_await ships_soon(site, "g"); });
+          co_await sleep_for(150ms);
+        }
+        co_await tasks.join();
+        site.hook = {};
+        EXPECT_GE(uploads, upload);
+        co_await site.ship("g");
+        for (const KnownPoint& point : points) co_await site.expect_exact(point);
+      });
+    }
+  }
+}
+
 TEST(Bucket, OneThatHasGoneBackStopsShippingUntilItsObjectsReturn) {
   for (const bool is_idle : {false, true}) {
     for (const bool restarts : {false, true}) {

@@ -107,6 +107,59 @@ TEST(Shipping, ANewLeaderCommitsWithinFourRoundTrips) {
   });
 }
 
+// Each leader stores its packs, and dies before it commits them.
+TEST(Shipping, ALeaderFetchesWhatTheLastOneStoredUnlessThatOneWasShortLivedToo) {
+  for (const int crashes : {1, 2}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.fill("g", 1);
+      co_await site.write("g", 0, noise(kVolumeSize, 2));
+      const KnownPoint written = co_await site.point("g");
+      site.hook = [](Request request) -> Task<> {
+        if (request.what.starts_with("put timelines/")) co_await sleep_for(1h);
+      };
+      for (int crash = 1; crash <= crashes; ++crash) {
+        co_await failure_of(site.admin.call_leader("g", WaitShippedRequest{.patience = 5s}, 10s));
+        const std::string leader = co_await site.leader("g");
+        site.kill(leader);
+        if (crash == crashes) site.hook = {};
+        store.counters().downloaded_bytes = 0;
+        site.start(leader);
+      }
+      co_await site.ship("g");
+      EXPECT_EQ(store.counters().downloaded_bytes > kVolumeSize / 2, crashes == 1) << crashes;
+      co_await site.expect_exact(written);
+    });
+  }
+}
+
+// So a leader that lasts a few seconds commits more than once.
+TEST(Shipping, ABacklogIsCommittedEveryTwoRoundTrips) {
+  constexpr Duration kRoundTrip = 2s;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    store.faults().least = store.faults().most = kRoundTrip;
+    std::vector<Instant> commits;
+    site.hook = [&](Request request) -> Task<> {
+      if (request.is_done && request.what == "commit catalogues/g") commits.push_back(now());
+      co_return;
+    };
+    Scope waiters;
+    std::vector<KnownPoint> points;
+    for (uint64_t round = 0; commits.size() < 10; ++round) {
+      co_await site.write("g", round % 32 * 8 * kKiB, noise(8 * kKiB, 2 + round));
+      points.push_back(co_await site.point("g"));
+      waiters.spawn([&]() -> Task<> { co_await site.ship("g"); });
+      co_await sleep_for(kRoundTrip / 4);
+    }
+    EXPECT_LT(to_seconds(commits[9] - commits[1]) / 8, 2.5 * to_seconds(kRoundTrip));
+    co_await waiters.join();
+    site.hook = {};
+    for (const KnownPoint& point : points) co_await site.expect_exact(point);
+  });
+}
+
 TEST(Shipping, AHeadStartIsDroppedIfTheOldLeaderCommitsAfterIt) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
