@@ -3,7 +3,7 @@
 // Such an object is then named and healed, and what it may refer to is held. It is never taken for absent.
 #pragma once
 
-#include "clients/s3/object_store.h"
+#include "clients/s3/forwarding_store.h"
 #include "stored/pack/pack_error.h"
 
 namespace varve {
@@ -14,30 +14,22 @@ class PackRefused : public PackError {
   using PackError::PackError;
 };
 
-class RefusalsAsDamage : public ObjectStore {
+class RefusalsAsDamage : public ForwardingStore {
  public:
-  explicit RefusalsAsDamage(ObjectStore& store) : store_(store) {}
+  using ForwardingStore::ForwardingStore;
 
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
-    return read(key, store_.get(key, urgency));
+    return read(key, ForwardingStore::get(key, urgency));
   }
   Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
-    return read(key, store_.get_range(key, range, urgency));
+    return read(key, ForwardingStore::get_range(key, range, urgency));
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
-    return read(key, store_.get_tail(key, length, urgency));
+    return read(key, ForwardingStore::get_tail(key, length, urgency));
   }
-
-  Task<> put(std::string key, Chain content, Urgency urgency) override {
-    return store_.put(std::move(key), std::move(content), urgency);
-  }
-  Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
-  Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
 
  private:
   static Task<std::optional<Bytes>> read(std::string key, Task<std::optional<Bytes>> get);
-
-  ObjectStore& store_;
 };
 
 }  // namespace varve

@@ -9,7 +9,7 @@ constexpr size_t kMostObjects = 512 * kKiB;
 }  // namespace
 
 RecentUploads::RecentUploads(ObjectStore& store, Disk& disk, uint64_t size, RpcServer& server)
-    : store_(store), cache_(disk, "uploads", size, kMostUnwritten) {
+    : ForwardingStore(store), cache_(disk, "uploads", size, kMostUnwritten) {
   server.handle<ReadRecentRequest>(kOperatorsAndUp, [this](const Identity&, ReadRecentRequest request) {
     return find(std::move(request.read));
   });
@@ -18,7 +18,7 @@ RecentUploads::RecentUploads(ObjectStore& store, Disk& disk, uint64_t size, RpcS
 }
 
 Task<> RecentUploads::put(std::string key, Chain content, Urgency urgency) {
-  co_await store_.put(key, content, urgency);
+  co_await ForwardingStore::put(key, content, urgency);
   if (writer_in(key).empty() || places_.contains(key)) co_return;
   if (const auto place = cache_.append(content)) by_age_.push_back(places_.emplace(key, *place).first);
   while (!by_age_.empty() &&

@@ -1,16 +1,17 @@
 // A group's TimelineWriter, and the objects that it has named but that no commit has yet.
 #pragma once
 
+#include "clients/s3/forwarding_store.h"
 #include "node/ship/bucket_proof.h"
 #include "node/ship/uploader.h"
 #include "stored/timeline/writer.h"
 
 namespace varve {
 
-class TimelineDraft : ObjectStore {
+class TimelineDraft : ForwardingStore {
  public:
   TimelineDraft(Bucket bucket, Uploader& uploader, TimelineBudget& budget)
-      : store_(bucket.store), bucket_{*this, bucket.key}, uploader_(uploader), budget_(budget) {}
+      : ForwardingStore(bucket.store), bucket_{*this, bucket.key}, uploader_(uploader), budget_(budget) {}
 
   // What draw() has named is stored through this.
   Bucket bucket() const { return bucket_; }
@@ -43,23 +44,11 @@ class TimelineDraft : ObjectStore {
   Task<> put(std::string key, Chain content, Urgency urgency) override {
     if (!co_await uploader_.ids().may_store(key, content))
       throw Error(ErrorCode::kUnavailable, "the name {} may have been used already", key);
-    co_await store_.put(key, std::move(content), urgency);
+    co_await ForwardingStore::put(key, std::move(content), urgency);
     const auto drawn = std::ranges::find(drawn_, key, timeline_key);
     if (drawn != drawn_.end()) stored_.insert(*drawn);
   }
-  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
-    return store_.get(std::move(key), urgency);
-  }
-  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
-    return store_.get_range(std::move(key), range, urgency);
-  }
-  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
-    return store_.get_tail(std::move(key), length, urgency);
-  }
-  Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
-  Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
 
-  ObjectStore& store_;
   Bucket bucket_;
   Uploader& uploader_;
   TimelineBudget& budget_;

@@ -1,0 +1,31 @@
+// A store that passes every call on, for one that changes only some.
+#pragma once
+
+#include "clients/s3/object_store.h"
+
+namespace varve {
+
+class ForwardingStore : public ObjectStore {
+ public:
+  explicit ForwardingStore(ObjectStore& store) : store_(store) {}
+
+  Task<> put(std::string key, Chain content, Urgency urgency) override {
+    return store_.put(std::move(key), std::move(content), urgency);
+  }
+  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
+    return store_.get(std::move(key), urgency);
+  }
+  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
+    return store_.get_range(std::move(key), range, urgency);
+  }
+  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
+    return store_.get_tail(std::move(key), length, urgency);
+  }
+  Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
+  Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
+
+ private:
+  ObjectStore& store_;
+};
+
+}  // namespace varve
