@@ -9,6 +9,8 @@
 namespace varve {
 namespace {
 
+constexpr size_t kNamesInTransaction = 100;
+
 constexpr std::string_view kOutdated =
     "etcd is an old copy or another cluster has taken over; nothing is written, collected or restored here: "
     "restore with `--from-store KIT`, or start a new cluster and run `varve adopt`";
@@ -156,6 +158,30 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
                       joined(roster.begun, names)};
     if (next.begun == roster.begun) co_return roster;
     co_await replace(kv, std::string(kRosterKey), revision, next);
+  }
+}
+
+// A group that takes a name again replaces the record first, and looks at the roster afterwards.
+Task<> strike_off(Kv& kv, const Bucket& bucket, uint32_t era, const std::vector<Catalogue>& catalogues) {
+  const auto is_deleted = std::mem_fn(&Catalogue::deleted);
+  for (auto next = std::ranges::find_if(catalogues, is_deleted); next != catalogues.end();) {
+    auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
+    KvTransaction transaction{.expect = {{std::string(kRosterKey), revision}}};
+    for (; next != catalogues.end() && transaction.expect.size() <= kNamesInTransaction; ++next) {
+      const std::string& name = next->group.name;
+      if (!next->deleted || !std::ranges::binary_search(roster.names, name)) continue;
+      const auto record = co_await load<CatalogueRecord>(kv, catalogue_key(name));
+      if (record.value.catalogue.sequence != next->sequence) continue;
+      transaction.expect.emplace_back(catalogue_key(name), record.revision);
+      std::erase(roster.names, name);
+      std::erase(roster.begun, name);
+    }
+    if (transaction.expect.size() == 1) co_return;
+    co_await enrol(kv, bucket, era, {});  // A version is published before the next is decided.
+    roster.sequence = next_sequence(roster.sequence, era);
+    transaction.changes = {{std::string(kRosterKey), encode(roster)}};
+    co_await kv.commit(std::move(transaction));
+    co_await enrol(kv, bucket, era, {});
   }
 }
 

@@ -59,6 +59,10 @@ Task<Series::Survey> mend_catalogue(Kv& kv, const Bucket& bucket, std::string gr
 // whole catalogue of each.
 Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::string> names);
 
+// Takes those of `catalogues` that mark a deletion, and are still the committed ones, off the roster. The
+// bucket must have them.
+Task<> strike_off(Kv& kv, const Bucket& bucket, uint32_t era, const std::vector<Catalogue>& catalogues);
+
 // Copies a committed catalogue to the bucket. Safe to repeat, by anyone. Returns the bytes that it took.
 Task<size_t> publish(const Bucket& bucket, const Catalogue& catalogue);
 

@@ -70,7 +70,9 @@ Task<CollectReport> Collection::run(CollectorStatus& status) {
     co_return report_;
   }
   co_await sweep(roots, condemned_before);
-  if (settings_.kind != kWithoutUploads) co_await tidy(roots, condemned_before.enrolled, status);
+  if (settings_.kind == kWithoutUploads) co_return report_;
+  co_await tidy(roots, condemned_before.enrolled, status);
+  co_await strike_off(parts_.kv, parts_.bucket, era, roots.catalogues);
   co_return report_;
 }
 

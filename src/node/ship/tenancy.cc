@@ -30,7 +30,8 @@ Task<uint32_t> Tenancy::confirm_since(Instant since) {
   if (confirmed_at_ >= since) co_return era_;
   const Instant asked = now();
   try {
-    era_ = co_await confirm_ownership(kv_, bucket_);
+    const uint32_t era = co_await confirm_ownership(kv_, bucket_);
+    if (std::exchange(era_, era) != era) enrolled_.clear();
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable) throw;
     refusal_ = error.what();
@@ -44,7 +45,9 @@ Task<uint32_t> Tenancy::confirm_since(Instant since) {
 
 // An adopter writes its label, and only then reads the catalogues.
 Task<> Tenancy::vouch_for(const Catalogue& catalogue) {
-  co_await enrol(catalogue.group.name);
+  // The name of a new group may have left the roster since this node saw it there.
+  if (catalogue.state.position == Position{} || !std::ranges::binary_search(enrolled_, catalogue.group.name))
+    co_await enrol(catalogue.group.name);
   if (co_await read_label(bucket_, era_ + 1)) co_await confirm_since(now());
 }
 
@@ -68,12 +71,12 @@ Task<> Tenancy::check_roster() {
 
 // One version of the roster takes all the names that have waited for it.
 Task<> Tenancy::enrol(std::string group) {
-  if (std::ranges::binary_search(enrolled_, group)) co_return;
   const uint32_t era = co_await confirm_now();  // A roster would make an empty bucket pass for ours.
   to_enrol_.push_back(group);
   const auto alone = co_await enrolling_.acquire();
-  if (std::ranges::binary_search(enrolled_, group)) co_return;
+  if (std::ranges::count(to_enrol_, group) == 0 && std::ranges::binary_search(enrolled_, group)) co_return;
   to_enrol_.push_back(std::move(group));  // An attempt that failed may have taken it.
+  for (const std::string& name : to_enrol_) std::erase(enrolled_, name);
   enrolled_ = (co_await varve::enrol(kv_, bucket_, era, std::exchange(to_enrol_, {}))).begun;
 }
 

@@ -12,7 +12,7 @@ struct Label {
 
 struct Roster {
   uint64_t sequence = 0;
-  std::vector<std::string> names;  // Sorted. None is ever taken out.
+  std::vector<std::string> names;  // Sorted. A deleted group's is taken out by a collection.
   // Sorted. Those that had a whole catalogue in the bucket when they were entered. Up to release 0.2.0 a name
   // was entered before that, so it is not known of the others.
   std::vector<std::string> begun;
