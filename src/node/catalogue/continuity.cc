@@ -4,12 +4,14 @@
 
 #include "clients/s3/object_refused.h"
 #include "node/catalogue/condemned.h"
+#include "stored/catalogue/layout.h"
 #include "stored/pack/pack_file.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kObjectsAtOnce = 64;
+constexpr size_t kLatestCommits = 16;
 constexpr Duration kPeerPatience = 3s;
 
 }  // namespace
@@ -56,6 +58,24 @@ Task<> require_objects(Kv& kv, Bucket bucket, CatalogueRecord record) {
               "`store.url` names an old copy of it; put the objects back or correct the address, or else run "
               "`varve check`, which gives them up and heals what it can",
               record.catalogue.group.name, lost.begin()->second);
+}
+
+// A committed catalogue may be on its way, but its objects and the one before are not.
+Task<bool> lacks_latest_commits(Kv& kv, Bucket bucket) {
+  std::vector<CatalogueRecord> records = co_await load_all<CatalogueRecord>(kv, catalogue_key(""));
+  std::ranges::sort(records, std::greater(), [](const CatalogueRecord& each) { return each.catalogue.state.time; });
+  bool lacks = false;
+  co_await parallel_for(std::min(records.size(), kLatestCommits), kLatestCommits, [&](size_t index) -> Task<> {
+    const Catalogue& catalogue = records[index].catalogue;
+    const Series series = catalogue_series(bucket, catalogue.group.name);
+    if (!has_predecessor(catalogue.sequence) || co_await has_object(bucket, series.key_of(catalogue.sequence)) ||
+        co_await has_object(bucket, series.copy_key_of(catalogue.sequence)))
+      co_return;
+    if (!co_await has_object(bucket, series.key_of(catalogue.sequence - 1)) ||
+        !(co_await find_lost(kv, bucket, records[index])).empty())
+      lacks = true;
+  });
+  co_return lacks;
 }
 
 Task<OtherNodes::Votes> OtherNodes::compare(std::string key, bool is_present) const {

@@ -19,6 +19,10 @@ Task<KeysById> find_lost(Kv& kv, Bucket bucket, CatalogueRecord record);
 // Throws kFailed, with the ways on, if any is lost. No catalogue may be published on top of that.
 Task<> require_objects(Kv& kv, Bucket bucket, CatalogueRecord record);
 
+// Whether the bucket lacks what etcd shows of the cluster's latest commits, as a copy does once any group has
+// committed elsewhere. One lost object is not enough for that.
+Task<bool> lacks_latest_commits(Kv& kv, Bucket bucket);
+
 // To any node, about the bucket that its own settings lead to.
 struct HasObjectRequest {
   static constexpr std::string_view kMethod = "catalogue.has_object";

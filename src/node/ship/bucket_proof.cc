@@ -8,6 +8,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kAgreementLasts = 60s;
+constexpr Duration kSilenceLasts = 10s;
 constexpr Duration kSameMoment = 2ms;
 constexpr size_t kBasesAtOnce = 64;
 constexpr size_t kMostSeenBases = 100'000;
@@ -25,9 +26,15 @@ Task<bool> BucketProof::do_others_have(std::string key, bool is_new) {
   if (agreed_until_ > now()) co_return true;
   const OtherNodes::Votes votes = co_await others_.compare(std::move(key), true);
   if (!votes.are_in_favour() || (is_outvoted_ && votes.same == 0)) co_return false;
+  const bool is_unheard = votes.same == 0 && others_.directory.nodes().all().size() > 1;
+  if (is_unheard && co_await lacks_latest_commits(kv_, bucket_)) {
+    throw Error(ErrorCode::kUnavailable,
+                "the bucket lacks other groups' latest commits, and no other node answers about it: check "
+                "this node's `store.url`");
+  }
   if (is_new) {
     is_outvoted_ = false;
-    agreed_until_ = now() + kAgreementLasts;
+    agreed_until_ = now() + (is_unheard ? kSilenceLasts : kAgreementLasts);
   }
   co_return true;
 }

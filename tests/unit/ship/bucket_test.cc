@@ -194,6 +194,33 @@ TEST(Bucket, ANodeThatNamesACopyOfItShipsNothing) {
   });
 }
 
+TEST(Bucket, NorDoesItWhileTheOthersCannotReachTheirs) {
+  for (const bool names_a_copy : {true, false}) {
+    sim::World world;
+    sim::SimStore store(world);
+    sim::SimStore copy(world);
+    world.run([&]() -> Task<> {
+      Site site(world, store);
+      co_await site.create("first");
+      co_await site.fill("first", 1);
+      copy.objects() = store.objects();
+      co_await site.fill("first", 2);
+      if (names_a_copy) site.machines.at("n3").other_store = &copy;
+      for (const char* node : {"n1", "n2"}) store.cut(node);
+      co_await site.restart_each();
+
+      bool has_shipped = false;
+      for (uint64_t number = 0; number < 4; ++number) {
+        const std::string group = fmt::format("g{}", number);
+        co_await site.create(group);
+        co_await site.write(group, 0, noise(64 * kKiB, 3 + number));
+        if (co_await ships_soon(site, group)) has_shipped = true;
+      }
+      EXPECT_EQ(has_shipped, !names_a_copy);
+    });
+  }
+}
+
 TEST(Bucket, OneThatRefusesBothDeletionsAndOverwritesStillTakesCommits) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     site.hook = [&](Request request) -> Task<> {
