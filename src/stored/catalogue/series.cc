@@ -61,6 +61,7 @@ class Series::Search {
   // With those, enough that any one may be lost.
   void ask_well_beyond(uint64_t sequence) {
     ask_beyond(sequence);
+    if (sequence > 0) ask(series_.marker_key_of(sequence));
     ask(series_.copy_key_of(round_up(sequence, kEraLength)));
     for (const uint64_t first : kWeights) {
       for (const uint64_t second : kWeights) ask(series_.key_of(round_up(round_up(sequence, first), second)));
@@ -162,12 +163,20 @@ Task<> Series::supersede(uint64_t sequence) const {
   } catch (const Error& error) {
     spdlog::debug("{} is emptied, and left to a collection: {}", copy, error.what());
   }
-  try {
-    co_await bucket_.store.put(copy, {}, Urgency::kMetadata);
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::kUnavailable) throw;
-    spdlog::debug("{} stays, in a bucket that only takes new objects: {}", copy, error.what());
-  }
+  const auto stores = [&](std::string key, Chain content) -> Task<bool> {
+    try {
+      co_await bucket_.store.put(key, std::move(content), Urgency::kMetadata);
+      co_return true;
+    } catch (const Error& error) {
+      if (error.code() == ErrorCode::kUnavailable) throw;
+      spdlog::debug("{} is not written, in a bucket that only takes new objects: {}", key, error.what());
+    }
+    co_return false;
+  };
+  if (co_await stores(copy, {})) co_return;
+  const std::string marker = marker_key_of(sequence - 1);
+  Chain content{wrap(bucket_.key, marker, encode(sequence))};
+  co_await stores(marker, std::move(content));
 }
 
 Task<> Series::bridge(uint64_t sequence, Bytes content) const {
@@ -222,6 +231,10 @@ Task<Series::Survey> Series::survey_after(uint64_t listed, OnLikely on_likely) c
   Search search(*this);
   co_await search.climb(listed, std::move(on_likely));
   Survey survey = search.survey();
+  if (survey.readable && search.has(marker_key_of(survey.highest))) {
+    survey.readable->later = Later::kPossible;
+    co_return survey;
+  }
   if (survey.readable && search.has(copy_key_of(survey.highest))) co_return survey;
 
   survey.highest = std::max(survey.highest, listed);
@@ -269,13 +282,14 @@ std::optional<uint64_t> Series::sequence_of(std::string_view key) const {
   uint64_t sequence = 0;
   if (key.starts_with(folder_))
     std::from_chars(key.data() + folder_.size(), key.data() + key.size(), sequence, 16);
-  return key == key_of(sequence) || key == copy_key_of(sequence) ? std::optional(sequence) : std::nullopt;
+  const bool is_ours = key == key_of(sequence) || key == copy_key_of(sequence) || key == marker_key_of(sequence);
+  return is_ours ? std::optional(sequence) : std::nullopt;
 }
 
 bool Series::is_superseded(std::string_view key, uint64_t newest) const {
   if (key == shared_copy_key()) return newest > 0;
   const uint64_t sequence = sequence_of(key).value_or(newest);
-  if (key == copy_key_of(sequence)) return sequence < newest;
+  if (key == copy_key_of(sequence) || key == marker_key_of(sequence)) return sequence < newest;
   const uint64_t passed = newest - std::min(newest, kGrace);
   if (sequence >= passed) return false;
   for (const uint64_t weight : kWeights) {

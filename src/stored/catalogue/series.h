@@ -30,7 +30,7 @@ class Series {
   // What the bucket shows of versions after the one that was found.
   enum class Later : uint8_t {
     kNone,
-    kPossible,  // Its copy is gone, as it would be if both objects of a later version were.
+    kPossible,  // Its copy is gone or marked, as it would be if both objects of a later version were.
     kDamaged,   // There was one, and neither of its objects can be read.
   };
 
@@ -87,6 +87,8 @@ class Series {
 
   // Release 0.1.0 overwrote this key with each version, and wrote no other copy.
   std::string shared_copy_key() const { return folder_ + "newest"; }
+  // Says that there is a later version, in a bucket that lets no copy be deleted or emptied.
+  std::string marker_key_of(uint64_t sequence) const { return key_of(sequence) + "-old"; }
   std::optional<uint64_t> sequence_of(std::string_view key) const;
   Task<uint64_t> highest_listed() const;
   Task<Survey> survey_after(uint64_t listed, OnLikely on_likely) const;

@@ -236,10 +236,14 @@ TEST(Bucket, OneThatRefusesBothDeletionsAndOverwritesStillTakesCommits) {
 }
 
 TEST(Bucket, LosingBothObjectsOfTheNewestCatalogueShowsAsSoonAsItIsCalledShipped) {
-  for (const bool deletes : {true, false}) {
+  for (const std::string_view refused : {"nothing", "deletions", "overwrites too"}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
       site.hook = [&](Request request) -> Task<> {
-        if (!deletes && request.what.starts_with("remove ")) throw Error(ErrorCode::kDenied, "no deletions");
+        if (refused != "nothing" && request.what.starts_with("remove "))
+          throw Error(ErrorCode::kDenied, "no deletions");
+        if (refused == "overwrites too" && request.what.starts_with("put catalogues/") && !request.is_done &&
+            store.objects().contains(request.what.substr(4)))
+          throw Error(ErrorCode::kDenied, "only new objects");
         co_return;
       };
       co_await site.create("g");
@@ -254,7 +258,7 @@ TEST(Bucket, LosingBothObjectsOfTheNewestCatalogueShowsAsSoonAsItIsCalledShipped
       EXPECT_FALSE(newest.later_is_damaged);
       store.objects().erase(catalogue_series(bucket, "g").key_of(newest.sequence));
       store.objects().erase(catalogue_series(bucket, "g").copy_key_of(newest.sequence));
-      EXPECT_TRUE((co_await find_catalogue(bucket, "g")).later_is_damaged) << deletes;
+      EXPECT_TRUE((co_await find_catalogue(bucket, "g")).later_is_damaged) << refused;
     });
   }
 }
