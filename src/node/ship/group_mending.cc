@@ -1,4 +1,6 @@
 // What a GroupShipper does when a check has found that its timeline has lost an object.
+#include <spdlog/spdlog.h>
+
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 #include "node/ship/group_shipper.h"
@@ -7,6 +9,8 @@
 
 namespace varve {
 namespace {
+
+constexpr Duration kCopyPointsEvery = 5s;
 
 Task<bool> has_lost_its_points(Bucket bucket, Timeline timeline) {
   try {
@@ -26,6 +30,20 @@ Task<Mended> GroupShipper::mend() {
   if (const auto& published = catalogue_.published())
     co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), published->timeline);
   co_return mended;
+}
+
+// Thinning copies its list too, but not one that was adopted or is of an older release, and it may be cut short.
+Task<> GroupShipper::keep_points_copied() {
+  for (std::optional<ObjectId> copied;; co_await sleep_for(kCopyPointsEvery)) {
+    if (!catalogue_.published() || catalogue_.published()->timeline.points == copied) continue;
+    const Timeline timeline = catalogue_.published()->timeline;
+    try {
+      co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), timeline);
+      copied = timeline.points;
+    } catch (const Error& error) {
+      spdlog::debug("copying the points of {}: {}", log_->group().name, error.what());
+    }
+  }
 }
 
 // Without a copy, all that can be done is to list what the policy and the pins would have kept. That holds

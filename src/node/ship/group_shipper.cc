@@ -36,6 +36,7 @@ GroupShipper::GroupShipper(Shared& shared, std::shared_ptr<GroupLog> log)
       queue_(*log_),
       bytes_seen_(log_->committed().bytes) {
   tasks_.spawn(run());
+  tasks_.spawn(keep_points_copied());
 }
 
 void GroupShipper::stop() {

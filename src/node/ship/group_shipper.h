@@ -100,6 +100,7 @@ class GroupShipper {
   Task<> between_commits(std::function<Task<>()> edit);
   Task<Timeline> thin_now(bool dry_run);
   Task<Mended> mend_now();
+  Task<> keep_points_copied();
   Task<CatalogueWriter::Rules> relist(Catalogue& next);
   static CatalogueWriter::Rules same_rules(GroupPolicy policy, std::vector<Timestamp> pinned);
   Duration idle_period() const;

@@ -70,6 +70,22 @@ TEST(ThinnedPoints, AListThatEtcdHasNoCopyOfKeepsThePinsThoughKeepAllHasGrown) {
   });
 }
 
+// As after an upgrade, an adoption, or a crash just after a thinning.
+TEST(ThinnedPoints, ANewLeaderCopiesAListThatEtcdLacks) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await make_thinned_history(site);
+    const Retention before = co_await retention_of(site, store);
+    co_await set_policy(site, {.keep_all = 2s, .keep = {{1s, 1h}}});
+    const auto etcd = site.kv.attach();
+    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
+      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await site.restart_each();
+    co_await sleep_for(15s);
+    co_await lose_the_list(site, store);
+    EXPECT_TRUE(co_await retention_of(site, store) == before);
+  });
+}
+
 TEST(ThinnedPoints, PinningNeedsNoStore) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await make_thinned_history(site);
