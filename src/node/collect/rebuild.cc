@@ -15,7 +15,9 @@ namespace varve {
 namespace {
 
 constexpr size_t kPacksAtOnce = 128;
-constexpr size_t kMostPacks = 32;
+// Each pack with holes costs a walk of all timelines. So many are always tried, and more while there is time.
+constexpr size_t kLeastPacks = 32;
+constexpr Duration kPatience = 30min;
 constexpr uint64_t kMostBytesOfOthers = 512 * kMiB;
 
 std::vector<Timeline> timelines_of(const Roots& roots) {
@@ -57,7 +59,7 @@ class Rebuild {
   // Makes the pack, after all that copy from its holes. Returns whether the journals have what that takes.
   Task<bool> plan(PackId id) {
     if (!planned_.add(id)) co_return true;
-    if (planned_.size() > kMostPacks || bytes_ > kMostBytesOfOthers) co_return false;
+    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || bytes_ > kMostBytesOfOthers) co_return false;
     if (co_await parts_.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
     const Roots roots = co_await load_roots(parts_.kv);
@@ -172,6 +174,7 @@ class Rebuild {
   const Collector::Parts& parts_;
   const ObjectSet& long_lost_;
   FrameSource frames_;
+  Instant began_ = now();
   ObjectSet planned_;
   ObjectSet measured_;  // Those whose directories were read.
   uint64_t bytes_ = 0;

@@ -56,6 +56,24 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
   }
 }
 
+TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.resize_journals(512 * kMiB);
+    co_await site.create("g");
+    co_await site.write("g", 0, compressed_log(0));
+    std::vector points = {co_await site.point("g")};
+    const Objects first = co_await added_by(site.ship("g"), store, "packs/");
+    for (size_t line = 1; line <= 40; ++line) {
+      co_await site.write("g", 0, compressed_log(line));
+      points.push_back(co_await site.ship("g"));
+    }
+    take_away(store, first);
+    const CheckReport report = co_await site.check();
+    EXPECT_FALSE(report.damage.at(0).cure.empty());
+    for (const KnownPoint& point : points) co_await site.expect_exact(point);
+  });
+}
+
 TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {
   for (const bool was_rebuilt_before : {false, true}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
