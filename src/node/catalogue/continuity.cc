@@ -63,18 +63,21 @@ Task<> require_objects(Kv& kv, Bucket bucket, CatalogueRecord record) {
 // A committed catalogue may be on its way, but its objects and the one before are not.
 Task<bool> lacks_latest_commits(Kv& kv, Bucket bucket) {
   std::vector<CatalogueRecord> records = co_await load_all<CatalogueRecord>(kv, catalogue_key(""));
-  std::ranges::sort(records, std::greater(), [](const CatalogueRecord& each) { return each.catalogue.state.time; });
+  std::ranges::sort(records, std::greater(),
+                    [](const CatalogueRecord& each) { return each.catalogue.state.time; });
   bool lacks = false;
-  co_await parallel_for(std::min(records.size(), kLatestCommits), kLatestCommits, [&](size_t index) -> Task<> {
-    const Catalogue& catalogue = records[index].catalogue;
-    const Series series = catalogue_series(bucket, catalogue.group.name);
-    if (!has_predecessor(catalogue.sequence) || co_await has_object(bucket, series.key_of(catalogue.sequence)) ||
-        co_await has_object(bucket, series.copy_key_of(catalogue.sequence)))
-      co_return;
-    if (!co_await has_object(bucket, series.key_of(catalogue.sequence - 1)) ||
-        !(co_await find_lost(kv, bucket, records[index])).empty())
-      lacks = true;
-  });
+  co_await parallel_for(std::min(records.size(), kLatestCommits), kLatestCommits,
+                        [&](size_t index) -> Task<> {
+                          const Catalogue& catalogue = records[index].catalogue;
+                          const Series series = catalogue_series(bucket, catalogue.group.name);
+                          if (!has_predecessor(catalogue.sequence) ||
+                              co_await has_object(bucket, series.key_of(catalogue.sequence)) ||
+                              co_await has_object(bucket, series.copy_key_of(catalogue.sequence)))
+                            co_return;
+                          if (!co_await has_object(bucket, series.key_of(catalogue.sequence - 1)) ||
+                              !(co_await find_lost(kv, bucket, records[index])).empty())
+                            lacks = true;
+                        });
   co_return lacks;
 }
 

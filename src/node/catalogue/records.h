@@ -32,7 +32,7 @@ struct CatalogueRecord {
   std::optional<BookmarkChanges> bookmarks;  // If set, etcd holds these in place of the catalogue's own.
   NewObjects objects;                        // Of the last commit that stored any.
   std::set<std::string>
-      dropped;  // The names of bookmarks that the catalogue before had, and this one has not.
+      dropped;         // The names of bookmarks that the catalogue before had, and this one has not.
   Position inherited;  // The last news that the log had when that leader began.
 };
 

@@ -59,7 +59,8 @@ class Rebuild {
   // Makes the pack, after all that copy from its holes. Returns whether the journals have what that takes.
   Task<bool> plan(PackId id) {
     if (!planned_.add(id)) co_return true;
-    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || bytes_ > kMostBytesOfOthers) co_return false;
+    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || bytes_ > kMostBytesOfOthers)
+      co_return false;
     if (co_await parts_.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
     const Roots roots = co_await load_roots(parts_.kv);

@@ -62,7 +62,8 @@ class Reducer::Pipeline {
           co_await turn_changed_.wait();
         batch = co_await scan(std::move(writes));
         call.is_much_unfolded = batch->is_much_unfolded();
-        if (search == Search::kCluster) evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
+        if (search == Search::kCluster)
+          evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
       }
       co_await drop_held(evidence);
       std::vector<OldFrame> lent;

@@ -222,7 +222,7 @@ Task<> Batcher::reduce(std::vector<std::shared_ptr<Window>> windows) {
   Reduced reduced = co_await shared_.reducer.reduce(
       std::move(writes), lag,
       std::min(kLongestReservationWait, from_seconds(kJournalLedInAWait * seconds_to_fill_journal())),
- starving_bytes > host_bytes / 2 ? Reducer::Search::kThisNode : Reducer::Search::kCluster);
+      starving_bytes > host_bytes / 2 ? Reducer::Search::kThisNode : Reducer::Search::kCluster);
 
   batch->needs = std::move(reduced.leans_on);
   uint64_t pack_bytes = 0;

@@ -73,7 +73,8 @@ Task<> CatalogueWriter::take_over(CatalogueRecord record, Series::Survey stored)
 }
 
 Task<std::optional<CatalogueRecord>> CatalogueWriter::peek() const {
-  CatalogueRecord record = (co_await load<CatalogueRecord>(parts_.kv, catalogue_key(log_.group().name))).value;
+  CatalogueRecord record =
+      (co_await load<CatalogueRecord>(parts_.kv, catalogue_key(log_.group().name))).value;
   if (record.catalogue.group.id != log_.group().id) co_return std::nullopt;
   co_return std::move(record);
 }
@@ -185,8 +186,9 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
 
     next.clock = clock(next.group.policy);
     const auto clock_read_before = std::exchange(clock_read_, now());
-    CatalogueRecord record{log_.term(), next, list.changes, objects,
-                           names_dropped(published_->bookmarks, next.bookmarks), inherited_};
+    CatalogueRecord record{
+        log_.term(), next, list.changes, objects, names_dropped(published_->bookmarks, next.bookmarks),
+        inherited_};
     const auto committed = co_await parts_.kv.commit(
         {.expect = {{key, revision_},
                     {group_key(next.group.name), group.revision},

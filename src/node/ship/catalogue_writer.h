@@ -30,7 +30,8 @@ class CatalogueWriter {
     Revision bookmarks;
   };
 
-  CatalogueWriter(Parts parts, const GroupLog& log) : parts_(parts), log_(log), inherited_(log.committed().last_news) {}
+  CatalogueWriter(Parts parts, const GroupLog& log)
+      : parts_(parts), log_(log), inherited_(log.committed().last_news) {}
 
   // The last commit, from etcd alone. An earlier leader may still add to it, so it is only a
   // guess at what fence() will find. Not set before the group's first commit.

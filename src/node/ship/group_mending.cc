@@ -32,7 +32,8 @@ Task<Mended> GroupShipper::mend() {
   co_return mended;
 }
 
-// Thinning copies its list too, but not one that was adopted or is of an older release, and it may be cut short.
+// Thinning copies its list too, but not one that was adopted or is of an older release, and it may be cut
+// short.
 Task<> GroupShipper::keep_points_copied() {
   for (std::optional<ObjectId> copied;; co_await sleep_for(kCopyPointsEvery)) {
     if (!catalogue_.published() || catalogue_.published()->timeline.points == copied) continue;

@@ -204,7 +204,8 @@ bool GroupShipper::is_ready(const Draft& draft) const {
 GroupShipper::Windows GroupShipper::windows_to_draft(const Catalogue& last) const {
   const auto& all = queue_.windows();
   const auto first = std::ranges::find(all, last.state.position, &Window::after);
-  const auto unready = std::find_if_not(first, all.end(), [&](const auto& window) { return is_ready(window); });
+  const auto unready =
+      std::find_if_not(first, all.end(), [&](const auto& window) { return is_ready(window); });
   if (unready != first || first == all.end() || !(*first)->batch) return {first, unready};
   return {first, std::ranges::find_if(first + 1, all.end(), &Window::write_bytes)};
 }
@@ -268,7 +269,8 @@ Task<> GroupShipper::commit(Draft draft) {
   timeline_.begin();
   Stage stage = Stage::kDecided;
   co_await parallel_for(2, 2, [&](size_t part) {
-    return part == 0 ? finish(*decided, draft.windows, stage) : prepare_next(decided->record.catalogue, stage);
+    return part == 0 ? finish(*decided, draft.windows, stage)
+                     : prepare_next(decided->record.catalogue, stage);
   });
 }
 
@@ -292,11 +294,14 @@ Task<> GroupShipper::finish(const CatalogueWriter::Decided& decided, const Windo
 // While a backlog is waited for, the round trips before one commit run beside those after the last. Otherwise
 // a leader that lasts a few seconds commits less than was written meanwhile.
 Task<> GroupShipper::prepare_next(const Catalogue& last, const Stage& stage) {
-  const auto is_wanted = [&] { return last.state.position < hurry_until_ && !windows_to_draft(last).empty(); };
+  const auto is_wanted = [&] {
+    return last.state.position < hurry_until_ && !windows_to_draft(last).empty();
+  };
   while (stage != Stage::kOver && !is_wanted()) co_await changed_.wait();
   if (stage == Stage::kOver) co_return;
   Draft next = co_await draft(last, windows_to_draft(last));
-  while (stage == Stage::kDecided || (stage == Stage::kPublished && !is_ready(next))) co_await changed_.wait();
+  while (stage == Stage::kDecided || (stage == Stage::kPublished && !is_ready(next)))
+    co_await changed_.wait();
   if (stage == Stage::kPublished) {
     const Instant began = now();
     co_await catalogue_.examine(last, next.catalogue, next.referents);

@@ -115,7 +115,7 @@ class GroupShipper {
   WindowQueue queue_;
   Semaphore committing_{1};
   std::optional<Draft> draft_;
-  bool is_ahead_ = false;  // Gives batches while its first fence is under way.
+  bool is_ahead_ = false;     // Gives batches while its first fence is under way.
   bool is_starving_ = false;  // Its predecessor did not ship all that it had found, and it has yet to commit.
   bool has_fenced_ = false;
   bool stopped_ = false;

@@ -282,7 +282,8 @@ std::optional<uint64_t> Series::sequence_of(std::string_view key) const {
   uint64_t sequence = 0;
   if (key.starts_with(folder_))
     std::from_chars(key.data() + folder_.size(), key.data() + key.size(), sequence, 16);
-  const bool is_ours = key == key_of(sequence) || key == copy_key_of(sequence) || key == marker_key_of(sequence);
+  const bool is_ours =
+      key == key_of(sequence) || key == copy_key_of(sequence) || key == marker_key_of(sequence);
   return is_ours ? std::optional(sequence) : std::nullopt;
 }
 

@@ -75,7 +75,8 @@ Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, co
   std::optional<Timestamp> fallback;
   if (!mending.unknown.empty()) {
     if (!budget.is_overlong(open)) co_return mending;
-    const bool knows_last_record = !open.segments.empty() && !salvage.lost().contains(open.segments.back().id);
+    const bool knows_last_record =
+        !open.segments.empty() && !salvage.lost().contains(open.segments.back().id);
     if (knows_last_record && (co_await load_retention(bucket, timeline)).keeps(fallback_of(open))) {
       fallback = timeline.fallbacks.emplace_back(fallback_of(open));
     } else if (!budget.is_overlong(open, 2)) {

@@ -106,8 +106,8 @@ struct Timeline {
   Mark end = kLogStart;  // The last record that it covers.
   Span open;
   std::vector<PageRef> pages;
-  Timestamp all_since;             // Every moment from here on is retained,
-  std::optional<ObjectId> points;  // and before that, those listed here.
+  Timestamp all_since;               // Every moment from here on is retained,
+  std::optional<ObjectId> points;    // and before that, those listed here.
   std::vector<Timestamp> fallbacks;  // Retained moments, in order. See fallbacks.h.
 };
 

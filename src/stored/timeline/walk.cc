@@ -172,7 +172,8 @@ class SpanWalk {
 
   Task<> report_extents(Extents extents, Timestamp from) const {
     std::vector<Piece> pieces(extents.size());
-    co_await offload(Pool::kCompute, [&] { std::ranges::transform(extents, pieces.begin(), &Extent::piece); });
+    co_await offload(Pool::kCompute,
+                     [&] { std::ranges::transform(extents, pieces.begin(), &Extent::piece); });
     co_await report(std::move(pieces), from);
   }
 

@@ -207,7 +207,8 @@ TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinne
           const Picture found = co_await rig.picture_at({time});
           EXPECT_TRUE(found == rig.log.at(time));
           for (const auto& [volume, cells] : found)
-            EXPECT_TRUE(std::ranges::all_of(cells, [&](const Cell& cell) { return named.contains(cell.first); }));
+            EXPECT_TRUE(
+                std::ranges::all_of(cells, [&](const Cell& cell) { return named.contains(cell.first); }));
         }
       }
     });
