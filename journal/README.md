@@ -5,17 +5,16 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 65 |
+| [Lost data](#lost-data) | 0 | 66 |
 | [Wrong answers](#wrong-answers) | 0 | 56 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 4 | 47 |
+| [Hangs and outages](#hangs-and-outages) | 3 | 48 |
 | [The rest](#the-rest) | 8 | 20 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
-| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | Open |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |
@@ -52,13 +51,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [longer-keep-all-drops-thinned-points](bug-longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bug-lost-state-directory-drops-saved-writes.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bug-maintenance-page-is-taken-for-an-upload.md) | Fixed |
+| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | Fixed |
 | [mount-replays-the-live-journal](bug-mount-replays-the-live-journal.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bug-move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bug-new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | Fixed |
-| [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [paused-etcd-member-needs-no-witness](bug-paused-etcd-member-needs-no-witness.md) | Fixed |
@@ -103,7 +103,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
-| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [grown-devices-last-page-parts-from-history](bug-grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
 | [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
@@ -111,7 +111,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
-| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
@@ -121,7 +121,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
-| [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
@@ -172,7 +172,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
-| [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
 | [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Fixed |
@@ -219,6 +218,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
 | [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
+| [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Fixed |
 | [verify-never-ends-without-the-store](bug-verify-never-ends-without-the-store.md) | Fixed |
 
 ## The rest

@@ -27,3 +27,4 @@ The note is the whole state, so it is judged as a leader's answer is, and covers
 ## Cost
 
 One write to etcd for each change of the gaps, in a new field of `served/ID`. A gap stays unknown if the store, etcd and the group's nodes all fail before either has it, and to a reader with only the recovery kit.
+While those nodes are down, no evidence is within a reader's reach: the store is as it would be without the gap. Once they have restarted without etcd, their journals have it, but nothing replays a log without a leader. We have not built that.

@@ -19,5 +19,8 @@ The list of groups had the same mistake, and uses the same function.
 It costs one request for each commit, where there was one for each node in 5 s. While deletions fail it costs a PUT, and while they hang, 3 s. A first PUT of the old copy that lands after its deletion
 still brings it back until the next collection; hiding a loss then takes that and both objects.
 
-As first built, a bucket that refused both deletions and overwrites took no commit at all, which a model reviewer noticed. Shipping now goes on there. No commit can destroy anything in such a bucket, so
-the loss of both objects stays unseen in it.
+As first built, a bucket that refused both deletions and overwrites took no commit at all, which a model reviewer noticed. Shipping now goes on there, and each commit adds a third object, which marks the version before as old.
+Readers ask for that mark too, which is one more GET in each round of a search. The same test tries it.
+
+No commit can destroy anything in such a bucket. So if all three objects are lost, its catalogues are exactly those from before the commit, and the commit's other objects look like those of one that never ended.
+No reader of the store alone can tell.

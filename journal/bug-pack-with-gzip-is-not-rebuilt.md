@@ -25,5 +25,6 @@ condemned and rebuilt first, and so on. If one of them cannot be, nothing is sto
 
 ## Test and cost
 
-`Rebuild.APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText`. Rebuilt packs hold the compressed bytes as they came, so they are larger. One rebuild takes at most 32 packs, or about 512 MiB, and walks the timelines once for each pack with holes.
+`Rebuild.APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText`. Rebuilt packs hold the compressed bytes as they came, so they are larger. A rebuild walks the timelines once for each pack with holes, and keeps the packs in memory until it knows that it can make them all.
+At first it stopped at 32 packs, which small commits soon exceed (`Rebuild.ManyPacksMayCopyFromTheTextOfALostOne`). It now goes on past those for half an hour, during which nothing is collected, and up to about 512 MiB.
 An LSM store whose lost pack has a longer chain behind it is still healed only from its primary.

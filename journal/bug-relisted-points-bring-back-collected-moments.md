@@ -14,7 +14,10 @@ The list cannot be worked out from today's policy: it is the outcome of all earl
 | The list inside the catalogue | Each commit would carry thousands of pins |
 | **A copy in etcd, of the steps between points, compressed** | Written only when the list changes |
 
-The copy names the object that it is a copy of, so it is never stale, only absent. It is absent from an upgrade or an adoption until the first collection, after a crash between a thinning and its copy, and above 512 KiB. The list is
-then still made from the policy, and may still name such moments.
+The copy names the object that it is a copy of, so it is never stale, only absent. At first only a collection wrote it, so it was absent after an upgrade, an adoption, or a crash just after a thinning. A leader now
+copies any list that etcd lacks within seconds (`ThinnedPoints.ANewLeaderCopiesAListThatEtcdLacks`).
+
+That leaves a list that is lost before then, or is over 512 KiB when compressed. It is still made from the policy. Nothing else records the earlier policies, and reading a candidate back cannot tell a collected moment
+from a damaged one that was retained: dropping it would hide a loss, and free what may yet come back.
 
 `ThinnedPoints.ALostListComesBackAsItWasThoughThePolicyHasChanged` shows it. It costs one key for each thinned group, and one GET and one write for each change of the list.

@@ -31,7 +31,7 @@ A node that is down, or whose store fails, has no vote, or one node's outage wou
 
 - What the store acknowledged and then lost is lost, unless a node's cache or a primary has it. The proof keeps more from being built on it.
 - If no group has committed since a copy was made, and all nodes are switched to it at once, it is the bucket. That is what a move is.
-- A node that starts with the wrong bucket while no other node can answer is believed for a minute. The next leader finds its objects missing.
+- While no other node can answer, a node goes by [what etcd knows of the latest commits](bug-one-node-ships-to-the-old-bucket.md#when-no-other-node-answers).
 - A record of 0.2.0 names no objects, so a group is covered from its first write after the upgrade.
 
 ## The cost
