@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/util/defer.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -16,18 +17,6 @@ constexpr size_t kMaxSuspect = 100;
 constexpr size_t kMaxUnproven = 100;
 constexpr size_t kMaxWithheldForHost = 100;
 constexpr size_t kMaxCopying = 2 * kMaxVolumesInGroup;
-
-// Keeps `stretches` in order, and disjoint.
-void insert_stretch(std::vector<Outage>& stretches, Outage added) {
-  const auto end_of = [](const Outage& stretch) { return stretch.to.value_or(Timestamp::max()); };
-  const auto first = std::ranges::upper_bound(stretches, added.from, {}, end_of);
-  const auto last = std::ranges::lower_bound(first, stretches.end(), end_of(added), {}, &Outage::from);
-  if (first != last) {
-    added.from = std::min(added.from, first->from);
-    if (end_of(added) < end_of(*std::prev(last))) added.to = std::prev(last)->to;
-  }
-  stretches.insert(stretches.erase(first, last), added);
-}
 
 void remove_stretch(std::vector<Outage>& stretches, const Outage& cut) {
   std::vector<Outage> rest;
