@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 0 | 66 |
 | [Wrong answers](#wrong-answers) | 0 | 56 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 3 | 48 |
+| [Hangs and outages](#hangs-and-outages) | 4 | 48 |
 | [The rest](#the-rest) | 8 | 20 |
 
 ## Lost data
@@ -170,6 +170,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
+| [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
