@@ -5,10 +5,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 66 |
+| [Lost data](#lost-data) | 0 | 67 |
 | [Wrong answers](#wrong-answers) | 0 | 56 |
 | [Access](#access) | 2 | 15 |
-| [Hangs and outages](#hangs-and-outages) | 4 | 48 |
+| [Hangs and outages](#hangs-and-outages) | 4 | 49 |
 | [The rest](#the-rest) | 8 | 20 |
 
 ## Lost data
@@ -25,6 +25,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
 | [bisect-begun-without-etcd-loses-its-range](bug-bisect-begun-without-etcd-loses-its-range.md) | Fixed |
+| [client-slips-into-a-rollback](bug-client-slips-into-a-rollback.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
 | [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
@@ -190,6 +191,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [group-deleted-in-a-rollback-keeps-clients-out](bug-group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |

@@ -39,6 +39,12 @@ Task<> Rollback::start() {
   following_.spawn(keep_following());
 }
 
+// No log will ever tell a volume whose protection has ended that its rollback has.
+bool Rollback::is_bound() const {
+  return !note_.rollback_promises.empty() || note_.rolling_back_to ||
+         (has_part_ && !replica_.path.passes_through());
+}
+
 void Rollback::require_none() const {
   if (!is_bound()) return;
   throw Error(ErrorCode::kDenied, "{} is being rolled back: see `varve group show {}`", replica_.name.text(),
@@ -61,12 +67,7 @@ RollbackPromise* Rollback::find_begun() {
 Task<> Rollback::promise(Order order) {
   if (!protection_.is_mirrored())
     throw Error(ErrorCode::kFailed, "it is not fully protected now, so a rollback could not be undone");
-  // Only what history says has changed is put back.
-  if ((co_await describe_volume(replica_)).state.mismatch) {
-    throw Error(ErrorCode::kFailed,
-                "it differs from its history, so nothing was changed: run `varve verify {} --repair` first",
-                replica_.name.text());
-  }
+  // The caller has seen no client, and only the promise keeps them out. So nothing is awaited before it.
   if (find_promise(order.token) == nullptr) {
     if (note_.rollback_promises.size() >= kMaxPromises)
       throw Error(ErrorCode::kFailed, "too many rollbacks wait for it: try again in a minute");
@@ -75,6 +76,12 @@ Task<> Rollback::promise(Order order) {
     promised_.notify();
   }
   co_await replica_.ledger.save();
+  // Only what history says has changed is put back.
+  if ((co_await describe_volume(replica_)).state.mismatch) {
+    throw Error(ErrorCode::kFailed,
+                "it differs from its history, so nothing was changed: run `varve verify {} --repair` first",
+                replica_.name.text());
+  }
   const uint64_t size = nearest_size(co_await size_at(order.position));
   if (size != replica_.primary.size()) co_await replica_.primary.prepare_resize(size);
 }

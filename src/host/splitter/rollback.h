@@ -24,7 +24,7 @@ class Rollback {
   void stop() { following_.cancel(); }
 
   // Whether clients must stay away. The second throws kDenied if so.
-  bool is_bound() const { return !note_.rollback_promises.empty() || note_.rolling_back_to || has_part_; }
+  bool is_bound() const;
   void require_none() const;
 
   // For OrderKind's kReserve, kRelease and kRollBack. No client may be connected for the first.

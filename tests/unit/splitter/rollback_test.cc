@@ -156,6 +156,27 @@ TEST(Rollback, IsWholeOrNotBegunOnEveryHostWhoeverDiesAtAnyStep) {
   });
 }
 
+TEST(Rollback, NeverRunsUnderAClientWheneverItConnects) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Position good = (co_await estate.state()).position;
+    co_await host.scribble(20);
+    // A client comes in the first instant after the splitter has taken the order.
+    OrderStatus status;
+    const Order reserve{.kind = OrderKind::kReserve,
+                        .position = good,
+                        .token = 1,
+                        .deadline = (co_await estate.state()).time + kTimeToBeginRollback};
+    const Promise<> promised;
+    Scope order;
+    order.spawn(deliver(dynamic_cast<Volume&>(host.volume()).carry_out(reserve, status), promised));
+    for (co_await yield(); !promised.settled(); co_await sleep_for(100us))
+      EXPECT_FALSE(admits_clients(host.volume()));
+    co_await promised.get();
+  });
+}
+
 TEST(Rollback, PinsItsTargetAndKeepsEveryClientAwayUntilTheLastHostReturns) {
   const GroupPolicy brief{.keep_all = 5s, .keep = {}};
   simulate(
@@ -398,6 +419,27 @@ TEST(Rollback, EndsOnceTheVolumeOfADeadHostIsRetired) {
     while (!admits_clients(hosts.one.volume())) co_await sleep_for(100ms);
     EXPECT_TRUE(hosts.one.primary->content() == target);
     co_await hosts.one.expect_mirrored();
+  });
+}
+
+TEST(Rollback, LetsClientsBackToAWholeVolumeWhoseProtectionIsEnded) {
+  simulate([](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.protect();
+    const Timestamp good = co_await Estate::moment();
+    const Bytes target = hosts.one.primary->content();
+    co_await hosts.scribble();
+    co_await hosts.begin_rollback(good);
+    hosts.other.power_cut();
+    co_await sleep_for(30s);
+    EXPECT_FALSE(admits_clients(hosts.one.volume()));
+    const GroupState state = co_await estate.state();
+    const Session session = state.volumes.at(state.find_volume("v").value()).session;
+    co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "v", .keeps_serving = session},
+                                      10s);
+    co_await sleep_for(30s);
+    EXPECT_TRUE(admits_clients(hosts.one.volume()));
+    EXPECT_TRUE(hosts.one.primary->content() == target);
   });
 }
 
