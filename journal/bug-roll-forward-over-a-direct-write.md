@@ -30,6 +30,8 @@ A start after a crash reads the ranges that it replays, and fetches them twice. 
 That remainder was looked at again, and stays. The evidence exists, but only in the store: a foreign page is one that equals no version since the last flush, and the first of those versions is in no journal. Checking every lost page would make each start after a power cut
 read thousands of scattered pieces before it serves, and it could still do nothing while the store is down. A file's time gives direct use away from a minute after the crash, and a mount changes the superblocks, which get half of the sample. So what escapes is raw use of a device.
 
+A device's count of writes since the boot looked like a proof, and is none. A loop or NBD device keeps its count from an earlier use, and a shared disk may have been protected on this machine before, in the same boot. A false objection would lose saved writes.
+
 The search once took its halves in turn, which could hold a start for over 5 s. `RollForward.WhatIsKeptForOneHostLeavesMostOfTheJournalToOthers` failed on some seeds for that. The halves now run together, with up to 16 reads at once.
 
 `Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver` shows it.

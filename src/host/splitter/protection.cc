@@ -2,40 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/defer.h"
-#include "base/util/units.h"
 #include "host/splitter/stall_watch.h"
 
 namespace varve::splitter {
 namespace {
 
-constexpr Duration kGlance = 100ms;
-constexpr Duration kVouchEvery = 400ms;
-constexpr Duration kCheckpointEvery = kNoteLasts / 3;
-constexpr Duration kAskPolicyEvery = 2s;
-constexpr Duration kReportEvery = 10s;
 constexpr Duration kWarnEvery = 10min;
-constexpr Duration kPatience = 15s;
 constexpr Duration kShortestPatience = kLeastWaitToStartAlone;
 constexpr Duration kStopPatience = 3s;
-constexpr Duration kPromiseLasts = 10s;
-
-// If the log's clock gains more than this on the host's between two vouches, the host has stood still.
-constexpr Duration kStandstill = 500ms;
-
-// The log hears of a clean check this often, and sooner when the state directory has noted more.
-constexpr Duration kReportCheckEvery = 1s;
-
-// A host looks at no more primaries than this in one kBetweenLooks, but at each within kLongestBetweenLooks.
-constexpr size_t kLooksAtOnce = 32;
-constexpr Duration kLongestBetweenLooks = 2s;
-static_assert(2 * kCheckpointEvery + kLongestBetweenLooks < kLongestUnchecked);
-
-// A gap that the primary caused stays open until it has behaved for a while, so that many faults make one
-// gap. The while doubles if the next fault comes soon.
-constexpr Duration kShortestCalm = 2s;
-constexpr Duration kLongestCalm = 32s;
-constexpr Duration kSoon = 5min;
 
 // With journals fuller than this, a volume that came back from a gap would only stall again.
 constexpr double kTooFullToReturn = 0.65;
@@ -67,11 +41,6 @@ Task<> Protection::start() {
   life_.spawn(live());
   while (!is_serving() && !replica_.path.failure()) co_await changed_.wait();
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
-}
-
-void Protection::begin_looking() {
-  budget_.spawn(
-      repeat("checking the primary of " + replica_.name.text(), 1s, [this] { return keep_looking(); }));
 }
 
 Task<> Protection::glance() { return changed_.wait_for(replica_.host.cluster.beat().until_next(kGlance)); }
@@ -221,242 +190,11 @@ Task<> Protection::join() {
 
 Task<> Protection::until_log_fails() { return log_->wait_until_saved(WriteId{UINT64_MAX}); }
 
-// Opens a gap if history differs from the primary or is about to, and returns whether it did.
-bool Protection::admit_differences(VolumeView& view) {
-  const uint64_t size = replica_.primary.size();
-  const bool differs = has_to_copy() || replica_.path.is_alone() || view.state.size != size;
-  history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
-  if (differs) lapse();
-  if (view.state.size != size) {
-    log_->append(make_resize(size));
-    replica_.ledger.mark_dirty(Range::between(std::exchange(view.state.size, size), size));
-  }
-  admitted_ = replica_.ledger.generation();
-  return differs;
-}
-
-void Protection::open_gap() {
-  if (!log_) return;
-  lapse();
-  history_ = History::kAwaitsCopy;
-}
-
-void Protection::lapse() {
-  Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
-  const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
-  details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
-  details.forestalls_comparison = note_.comparison.has_cause && replica_.ledger.dirty().all();
-  if (note_.started_alone) {
-    // If it was an earlier process that started alone, nothing tells when.
-    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
-    details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
-    details.outside_change->after = std::min(details.outside_change->after, since);
-  }
-  log_->append(make_record(RecordKind::kLapse, encode(details)));
-}
-
-// Returns once the volume has gone alone.
-Task<> Protection::stay() {
-  Scope vouching;
-  for (Instant vouched = now(); replica_.path.logging_period(); co_await glance()) {
-    if (const auto& failure = log_->failure()) throw Error(*failure);
-    note_acknowledged();
-    const WriteReply& progress = log_->progress();
-    const bool is_due = progress.on_overload == OverloadPolicy::kGap ? now() - vouched >= kVouchEvery
-                                                                     : promised_.until.has_value();
-    const bool has_rechecked = promised_.rechecks && !note_.recheck;
-    if ((is_due || progress.doubted || has_rechecked) && vouching.size() == 0) {
-      vouched = now();
-      vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
-    }
-  }
-}
-
-// A write that waits holds up the news of a change of policy, and the vouch that would take it up. A new
-// attachment vouches first.
-Task<> Protection::until_allowed_to_go_alone() {
-  while (true) {
-    co_await sleep_for(replica_.host.cluster.beat().until_next(kAskPolicyEvery));
-    const auto waited = [this] { return now() - replica_.path.waiting_since().value_or(now()); };
-    if (note_.max_stall || waited() < kAskPolicyEvery || now() < stays_until_) continue;
-    try {
-      const GroupPolicy policy =
-          (co_await replica_.host.cluster.locate(replica_.name.group, kPatience)).group.policy;
-      if (policy.on_overload == OverloadPolicy::kGap && waited() >= policy.max_stall && !note_.max_stall)
-        co_return;
-    } catch (const Error& error) {
-      spdlog::debug("{}: asking for the policy: {}", replica_.name.text(), error.what());
-    }
-  }
-}
-
-// The note may allow going alone only while the log knows of it: so from after a vouch that says so is
-// saved, until before one that takes it back is sent.
-Task<> Protection::vouch() {
-  const WriteReply progress = log_->progress();
-  const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
-  if (!may_go_alone) note_.max_stall.reset();
-  if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
-  const Instant sent = now();
-  was_away_ = was_away_ || has_stood_still();
-  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value(),
-                      was_away_};
-  co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
-  was_away_ = !promise.was_away && has_stood_still();
-  log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
-  promised_ = promise;
-  if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
-    co_await replica_.ledger.save();
-}
-
-Task<> Protection::promise_to_stay() {
-  stays_until_ = now() + kPromiseLasts;
-  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until; co_await sleep_for(kGlance)) {
-    if (now() >= deadline) throw Error(ErrorCode::kFailed, "its splitter cannot reach the log");
-  }
-}
-
-bool Protection::has_stood_still() const {
-  return log_lead_ &&
-         log_->progress().time.time_since_epoch() - now().time_since_epoch() > *log_lead_ + kStandstill;
-}
-
-Task<> Protection::keep_copying() {
-  Ledger& ledger = replica_.ledger;
-  const std::string name = replica_.name.text();
-  co_await repeat("copying " + name, 1s, [&]() -> Task<> {
-    while (true) {
-      while (!replica_.path.logging_period() || !note_.added_data.empty() ||
-             (history_ == History::kWhole && admitted_ == ledger.generation()))
-        co_await ledger.dirtied().wait();
-      history_ = History::kAwaitsCopy;
-      Scope reporting;
-      reporting.spawn([&]() -> Task<> {
-        while (true) {
-          co_await sleep_for(kReportEvery);
-          spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
-        }
-      });
-      co_await replica_.before_copy();
-      co_await copy();
-      co_await wait_for_calm();
-      if (has_to_copy()) continue;
-      note_.found_loss = note_.started_alone = false;
-      note_.outside_change.reset();
-      // A note that still had dirty ranges would open a needless gap after a crash. And a start compares the
-      // primary with history from the checkpoint on, which must not lie inside the copy.
-      co_await replica_.checkpoint();
-      co_await replica_.before_synced();
-      if (has_to_copy()) continue;
-      history_ = History::kWhole;
-      admitted_ = ledger.generation();
-      co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kSynced)));
-      spdlog::info("{} is protected", name);
-    }
-  });
-}
-
-Task<> Protection::copy() {
-  try {
-    co_await Copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle).run();
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::kDamaged)
-      replica_.note_trouble(Trouble::kCopy,
-                            fmt::format("{}. Its copy ends once they have been written", error.what()));
-    throw;
-  }
-  replica_.note_trouble(Trouble::kCopy, "");
-}
-
-// Returns early if there is more to copy.
-Task<> Protection::wait_for_calm() {
-  const std::optional<Instant> upset = replica_.path.upset_at();
-  if (!upset || upset <= calm_at_) co_return;
-  const bool is_soon = calm_at_ && *upset - *calm_at_ < kSoon;
-  const Duration calm = is_soon ? std::min(2 * calm_, kLongestCalm) : kShortestCalm;
-  while (now() < *upset + calm && !replica_.ledger.dirty().any())
-    co_await replica_.ledger.dirtied().wait_for(*upset + calm - now());
-  if (replica_.ledger.dirty().any()) co_return;
-  calm_ = calm;
-  calm_at_ = now();
-}
-
-Task<> Protection::keep_looking() {
-  const auto turns = static_cast<int64_t>((replica_.host.volumes + kLooksAtOnce - 1) / kLooksAtOnce);
-  const Duration period = std::min(turns * kBetweenLooks, kLongestBetweenLooks);
-  while (true) {
-    co_await sleep_for(replica_.host.cluster.beat().until_next(period));
-    if (replica_.path.failure() || replica_.path.passes_through()) co_return;
-    co_await replica_.look();
-    if (!replica_.path.logging_period()) continue;
-    if (replica_.ledger.noted() > reported_ || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2)
-      report_check();
-  }
-}
-
-void Protection::report_check() {
-  if (!replica_.path.logging_period() || reporting_.size() > 0) return;
-  reported_ = replica_.ledger.noted();
-  reported_at_ = now();
-  const Checked checked{reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until};
-  const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
-  const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
-    co_await log.wait_until_saved(write);
-    replica.hear_time(log.progress().time);
-  };
-  reporting_.spawn(deliver(hear_time(*log_, replica_, check), Promise<>()));
-}
-
 Task<> Protection::flush() {
   note_acknowledged();
   note_.flushed = std::max(note_.flushed, heard_);
   return parallel_for(
       2, 2, [this](size_t part) { return part == 0 ? replica_.flush() : replica_.ledger.tally_flush(); });
-}
-
-Task<> Protection::correct(const std::vector<Range>& ranges) {
-  if (note_.recheck) note_.recheck->found_difference = true;
-  for (const Range& range : ranges) {
-    replica_.ledger.mark_dirty(range);
-    replica_.sentry.pages().forget(range);  // Or else a checkpoint would find the same change again.
-  }
-  if (replica_.ledger.dirty().any()) open_gap();
-  co_await wait_until_mirrored();
-}
-
-// If this is cut short, the note tells the next start.
-Task<> Protection::grow_over(Range data, uint64_t size) {
-  const auto grow = [&]() -> Task<> {
-    note_.added_data = data;
-    co_await replica_.ledger.save();
-    open_gap();
-    co_await replica_.path.submit({make_resize(size)});
-  };
-  const Promise<> outcome;
-  co_await deliver(grow(), outcome);
-  replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
-  co_await outcome.get();
-}
-
-Task<> Protection::resend(std::vector<Range> ranges) {
-  co_await wait_until_mirrored();
-  const Promise<> sent;
-  resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
-    const Defer cut_short([&] {
-      sent.fail(std::make_exception_ptr(
-          Error(ErrorCode::kUnavailable, "its splitter lost touch with the cluster")));
-    });
-    Copier copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle);
-    co_await deliver(copier.resend(ranges), sent);
-  });
-  co_await sent.get();
-}
-
-Task<> Protection::wait_until_mirrored() {
-  while (!is_protected()) {
-    if (const auto& failure = replica_.path.failure()) throw Error(*failure);
-    co_await sleep_for(kGlance);
-  }
 }
 
 Task<> Protection::save_and_serve() {

@@ -1,4 +1,5 @@
-// Keeps one volume attached to its group's log, and its history equal to its primary.
+// Keeps one volume attached to its group's log, and its history equal to its primary. Its start and its
+// stop are in protection.cc, and the rest in protection_vouching.cc and protection_gaps.cc.
 #pragma once
 
 #include "host/splitter/session_opener.h"
@@ -65,6 +66,11 @@ class Protection {
   Session session() const { return opener_.session(); }
 
  private:
+  static constexpr Duration kGlance = 100ms;
+  static constexpr Duration kVouchEvery = 400ms;
+  static constexpr Duration kCheckpointEvery = kNoteLasts / 3;
+  static constexpr Duration kPatience = 15s;
+
   // It only ever moves down this list. After a crash, a splitter does not know which write it acknowledged
   // last until it has joined the log again.
   enum class Stage : uint8_t {

@@ -1,0 +1,160 @@
+// Protection's part that opens a gap where history differs from the primary, and copies until it does not.
+#include <spdlog/spdlog.h>
+
+#include "base/util/defer.h"
+#include "base/util/units.h"
+#include "host/splitter/protection.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr Duration kReportEvery = 10s;
+
+// A gap that the primary caused stays open until it has behaved for a while, so that many faults make one
+// gap. The while doubles if the next fault comes soon.
+constexpr Duration kShortestCalm = 2s;
+constexpr Duration kLongestCalm = 32s;
+constexpr Duration kSoon = 5min;
+
+}  // namespace
+
+// Opens a gap if history differs from the primary or is about to, and returns whether it did.
+bool Protection::admit_differences(VolumeView& view) {
+  const uint64_t size = replica_.primary.size();
+  const bool differs = has_to_copy() || replica_.path.is_alone() || view.state.size != size;
+  history_ = differs || view.state.phase != VolumePhase::kProtected ? History::kAwaitsCopy : History::kWhole;
+  if (differs) lapse();
+  if (view.state.size != size) {
+    log_->append(make_resize(size));
+    replica_.ledger.mark_dirty(Range::between(std::exchange(view.state.size, size), size));
+  }
+  admitted_ = replica_.ledger.generation();
+  return differs;
+}
+
+void Protection::open_gap() {
+  if (!log_) return;
+  lapse();
+  history_ = History::kAwaitsCopy;
+}
+
+void Protection::lapse() {
+  Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
+  const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
+  details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
+  details.forestalls_comparison = note_.comparison.has_cause && replica_.ledger.dirty().all();
+  if (note_.started_alone) {
+    // If it was an earlier process that started alone, nothing tells when.
+    const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
+    details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
+    details.outside_change->after = std::min(details.outside_change->after, since);
+  }
+  log_->append(make_record(RecordKind::kLapse, encode(details)));
+}
+
+Task<> Protection::keep_copying() {
+  Ledger& ledger = replica_.ledger;
+  const std::string name = replica_.name.text();
+  co_await repeat("copying " + name, 1s, [&]() -> Task<> {
+    while (true) {
+      while (!replica_.path.logging_period() || !note_.added_data.empty() ||
+             (history_ == History::kWhole && admitted_ == ledger.generation()))
+        co_await ledger.dirtied().wait();
+      history_ = History::kAwaitsCopy;
+      Scope reporting;
+      reporting.spawn([&]() -> Task<> {
+        while (true) {
+          co_await sleep_for(kReportEvery);
+          spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
+        }
+      });
+      co_await replica_.before_copy();
+      co_await copy();
+      co_await wait_for_calm();
+      if (has_to_copy()) continue;
+      note_.found_loss = note_.started_alone = false;
+      note_.outside_change.reset();
+      // A note that still had dirty ranges would open a needless gap after a crash. And a start compares the
+      // primary with history from the checkpoint on, which must not lie inside the copy.
+      co_await replica_.checkpoint();
+      co_await replica_.before_synced();
+      if (has_to_copy()) continue;
+      history_ = History::kWhole;
+      admitted_ = ledger.generation();
+      co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kSynced)));
+      spdlog::info("{} is protected", name);
+    }
+  });
+}
+
+Task<> Protection::copy() {
+  try {
+    co_await Copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle).run();
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kDamaged)
+      replica_.note_trouble(Trouble::kCopy,
+                            fmt::format("{}. Its copy ends once they have been written", error.what()));
+    throw;
+  }
+  replica_.note_trouble(Trouble::kCopy, "");
+}
+
+// Returns early if there is more to copy.
+Task<> Protection::wait_for_calm() {
+  const std::optional<Instant> upset = replica_.path.upset_at();
+  if (!upset || upset <= calm_at_) co_return;
+  const bool is_soon = calm_at_ && *upset - *calm_at_ < kSoon;
+  const Duration calm = is_soon ? std::min(2 * calm_, kLongestCalm) : kShortestCalm;
+  while (now() < *upset + calm && !replica_.ledger.dirty().any())
+    co_await replica_.ledger.dirtied().wait_for(*upset + calm - now());
+  if (replica_.ledger.dirty().any()) co_return;
+  calm_ = calm;
+  calm_at_ = now();
+}
+
+Task<> Protection::correct(const std::vector<Range>& ranges) {
+  if (note_.recheck) note_.recheck->found_difference = true;
+  for (const Range& range : ranges) {
+    replica_.ledger.mark_dirty(range);
+    replica_.sentry.pages().forget(range);  // Or else a checkpoint would find the same change again.
+  }
+  if (replica_.ledger.dirty().any()) open_gap();
+  co_await wait_until_mirrored();
+}
+
+// If this is cut short, the note tells the next start.
+Task<> Protection::grow_over(Range data, uint64_t size) {
+  const auto grow = [&]() -> Task<> {
+    note_.added_data = data;
+    co_await replica_.ledger.save();
+    open_gap();
+    co_await replica_.path.submit({make_resize(size)});
+  };
+  const Promise<> outcome;
+  co_await deliver(grow(), outcome);
+  replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
+  co_await outcome.get();
+}
+
+Task<> Protection::resend(std::vector<Range> ranges) {
+  co_await wait_until_mirrored();
+  const Promise<> sent;
+  resending_.spawn([this, sent, ranges = std::move(ranges)]() -> Task<> {
+    const Defer cut_short([&] {
+      sent.fail(std::make_exception_ptr(
+          Error(ErrorCode::kUnavailable, "its splitter lost touch with the cluster")));
+    });
+    Copier copier(replica_.primary, replica_.ledger, replica_.path, *log_, replica_.host.throttle);
+    co_await deliver(copier.resend(ranges), sent);
+  });
+  co_await sent.get();
+}
+
+Task<> Protection::wait_until_mirrored() {
+  while (!is_protected()) {
+    if (const auto& failure = replica_.path.failure()) throw Error(*failure);
+    co_await sleep_for(kGlance);
+  }
+}
+
+}  // namespace varve::splitter

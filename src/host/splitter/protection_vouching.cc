@@ -1,0 +1,123 @@
+// Protection's part that keeps telling the log that nothing was written without it, here or by another
+// program.
+#include <spdlog/spdlog.h>
+
+#include "host/splitter/protection.h"
+
+namespace varve::splitter {
+namespace {
+
+constexpr Duration kAskPolicyEvery = 2s;
+constexpr Duration kPromiseLasts = 10s;
+
+// If the log's clock gains more than this on the host's between two vouches, the host has stood still.
+constexpr Duration kStandstill = 500ms;
+
+// The log hears of a clean check this often, and sooner when the state directory has noted more.
+constexpr Duration kReportCheckEvery = 1s;
+
+// A host looks at no more primaries than this in one kBetweenLooks, but at each within kLongestBetweenLooks.
+constexpr size_t kLooksAtOnce = 32;
+constexpr Duration kLongestBetweenLooks = 2s;
+
+}  // namespace
+
+void Protection::begin_looking() {
+  budget_.spawn(
+      repeat("checking the primary of " + replica_.name.text(), 1s, [this] { return keep_looking(); }));
+}
+
+// Returns once the volume has gone alone.
+Task<> Protection::stay() {
+  Scope vouching;
+  for (Instant vouched = now(); replica_.path.logging_period(); co_await glance()) {
+    if (const auto& failure = log_->failure()) throw Error(*failure);
+    note_acknowledged();
+    const WriteReply& progress = log_->progress();
+    const bool is_due = progress.on_overload == OverloadPolicy::kGap ? now() - vouched >= kVouchEvery
+                                                                     : promised_.until.has_value();
+    const bool has_rechecked = promised_.rechecks && !note_.recheck;
+    if ((is_due || progress.doubted || has_rechecked) && vouching.size() == 0) {
+      vouched = now();
+      vouching.spawn(deliver(vouch(), Promise<>()));  // If it fails, it is due again.
+    }
+  }
+}
+
+// A write that waits holds up the news of a change of policy, and the vouch that would take it up. A new
+// attachment vouches first.
+Task<> Protection::until_allowed_to_go_alone() {
+  while (true) {
+    co_await sleep_for(replica_.host.cluster.beat().until_next(kAskPolicyEvery));
+    const auto waited = [this] { return now() - replica_.path.waiting_since().value_or(now()); };
+    if (note_.max_stall || waited() < kAskPolicyEvery || now() < stays_until_) continue;
+    try {
+      const GroupPolicy policy =
+          (co_await replica_.host.cluster.locate(replica_.name.group, kPatience)).group.policy;
+      if (policy.on_overload == OverloadPolicy::kGap && waited() >= policy.max_stall && !note_.max_stall)
+        co_return;
+    } catch (const Error& error) {
+      spdlog::debug("{}: asking for the policy: {}", replica_.name.text(), error.what());
+    }
+  }
+}
+
+// The note may allow going alone only while the log knows of it: so from after a vouch that says so is
+// saved, until before one that takes it back is sent.
+Task<> Protection::vouch() {
+  const WriteReply progress = log_->progress();
+  const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
+  if (!may_go_alone) note_.max_stall.reset();
+  if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
+  const Instant sent = now();
+  was_away_ = was_away_ || has_stood_still();
+  const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value(),
+                      was_away_};
+  co_await log_->wait_until_saved(log_->append(make_record(RecordKind::kVouch, encode(promise))));
+  was_away_ = !promise.was_away && has_stood_still();
+  log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
+  promised_ = promise;
+  if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
+    co_await replica_.ledger.save();
+}
+
+Task<> Protection::promise_to_stay() {
+  stays_until_ = now() + kPromiseLasts;
+  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until; co_await sleep_for(kGlance)) {
+    if (now() >= deadline) throw Error(ErrorCode::kFailed, "its splitter cannot reach the log");
+  }
+}
+
+bool Protection::has_stood_still() const {
+  return log_lead_ &&
+         log_->progress().time.time_since_epoch() - now().time_since_epoch() > *log_lead_ + kStandstill;
+}
+
+Task<> Protection::keep_looking() {
+  static_assert(2 * kCheckpointEvery + kLongestBetweenLooks < kLongestUnchecked);
+  const auto turns = static_cast<int64_t>((replica_.host.volumes + kLooksAtOnce - 1) / kLooksAtOnce);
+  const Duration period = std::min(turns * kBetweenLooks, kLongestBetweenLooks);
+  while (true) {
+    co_await sleep_for(replica_.host.cluster.beat().until_next(period));
+    if (replica_.path.failure() || replica_.path.passes_through()) co_return;
+    co_await replica_.look();
+    if (!replica_.path.logging_period()) continue;
+    if (replica_.ledger.noted() > reported_ || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2)
+      report_check();
+  }
+}
+
+void Protection::report_check() {
+  if (!replica_.path.logging_period() || reporting_.size() > 0) return;
+  reported_ = replica_.ledger.noted();
+  reported_at_ = now();
+  const Checked checked{reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until};
+  const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
+  const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
+    co_await log.wait_until_saved(write);
+    replica.hear_time(log.progress().time);
+  };
+  reporting_.spawn(deliver(hear_time(*log_, replica_, check), Promise<>()));
+}
+
+}  // namespace varve::splitter
