@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "node/log/gap_reach.h"
 
 namespace varve {
 namespace {
@@ -164,6 +165,7 @@ void WriteAdmission::append(Feed& feed, size_t count) {
     if (!volume.attached) throw Error(ErrorCode::kFenced, "the volume has been detached");
     invariant(record.write == volume.last_write + 1, "only its feed adds to a volume");
     check_record(volume, record);
+    limit_reach(head, volume, record);
     record.volume = id;
     leader_->append(std::move(record));
   }
@@ -243,7 +245,7 @@ Task<> WriteAdmission::record_lost_writes(VolumeId volume) {
     const auto known = state.volumes.find(volume);
     if (known == state.volumes.end()) return false;
     if (known->second.session == Session{} && known->second.phase == VolumePhase::kResync) return false;
-    state.lose_volume(volume);
+    state.lose_volume(volume, earliest_gap(state, known->second));
     return true;
   });
 }

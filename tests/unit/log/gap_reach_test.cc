@@ -20,6 +20,30 @@ Task<Timestamp> write_for_a_while(LogCluster& cluster, TestHost& host) {
   co_return point;
 }
 
+TEST(GapReach, WhatALongRecheckDisputesIsWithheldUntilItsHostIsGivenUp) {
+  simulate(
+      [](LogCluster& cluster) -> Task<> {
+        co_await cluster.begin(2);
+        TestHost host(cluster);
+        co_await host.attach();
+        host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{.rechecks = true})));
+        const Timestamp point = co_await write_for_a_while(cluster, host);
+        const Lapse lapse{.found_by_recheck = true, .spares_until = Timestamp{}};
+        host.attachment->append(make_record(RecordKind::kLapse, encode(lapse)));
+        co_await host.write();
+        GroupState state = (co_await cluster.status()).state;
+        EXPECT_GT(state.gaps.at(0).from, state.time - kLongestUnchecked - 1s);
+        EXPECT_NE(state.outage_at(point), nullptr);
+        EXPECT_NE(state.outage_at(state.gaps.at(0).from), nullptr);
+
+        co_await cluster.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
+        state = (co_await cluster.status()).state;
+        EXPECT_EQ(state.outage_at(point), nullptr);
+        EXPECT_NE(find_outage(state.unproven, point), nullptr);
+      },
+      1);
+}
+
 TEST(GapReach, ANewVolumeHasNoPastToDispute) {
   simulate(
       [](LogCluster& cluster) -> Task<> {
