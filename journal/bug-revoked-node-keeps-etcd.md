@@ -1,13 +1,34 @@
-# A revoked node keeps etcd
+# A revoked node kept etcd
 
-**Found by** a model that reviewed the code. **State:** open.
+Found by a model that reviewed the code.
 
-A node has a second certificate, for etcd, and nothing revokes it. An unchanged node [stops when it is revoked](bug-revoked-node-shows-healthy.md). Whoever has stolen its config can still write to etcd with a client of
-their own, and hosts and commands would accept their server as a node. If they undo the revocation, the other nodes put it back from the bucket within a minute, but the thief has the store's keys too.
+## How it showed
 
-## What was considered
+A node has a second certificate, for etcd, and nothing revoked it. An unchanged node [stops when it is revoked](bug-revoked-node-shows-healthy.md), but its config still opened etcd.
 
-etcd 3.4 takes `--client-crl-file`, and reads it at each new connection. `varve etcd` replaces itself with etcd, so nothing is left on that machine to keep the file current, and open connections would stay.
-The serials of etcd's authority are on no list either. It needs a process that stays beside each member. None of this has been tried.
+## Options
 
-Until then the way on is that of [security.md](../docs/security.md): change the store's keys, and adopt the bucket with a new cluster.
+| Option | Verdict |
+| --- | --- |
+| etcd's own users and roles | They would go by the certificate's name, so a renewed node and its thief would be one user |
+| `varve etcd` stays, and runs etcd as its child | Signals, pauses and systemd's readiness would all have to be passed on |
+| A proxy before etcd | It could close connections too, but it is a second server in the way of every failover |
+| **etcd's revocation lists, kept by a companion process** | Built (`node/etcd/revoked.h`) |
+
+Debian's etcd 3.4.23 reads the list at each new connection, and accepts one that the member has signed, so the authority's key stays in the cluster file. The port for Raft takes a node's certificate too, so both ports get the list.
+
+A node enters its second certificate in the list of credentials, and so does `node add`. The entry names the first, and is revoked with it, so `revoke` has nothing more to do, and the bucket's copy has it.
+The companion starts before its member, follows that list, and dies with the member. Its file only grows.
+
+## Test
+
+`test_etcd_refuses_a_revoked_node_also_on_a_new_disk`, on both ports of every member.
+
+## Cost
+
+One small process and one watch for each member. A node that was revoked while it was down no longer learns that from etcd: it waits, and its log names the possibility.
+
+## What is left
+
+etcd never looks at the list again for a connection that is open, and cannot be told to close one. Restarting the members does. A node that has not run this release has not entered its certificate.
+Whoever had a node could change anything in etcd before the revocation, and has the store's keys, so [security.md](../docs/security.md) still advises a new cluster after a theft.

@@ -1,16 +1,50 @@
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
+#include <fstream>
 
+#include "base/runtime/child.h"
 #include "cli/command.h"
 #include "node/etcd/member.h"
+#include "node/etcd/revoked.h"
 
 namespace varve::cli {
 namespace {
 
-Task<> run(Invocation& invocation) {
+constexpr const char* kBesideFlag = "--beside";
+
+struct Options {
+  pid_t beside = 0;
+};
+
+// This process becomes etcd, so another keeps its list of revoked nodes.
+std::vector<std::string> companion_command() {
+  std::vector<std::string> words;
+  std::ifstream own("/proc/self/cmdline");
+  for (std::string word; std::getline(own, word, '\0');) words.push_back(word);
+  words.at(0) = std::filesystem::read_symlink("/proc/self/exe");
+  words.push_back(fmt::format("{}={}", kBesideFlag, getpid()));
+  return words;
+}
+
+Task<> accompany(const EtcdConfig& config, pid_t member) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  spdlog::set_level(spdlog::level::err);  // The member says itself when etcd has no quorum.
+  if (getppid() == member) co_await keep_revocation_list(config);
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
   require_etcd_member(invocation.config());
-  std::vector<std::string> command = co_await prepare_etcd_member(invocation.config().etcd);
+  const EtcdConfig& config = invocation.config().etcd;
+  if (options.beside != 0) co_return co_await accompany(config, options.beside);
+  const std::vector<std::string> refusing = prepare_revocation_list(config);
+  // It starts first, so that a member that rejoins knows what was revoked while it was away.
+  const Child companion(companion_command());
+  std::vector<std::string> command = co_await prepare_etcd_member(config);
+  command.insert(command.end(), refusing.begin(), refusing.end());
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   // Each heartbeat wakes Go's idle threads, which then spin. Two carry what Varve asks of a member.
@@ -20,8 +54,9 @@ Task<> run(Invocation& invocation) {
 }
 
 const Registration kEtcd([](CLI::App& varve) {
-  CLI::App& command = add_runner(
+  auto [command, options] = add_command(
       varve, "etcd", "Run one etcd member, safely on its own disk, an old one or an empty one", run);
+  command.add_option(kBesideFlag, options.beside)->group("");
   add_setting(command, "--data-dir", "etcd.data_dir");
   add_examples(command, {"varve etcd --config /etc/varve/etcd.toml"});
 });

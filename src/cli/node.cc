@@ -22,6 +22,8 @@ constexpr uint64_t kSmallestBatch = 16 * kMiB;
 // Also if hosts could not compress them.
 constexpr uint64_t kBatchesOfRecentRecords = 2;
 
+constexpr Duration kLongStart = 15s;
+
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
   require_node(config);
@@ -48,6 +50,12 @@ Task<> serve(Invocation& invocation) {
   const Bucket bucket{store, *config.store.encryption_key};
   const uint64_t batch_bytes =
       std::clamp(config.node.cache_size / kBatchesInCache, kSmallestBatch, ShipOptions{}.batch_bytes);
+  Scope starting;
+  starting.spawn([&]() -> Task<> {
+    co_await sleep_for(kLongStart);
+    spdlog::warn("if {} has been revoked, etcd refuses it: run `varve credentials renew` on its config",
+                 self.name);
+  });
   const auto node = co_await Node::start(
       {.self = {self.name, config.node.address, config.node.zone},
        .listen = config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen,
@@ -72,6 +80,7 @@ Task<> serve(Invocation& invocation) {
        .collect = {.uplink = config.store.uplink, .versions = &store},
        .trend_period = 10s,
        .refresh = {.every = config.node.refresh_every}});
+  starting.cancel();
   network.refuse_revoked([&](const Identity& peer) { return node->credentials().is_shut_out(peer); });
   const Defer refuse_all([&] { network.refuse_revoked([](const Identity&) { return true; }); });
   node->credentials().keep_in(bucket, config.credentials.authority);
@@ -87,7 +96,8 @@ Task<> serve(Invocation& invocation) {
   // A renewal counts only after a restart, since the etcd client keeps the certificate that it began with.
   co_await race(
       invocation.wait_for_stop(),
-      race(node->wait_until_removed(), node->credentials().stay_listed(config.credentials.certificate)));
+      race(node->wait_until_removed(), node->credentials().stay_listed(config.credentials.certificate,
+                                                                       config.etcd.credentials.certificate)));
 }
 
 Task<> wait_for_signal(EventLoop& loop) {

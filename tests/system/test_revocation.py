@@ -6,7 +6,11 @@ import random
 import shutil
 import ssl
 import time
+import tomllib
+from contextlib import closing
+from pathlib import Path
 
+import psutil
 import pytest
 
 from lab.harness.programs import MiB, wait_until
@@ -117,6 +121,42 @@ def test_a_download_ends_with_its_token(shared_lab):
     time.sleep(1.5)
     with pytest.raises((http.client.IncompleteRead, OSError)):
         download.read()
+
+
+def ports_that_admit(lab, node):
+    """How many of the etcd members' ports, for clients and for Raft, answer that node's certificate."""
+    config = tomllib.loads(Path(lab.process(node)["config"]).read_text())["etcd"]
+    (pem := lab.fresh_path("etcd.pem")).write_text(config["certificate"] + config["key"])
+    context = ssl.create_default_context(cadata=config["ca"])
+    context.load_cert_chain(pem)
+
+    def admits(address):
+        with closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as member:
+            try:
+                member.request("GET", "/version")
+                return member.getresponse().status == 200
+            except OSError:
+                return False
+
+    members = tomllib.loads(Path(lab.processes("etcd")[0]["config"]).read_text())["etcd"]
+    return sum(map(admits, members["endpoints"] + members["peers"]))
+
+
+def test_etcd_refuses_a_revoked_node_also_on_a_new_disk(lab):
+    lab.stopped.add("node3")
+    wait_until(lambda: "node3" in {each["name"] for each in lab.json("credentials", "list")}, "its listing")
+    wait_until(lambda: ports_that_admit(lab, "node3") == 6, "every member to answer")
+    member = lab.names("etcd")[0]
+    (companion,) = psutil.Process(lab.process(member)["pid"]).children()
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
+
+    lab.kill(member)
+    wait_until(lambda: not companion.is_running() or companion.status() == "zombie", "its companion to end")
+    shutil.rmtree(lab.data_dir(member))
+    lab.start(member)
+    wait_until(lambda: ports_that_admit(lab, "node1") == 6, "every member to answer")
+    wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
 
 
 def test_a_revoked_node_stops_and_says_why_until_it_is_renewed(lab):

@@ -1,0 +1,17 @@
+// The certificates of revoked nodes, in the file that etcd reads at each new connection.
+//
+// The list only grows, so that nobody who still has a connection can take a certificate off it.
+#pragma once
+
+#include "base/runtime/task.h"
+#include "config/config.h"
+
+namespace varve {
+
+// Makes sure that the file can be read, since etcd otherwise refuses everyone. Returns etcd's flags for it.
+std::vector<std::string> prepare_revocation_list(const EtcdConfig& config);
+
+// Runs for ever, beside the member.
+Task<> keep_revocation_list(const EtcdConfig& config);
+
+}  // namespace varve
