@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "base/runtime/no_memory.h"
 #include "base/util/defer.h"
 #include "base/util/units.h"
 #include "cli/help.h"
@@ -178,6 +179,7 @@ void add_examples(CLI::App& command, const std::vector<std::string>& examples) {
 }
 
 int run_program(int argc, char** argv) {
+  exit_on_uncaught_want_of_memory();
   start_logging();
   const Defer finish(finish_logging);
   GlobalOptions& options = program().options;

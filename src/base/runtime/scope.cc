@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/runtime/no_memory.h"
+
 namespace varve {
 
 // A coroutine that is on its scope's list for as long as its frame lives.
@@ -28,8 +30,7 @@ struct Scope::Root {
       try {
         throw;
       } catch (const std::bad_alloc&) {
-        std::fputs("varve: out of memory\n", stderr);
-        std::_Exit(1);
+        exit_for_want_of_memory();
       } catch (const std::exception& error) {
         panic(fmt::format("a background task failed: {}", error.what()));
       }
