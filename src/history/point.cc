@@ -8,12 +8,15 @@
 
 #include "base/util/names.h"
 #include "base/util/units.h"
+#include "protocol/spoiled_messages.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
 
 constexpr Duration kClockSlack = 500ms;  // A time this far ahead is waited for.
 constexpr Duration kWaitForVouch = 3s;
+constexpr Duration kWaitForDamage = 1s;
 constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for running splitters to reconnect.
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 
@@ -152,11 +155,26 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
       catalogue.group.name, *name);
 }
 
+// A state for naming the nearest points: it passes over those that are known to be spoiled, if any is left.
+Task<GroupState> without_spoiled(Source& source, GroupState state, const Retention& kept) {
+  if (!source.has_cluster()) co_return state;
+  const SpoiledRequest request{source.group()};
+  GroupState whole = state;
+  try {
+    for (const Outage& spoiled : co_await source.cluster().call_any(request, kWaitForDamage))
+      insert_stretch(whole.mistimed, spoiled);
+  } catch (const Error& error) {
+    spdlog::debug("the damage of {} is not known: {}", request.group, error.what());
+  }
+  co_return point_at_or_before(Timestamp::max(), whole, kept, Naming::kByTime) ? whole : state;
+}
+
 Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
                      bool is_shipped) {
   if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
-  check_point(source.group(), time, state,
-              co_await load_retention(source.archive().bucket, catalogue.timeline), is_shipped);
+  const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
+  if (point_at_or_before(time, state, kept) == time) co_return;
+  check_point(source.group(), time, co_await without_spoiled(source, state, kept), kept, is_shipped);
 }
 
 // Bookmarks, `latest` and an alert's last clean moment name records, so no step of the clock affects them.

@@ -19,6 +19,7 @@
 #include "node/collect/refusals.h"
 #include "node/collect/trace.h"
 #include "node/collect/turn.h"
+#include "protocol/spoiled_messages.h"
 
 namespace varve {
 namespace {
@@ -86,6 +87,9 @@ class NodeCollector : public Collector {
     });
     server.handle<CollectorStatusRequest>(kViewersAndUp, [this](const Identity&, CollectorStatusRequest) {
       return load_collector_status(parts_.kv);
+    });
+    server.handle<SpoiledRequest>(kOperatorsAndUp, [this](const Identity&, SpoiledRequest request) {
+      return load_spoiled(parts_.kv, std::move(request.group));
     });
     server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<Marked> {
       const auto room = co_await marking_.acquire(cost_of_marking(request.timeline));
