@@ -7,9 +7,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- | --- |
 | [Lost data](#lost-data) | 0 | 67 |
 | [Wrong answers](#wrong-answers) | 0 | 56 |
-| [Access](#access) | 2 | 15 |
+| [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 4 | 49 |
-| [The rest](#the-rest) | 8 | 20 |
+| [The rest](#the-rest) | 0 | 29 |
 
 ## Lost data
 
@@ -65,7 +65,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [paused-etcd-member-needs-no-witness](bug-paused-etcd-member-needs-no-witness.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
-| [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed |
 | [rebuild-replaces-sound-pack-with-misfit](bug-rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
@@ -148,14 +148,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [host-voids-old-history](bug-host-voids-old-history.md) | Open |
-| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Open |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
+| [host-voids-old-history](bug-host-voids-old-history.md) | Fixed |
 | [lock-pass-erases-hidden-base](bug-lock-pass-erases-hidden-base.md) | Fixed |
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
+| [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
@@ -163,6 +163,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [revocation-in-a-store-outage-is-forgotten](bug-revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bug-revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
 | [revoked-name-still-gets-in](bug-revoked-name-still-gets-in.md) | Fixed |
+| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rolling-lock-leaves-objects-unlocked](bug-rolling-lock-leaves-objects-unlocked.md) | Fixed |
 | [token-outlives-its-maker](bug-token-outlives-its-maker.md) | Fixed |
 
@@ -232,6 +233,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
 | [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
+| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
@@ -245,7 +247,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
-| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
 | [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |

@@ -12,8 +12,10 @@ zstd returns want of memory as an error like any other, and three callers took e
 
 ## The fix
 
-Those places now throw `std::bad_alloc`, which no reader takes for damage, and a background task that meets it ends the process with 1 and a message. A library that fails inside a callback, or a thread that cannot grow its stack, can still end in a signal.
+Those places now throw `std::bad_alloc`, which no reader takes for damage, and a background task that meets it ends the process with 1 and a message. So does one that nothing can catch, as in a library's callback or on another thread.
+
+What is left never reaches the program: a stack that cannot grow is a SIGSEGV that looks like any other, and the kernel's killer sends SIGKILL. Neither reports damage.
 
 ## Test and cost
 
-`Column.WantOfMemoryIsNoDamage` expands a column in a process whose memory has run out. It is skipped under the sanitizers, which end such a process. It costs nothing.
+`Column.WantOfMemoryIsNoDamage` expands a column in a process whose memory has run out. It is skipped under the sanitizers, which end such a process. `NoMemoryDeathTest` throws where nothing catches. It costs nothing.

@@ -21,4 +21,7 @@ Storing the new version beside a refused one was the other option. Readers ask f
 
 ## Test and cost
 
-`Rebuild.NeverDeletesAVersionThatTheStoreOnlyWithholds`. A fresh pack whose end has rotted, on a store that refuses it, is now cured only from a node's copy. A plain `check` still does not notice a base that reaches past its pack's end: that takes `--read-data`.
+`Rebuild.NeverDeletesAVersionThatTheStoreOnlyWithholds`. A fresh pack whose end has rotted, on a store that refuses it, is now cured only from a node's copy.
+
+A plain `check` at first missed a pack that was too short, since each directory was sound by itself. It now compares what is wanted of a pack with where that ends, to 128 bytes. The marks may say too much, so it then reads the pieces that may need the pack, and only a failed read is damage.
+`ShortPack.IsFoundByACheckThatReadsNoData` shows it. On a sound bucket it costs no request.

@@ -15,7 +15,7 @@ constexpr Duration kDay = 24h;
 // Each probe stays in the bucket until its lock ends.
 constexpr Duration kProbeLocksEvery = 1h;
 
-std::string new_probe_key() { return fmt::format("doctor/{:016x}", runtime().random()); }
+std::string new_probe() { return fmt::format("doctor/{:016x}", runtime().random()); }
 
 }  // namespace
 
@@ -52,7 +52,7 @@ Task<> S3Store::list_versions(std::string prefix, Urgency urgency, TakeHistories
 // GetBucketVersioning would take one more right. Without versioning, or while it is suspended, a new object
 // has no id, or "null".
 Task<bool> S3Store::keeps_versions() {
-  const std::string key = new_probe_key();
+  const std::string key = new_probe();
   std::string id;
   co_await session_->call({.method = "PUT",
                            .key = session_->prefix() + key,
@@ -133,7 +133,7 @@ Task<std::optional<LockRule>> S3Store::lock_rule() {
 
 // A default retention is in whole days. Keys without s3:GetObjectRetention are shown no lock.
 Task<std::optional<LockRule>> S3Store::lock_of_new_object() {
-  const std::string key = new_probe_key();
+  const std::string key = new_probe();
   co_await put(key, {}, Urgency::kMetadata);
   std::string until;
   std::string mode;
