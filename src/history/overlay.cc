@@ -63,6 +63,8 @@ std::vector<Range> Overlay::held(uint64_t offset, uint64_t length) const {
 
 Task<Bytes> Overlay::read(Range range) {
   return offload(Pool::kBlocking, [this, range] {
+    if (const std::lock_guard lock(ranges_); has_sync_failed_ && !unlogged_.parts_in(range).empty())
+      throw Error(ErrorCode::kFailed, "{} may have dropped a change that failed there", path().string());
     Chain parts;
     for_each_part(range, [&](Image& image, Range part, uint64_t at) {
       parts.push_back(image.file().read(at, part.length));
@@ -72,26 +74,27 @@ Task<Bytes> Overlay::read(Range range) {
 }
 
 Task<> Overlay::write(uint64_t offset, Bytes content) {
-  if (before_change) co_await before_change({offset, content.size()}, content);
-  co_await offload(Pool::kBlocking, [&] {
-    const std::lock_guard lock(writing_);
-    for_each_part({offset, content.size()}, [&](Image& image, Range part, uint64_t at) {
-      image.file().write(at, {content.slice(part.offset - offset, part.length)});
-    });
-    claim({offset, content.size()});
+  co_await change({offset, content.size()}, content, [&](Image& image, Range part, uint64_t at) {
+    image.file().write(at, {content.slice(part.offset - offset, part.length)});
   });
-  co_await flush();
   if (after_write) co_await after_write(offset, content);
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {
-  if (before_change) co_await before_change({offset, length}, {});
-  co_await offload(Pool::kBlocking, [&] {
-    const std::lock_guard lock(writing_);
-    for_each_part({offset, length},
-                  [](Image& image, Range part, uint64_t at) { image.zero(at, part.length); });
-    claim({offset, length});
-  });
+  return change({offset, length}, {},
+                [](Image& image, Range part, uint64_t at) { image.zero(at, part.length); });
+}
+
+Task<> Overlay::change(Range range, Bytes content, UsePart make) {
+  {
+    const auto turn = co_await changing_.acquire();
+    if (before_change) co_await before_change(range, std::move(content));
+    co_await offload(Pool::kBlocking, [&] {
+      const std::lock_guard lock(writing_);
+      for_each_part(range, make);
+      claim(range);
+    });
+  }
   co_await flush();
 }
 
@@ -108,7 +111,12 @@ Task<> Overlay::flush() {
       const std::lock_guard lock(ranges_);
       logging = unlogged_.parts_in({0, size_});
     }
-    image_.file().sync();
+    try {
+      image_.file().sync();
+    } catch (const Error&) {
+      has_sync_failed_ = true;
+      throw;
+    }
     if (logging.empty()) return;
     Chain entries;
     for (const Range& range : logging) entries.push_back(make_entry(range.offset, range.length));
@@ -148,12 +156,14 @@ Task<> Overlay::fill_zeros(Extents holes) {
   }
 }
 
+// Reads turn to the image only once it is known to have kept the copy.
 Task<> Overlay::finish_filling() {
+  co_await flush();
   claim({0, size_});
   co_await flush();
 }
 
-void Overlay::for_each_part(Range range, const std::function<void(Image&, Range, uint64_t)>& use) {
+void Overlay::for_each_part(Range range, const UsePart& use) {
   for (uint64_t at = range.offset; at < range.end();) {
     const uint64_t number = at / part_size_;
     const uint64_t offset = at % part_size_;

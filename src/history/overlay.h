@@ -1,6 +1,7 @@
 // Changes to a served volume: a local image, and the ranges in which it hides the moment.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/util/range_set.h"
@@ -38,8 +39,12 @@ class Overlay {
   Task<> finish_filling();
 
  private:
+  using UsePart = std::function<void(Image&, Range part, uint64_t offset)>;
+
+  Task<> change(Range range, Bytes content, UsePart make);
+
   // Calls `use` for each part of `range`, with the image that holds it and its offset there.
-  void for_each_part(Range range, const std::function<void(Image&, Range part, uint64_t offset)>& use);
+  void for_each_part(Range range, const UsePart& use);
   void claim(Range range);
   std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
 
@@ -50,7 +55,9 @@ class Overlay {
   uint64_t size_;
   std::optional<Descriptor> log_;
   uint64_t log_size_ = 0;
+  Semaphore changing_{1};  // Changes land in the order in which they were begun.
   Semaphore flushing_{1};
+  std::atomic<bool> has_sync_failed_ = false;
   uint64_t flushes_begun_ = 0;
   uint64_t last_flush_ended_ = 0;  // Its number among those that have begun.
   std::mutex writing_;             // Keeps a fill from landing on a change.

@@ -4,10 +4,12 @@ import os
 import shutil
 import struct
 import time
+from contextlib import ExitStack
 
 import pytest
 
-from lab.harness.programs import BIN, MiB, wait_until
+from lab.harness.mounts import CAN_MOUNT
+from lab.harness.programs import BIN, MiB, run, wait_until
 
 SIZE = 24 * MiB
 
@@ -157,3 +159,21 @@ def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_
 
     wait_until(is_refused_by_its_time, "the step", 120, 0.5)
     assert fill.finish() == 0
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="mounting needs root")
+def test_a_target_that_drops_the_copy_is_never_read(lab, folder):
+    fill = Fill(lab, folder)
+    (pool := folder / "pool").mkdir()
+    with ExitStack() as stack:
+        run("mount", "-t", "tmpfs", "-o", f"size={SIZE // 2}", "pool", pool)
+        stack.callback(run, "umount", "--lazy", pool)
+        run("truncate", "--size", SIZE, pool / "thin")
+        device = run("losetup", "--find", "--show", pool / "thin").stdout.strip()
+        stack.callback(run, "losetup", "--detach", device)
+        server = lab.serve("g@latest", "--fill", f"v={device}", "--state", folder / "state", "--yes")
+        stack.callback(server.kill)
+        wait_until(lambda: "the fill has failed" in server.log.read_text(), "the pool to run out", 180)
+        with open(device, "rb") as cached:
+            os.posix_fadvise(cached.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert server.client("g/v").pread(SIZE, 0) == fill.content

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/runtime/event_loop.h"
+#include "base/runtime/scope.h"
 
 namespace varve {
 namespace {
@@ -54,6 +55,21 @@ TEST_F(OverlayLog, ATornFlushLosesNothingEarlierOrLater) {
   spoil(2);
   write_and_flush({40});
   EXPECT_EQ(held(), (std::vector<Range>{{10, 1}, {30, 1}, {40, 1}}));
+}
+
+TEST_F(OverlayLog, NoChangeOvertakesOneThatWaitsToBegin) {
+  EventLoop().run([&]() -> Task<> {
+    Overlay overlay(image, kMiB, log);
+    overlay.before_change = [](Range, Bytes content) -> Task<> {
+      if (content.text() == "old") co_await sleep_for(300ms);
+    };
+    Scope clients;
+    clients.spawn(overlay.write(0, Bytes(std::string("old"))));
+    clients.spawn(overlay.write(0, Bytes(std::string("N"))));
+    clients.spawn(overlay.zero(1, 1));
+    co_await clients.join();
+    EXPECT_EQ((co_await overlay.read({0, 3})).text(), std::string("N\0d", 3));
+  });
 }
 
 TEST_F(OverlayLog, AnAcknowledgedChangeOutlastsARestartWithoutAFlush) {
