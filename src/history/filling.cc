@@ -6,6 +6,7 @@
 #include "base/io/identity.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
+#include "history/outage.h"
 #include "protocol/ship_messages.h"
 
 namespace varve {
@@ -15,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kPlan = "plan";
 constexpr Duration kPatience = 15s;
+constexpr Duration kPauseInOutage = 2s;
 constexpr Duration kSampleEvery = 1s;
 constexpr size_t kSamplesOfMoment = 32;
 constexpr size_t kSamplesFollowed = 16;
@@ -227,16 +229,19 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
   Scope pinning;
   if (source.has_cluster() && !plan_.has_ended) pinning.spawn(pin());
   const auto extents = co_await state_.open("extents");
-  for (bool is_done = false; !is_done;) {
+  while (true) {
+    std::optional<Error> failure;
     try {
       co_await fill_overlays(moment_, overlays_, *extents, progress);
       if (!plan_.has_ended) co_await note_end();
       co_await source.look_once_more();
-      is_done = true;
+      break;
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kUnavailable) throw;
-      spdlog::warn("the fill will begin again: {}", error.what());
+      failure = error;
     }
+    if (!co_await is_outage(source, failure->code())) throw Error(*failure);
+    spdlog::warn("the fill will begin again: {}", failure->what());
+    co_await sleep_for(kPauseInOutage);
   }
   co_await state_.remove("extents");
   co_await race(pinning.join(), sleep_for(kPatience));  // Or its request might arrive after the next ones.

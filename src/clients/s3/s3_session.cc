@@ -54,7 +54,8 @@ std::string advice_on(const S3Problem& problem, const HttpResponse& response, co
   if (!problem.endpoint.empty())
     return "; the bucket is at " + problem.endpoint + ": check store.url and store.region";
   const std::string actual = response.header("x-amz-bucket-region");
-  return actual.empty() || actual == region ? "" : "; the bucket's store.region is " + actual;
+  if (!actual.empty() && actual != region) return "; the bucket's store.region is " + actual;
+  return problem.code.empty() ? "; that is not the store's own answer: check store.url, and any proxy" : "";
 }
 
 // A proxy before the store may answer with a page of its own, and with status 200. The store's documents are
@@ -80,6 +81,8 @@ bool is_the_stores(const S3Call& call, const HttpResponse& response) {
 
 ErrorCode classify_s3_error(int status, std::string_view code) {
   if (code == "RequestTimeTooSkewed") return ErrorCode::kUnavailable;
+  // A proxy says these while it has no store behind it. The store's own have a code.
+  if (code.empty() && (status == 404 || status / 100 == 3)) return ErrorCode::kUnavailable;
   if (status == 401 || status == 403 || is_one_of(code, {"AccessDenied", "ExpiredToken", "InvalidToken"})) {
     return ErrorCode::kDenied;
   }

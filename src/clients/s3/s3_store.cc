@@ -83,11 +83,19 @@ Task<std::optional<Bytes>> S3Store::read(VersionName version, ObjectPart part, U
     call.headers["range"] = fmt::format("bytes={}-{}", *part.offset, *part.offset + asked - 1);
   }
   std::optional<Bytes> content;
+  bool may_be_cut = false;
   call.accept = [&](const HttpResponse& response, const std::string& error) {
     if (error.empty()) content = requested_part(response, part.offset, part.length);
     if (error == "InvalidRange") content = Bytes();
+    may_be_cut = error.empty() && !response.headers.contains("content-length") &&
+                 !response.headers.contains("transfer-encoding");
   };
-  co_await session_->read(std::move(call));
+  co_await session_->read(call);
+  // Only the closing of its connection has ended that body. The answer to a range names the object's size.
+  if (may_be_cut && call.headers.emplace("range", "bytes=0-").second) {
+    content.reset();
+    co_await session_->read(call);
+  }
   co_return content;
 }
 

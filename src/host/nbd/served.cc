@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "history/outage.h"
 
 namespace varve::nbd {
 
@@ -89,12 +90,15 @@ class Served::Volume : public Export {
   template <class Read>
   std::invoke_result_t<Read> from_history(Read read) {
     for (bool has_waited = false;; has_waited = true) {
+      std::optional<Error> failure;
       try {
         co_return co_await noting_failure(read());
       } catch (const Error& error) {
-        if (error.code() != ErrorCode::kUnavailable || !served_.options_.outlasts_outages) throw;
-        if (!has_waited) spdlog::warn("a read waits: {}", error.what());
+        if (!served_.options_.outlasts_outages) throw;
+        failure = error;
       }
+      if (!co_await is_outage(served_.reader_.moment().source(), failure->code())) throw Error(*failure);
+      if (!has_waited) spdlog::warn("a read waits: {}", failure->what());
       co_await sleep_for(1s);
     }
   }
