@@ -62,7 +62,6 @@ Task<std::optional<FileSystem>> probe(FileSystem found, fs::path scratch) {
 }  // namespace
 
 Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, fs::path scratch) {
-  if (auto whole = co_await probe({image, {0, size}}, scratch)) co_return std::vector{*whole};
   std::vector<FileSystem> found;
   // A table counts in its disk's sectors, whose size history does not hold.
   for (const char* sector_size : {"512", "4096"}) {
@@ -75,8 +74,10 @@ Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, f
               co_await probe({image, {start * kUnit, length * kUnit}, std::to_string(number)}, scratch))
         found.push_back(*part);
     }
-    if (!found.empty()) break;
+    if (!found.empty()) co_return found;
   }
+  // Last, since partitioning a disk can leave the signature of a file system that filled it.
+  if (auto whole = co_await probe({image, {0, size}}, scratch)) found.push_back(*whole);
   co_return found;
 }
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import struct
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -67,6 +68,27 @@ def test_ext4_gets_its_journal_from_the_same_moment(shared_lab, folder, make_dev
     alone = lab.varve("mount", "split@latest", folder / "past", "--volume", "data", expect=1, timeout=120)
     assert "its journal" in alone.stderr and "--volume" in alone.stderr
     assert journal.read_bytes() == untouched
+
+
+def test_partitions_come_before_a_file_system_that_once_filled_the_disk(shared_lab, folder):
+    lab, disk = shared_lab, folder / "disk"
+    for name, offset in ("dead", 0), ("live", MiB):
+        (folder / name).mkdir()
+        (folder / name / f"{name}.txt").touch()
+        run("mkfs.ext4", "-qF", "-d", folder / name, "-E", f"offset={offset},nodiscard", disk, "30M")
+    run("truncate", "--size", 32 * MiB, disk)
+    with disk.open("r+b") as image:
+        image.seek(446)
+        image.write(struct.pack("<4xB3xII48x2s", 0x83, 2048, 30 * 2048, b"\x55\xaa"))
+    keep_as_moment(lab, "parted", v=disk)
+    with lab.start_varve("mount", "parted@latest", folder / "past") as mount:
+        wait_until(lambda: "stop this command" in mount.log.read_text() or not mount.running(), "the mount")
+        try:
+            assert [path.relative_to(folder) for path in folder.glob("past/**/*.txt")] == [
+                Path("past/v/1/live.txt")
+            ]
+        finally:
+            assert mount.stop() == 0, mount.log.read_text()
 
 
 @pytest.mark.skipif("btrfs" not in Path("/proc/filesystems").read_text(), reason="the kernel has no btrfs")
