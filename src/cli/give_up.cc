@@ -5,7 +5,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
-#include "node/admin/messages.h"
+#include "node/admin/report.h"
 #include "protocol/log_messages.h"
 #include "protocol/ship_messages.h"
 #include "stored/catalogue/catalogue.h"
@@ -57,8 +57,8 @@ std::optional<Waiting> waiting_for(const LogStatus& log, const GroupState& earli
 }
 
 Task<std::vector<Waiting>> find_waiting_groups(ClusterClient& cluster, const Options& options) {
-  const InventoryRequest request{options.group};
-  const std::vector<GroupInfo> groups = (co_await cluster.call_any(request, kPatience)).groups;
+  const std::vector<GroupInfo> groups =
+      (co_await take_inventory(cluster, {.group = options.group, .patience = kPatience})).groups;
   std::vector<Waiting> found;
   co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     LogStatus log = co_await cluster.call_leader(groups[index].name, LogStatusRequest{}, kPatience);

@@ -7,7 +7,7 @@
 #include "base/util/units.h"
 #include "history/image_target.h"
 #include "history/restore_many.h"
-#include "node/admin/messages.h"
+#include "node/admin/report.h"
 
 namespace varve::cli {
 namespace {
@@ -28,15 +28,15 @@ std::vector<GroupRestore> parse_named(const GroupChoice& choice) {
   return groups;
 }
 
-// The store's list also has those that were deleted.
+// A node's memory may lack the newest, so without etcd the store is asked too. Its list also has those that
+// were deleted.
 Task<std::set<std::string>> list_groups(const Archive& archive, ClusterClient* cluster) {
   std::set<std::string> names;
-  if (cluster == nullptr) {
-    for (std::string& name : co_await find_group_names(archive.bucket)) names.insert(std::move(name));
-  } else {
-    const Inventory inventory = co_await cluster->call_any(InventoryRequest{}, kPatience);
-    for (const GroupInfo& group : inventory.groups) names.insert(group.name);
-  }
+  Inventory inventory;
+  if (cluster != nullptr) inventory = co_await take_inventory(*cluster, {.patience = kPatience});
+  for (const GroupInfo& group : inventory.groups) names.insert(group.name);
+  if (inventory.etcd_answered) co_return names;
+  for (std::string& name : co_await find_group_names(archive.bucket)) names.insert(std::move(name));
   co_return names;
 }
 

@@ -5,11 +5,14 @@ import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 from lab.harness.points import SECOND, Point, parse_time, violations
 from lab.harness.programs import MiB, wait_until
+from lab.harness.relay import Relay
 
 
 def ship(lab, groups):
@@ -57,6 +60,29 @@ def test_all_groups_come_back_to_one_time_with_the_named_ones_first(lab):
         assert sorted(path.name for path in to.iterdir()) == groups
         for group in groups:
             assert not violations(Point.at(group, parse_time(moment)), to / group, lab.records, None)
+
+
+def test_all_has_the_groups_that_a_node_without_etcd_has_not_heard_of(lab):
+    node, to = lab.process("node1"), lab.fresh_path("many")
+    restore = ("restore", "--all", "--at", "latest", "--set", f"cluster.nodes={node['address']}", "--to")
+    with ExitStack() as stack:
+        relays, config = [], Path(node["config"])
+        for member in lab.processes("etcd"):
+            relays.append(stack.enter_context(Relay(member["address"])))
+            config.write_text(config.read_text().replace(member["address"], relays[-1].address))
+        lab.kill("node1")
+        lab.start("node1")
+        lab.varve("node", "drain", "node1")
+        fill(lab, ["old"], MiB)
+        for relay in relays:
+            relay.answer = b""
+        fill(lab, ["new"], MiB)
+        lab.varve(*restore, to)
+        assert_equal_to_primaries(lab, to, ["new", "old"])
+
+        lab.kill(*lab.names("etcd"))
+        lab.varve(*restore, to := lab.fresh_path("many"))
+        assert_equal_to_primaries(lab, to, ["new", "old"])
 
 
 def test_a_group_that_is_refused_stops_no_other_and_is_tried_again_alone(shared_lab):
