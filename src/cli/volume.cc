@@ -3,6 +3,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
+#include "history/lasting.h"
 #include "host/splitter/replica.h"
 #include "node/admin/report_json.h"
 #include "protocol/orders.h"
@@ -105,18 +106,13 @@ Task<> resize(Invocation& invocation, const Options& options) {
   if (!volume.attached)
     throw Error(ErrorCode::kUnavailable, "start the splitter of {} on {} first", name.text(), volume.host);
   if (options.size < volume.size) {
-    const LogStatus log =
-        co_await invocation.cluster().call_leader(name.group, LogStatusRequest{}, kPatience);
-    if (!log.state.is_protected()) {
-      throw Error(
-          ErrorCode::kFailed,
-          "{} is not fully protected now, so no point may have what would be cut off: run `varve wait {} "
-          "--protected` first",
-          name.group, name.group);
-    }
+    const std::string danger = "no point may have what would be cut off";
+    co_await require_lasting_present(invocation.cluster(), name.group, danger);
     confirm(fmt::format("The last {} of {} will be cut off. Earlier points keep them.",
                         format_size(volume.size - options.size), name.text()),
             options.yes);
+    co_await require_lasting_present(invocation.cluster(), name.group,
+                                     danger);  // The answer may have taken long.
   }
   co_await give_order(invocation.cluster(), name.group, name.volume,
                       {.kind = OrderKind::kResize, .size = options.size});

@@ -1,6 +1,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
+#include "history/lasting.h"
 #include "node/admin/report.h"
 
 namespace varve::cli {
@@ -64,12 +65,8 @@ Task<Timestamp> wait_until_protected(ClusterClient& cluster, const std::string& 
     const GroupState& state = status.state;
     asked = asked.value_or(state.time);
     const Timestamp moment = first_whole_moment(state, *asked);
-    // A splitter that is starting, or has gone on alone, may yet open a gap over all that it has not spoken
-    // for.
-    const bool have_all_spoken = std::ranges::all_of(
-        state.volumes, [&](const auto& entry) { return entry.second.clean_at >= moment; });
     std::optional<std::string> missing;
-    if (state.is_protected() && have_all_spoken && state.settled_until() >= moment) {
+    if (state.is_protected() && is_settled_for_good(state, moment)) {
       missing = co_await find_missing_volume(cluster, group, state, left_until(deadline) + kPatience);
       if (!missing) co_return moment;
     }

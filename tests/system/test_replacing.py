@@ -148,8 +148,10 @@ def test_volumes_that_are_not_simply_protected(shared_lab, folder):
         host.replace(*command)
         for client in clients:
             assert_serves(client)
+    lab.wait("copying", "protected")
+    waits = ("wait", "lossy", "--protected", "--timeout=1s")
+    wait_until(lambda: "cannot protect lossy/w" in lab.varve(*waits, expect=3).stderr, "all but that volume")
     for group in ("copying", "lossy"):
-        lab.wait(group, "protected")
         assert_whole(lab, group)
 
 
