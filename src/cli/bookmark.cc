@@ -57,9 +57,19 @@ Task<> create(Invocation& invocation, const Options& options) {
   co_await report(invocation, options, co_await ask(invocation, options, request));
 }
 
-Task<> pin(Invocation& invocation, const Options& options) {
-  co_await report(invocation, options, co_await ask(invocation, options, PinBookmarkRequest{.pinned = true}));
+// A late pin loses nothing, so an operator's needs no warrant. An administrator's ends that of any unpin
+// before it.
+Task<> set_pin(Invocation& invocation, const Options& options, bool pinned) {
+  Bookmark bookmark;
+  const auto send = [&](Warrant warrant) -> Task<> {
+    bookmark = co_await ask(invocation, options, PinBookmarkRequest{.pinned = pinned, .warrant = warrant});
+  };
+  const bool is_admin = invocation.identity().role <= Role::kAdmin;
+  co_await (is_admin ? with_warrant(invocation.cluster(), options.group, kPatience, send) : send({}));
+  co_await report(invocation, options, bookmark);
 }
+
+Task<> pin(Invocation& invocation, const Options& options) { return set_pin(invocation, options, true); }
 
 // Whether that bookmark's pin is all that keeps its moment.
 Task<bool> rests_on_its_pin(Invocation& invocation, const Options& options) {
@@ -85,8 +95,7 @@ Task<> unpin(Invocation& invocation, const Options& options) {
                 options.group, options.name),
             options.yes);
   }
-  co_await report(invocation, options,
-                  co_await ask(invocation, options, PinBookmarkRequest{.pinned = false}));
+  co_await set_pin(invocation, options, false);
 }
 
 Task<> remove(Invocation& invocation, const Options& options) {

@@ -89,7 +89,10 @@ Task<> revoke(Invocation& invocation, const Options& options) {
                       "credentials, its writes wait in a slow group, and go on inside a gap in a gap group.",
                       options.name),
           options.yes);
-  const Revoked revoked = co_await invocation.cluster().call_any(RevokeRequest{options.name}, kPatience);
+  Revoked revoked;
+  co_await with_warrant(invocation.cluster(), options.name, kPatience, [&](Warrant warrant) -> Task<> {
+    revoked = co_await invocation.cluster().call_any(RevokeRequest{options.name, warrant}, kPatience);
+  });
   if (!revoked.not_in_bucket.empty()) {
     throw Error(ErrorCode::kUnavailable,
                 "{} is revoked and shut out, but that would be lost with etcd until the bucket has it too: "

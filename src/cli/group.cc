@@ -66,7 +66,9 @@ Task<> create(Invocation& invocation, const Options& options) {
   check_name("group", options.group);
   GroupInfo group{.id = {runtime().random() | 1}, .name = options.group};
   options.change(group.policy);
-  co_await invocation.cluster().call_any(CreateGroupRequest{group}, kPatience);
+  co_await with_warrant(invocation.cluster(), group.name, kPatience, [&](Warrant warrant) -> Task<> {
+    co_await invocation.cluster().call_any(CreateGroupRequest{group, warrant}, kPatience);
+  });
   invocation.print(describe_policy(group), format_policy_of(group));
 }
 
@@ -91,8 +93,10 @@ Task<> set(Invocation& invocation, const Options& options) {
   std::map<std::string, Error> failures;
   co_await parallel_for(changed.size(), kGroupsAtOnce, [&](size_t i) -> Task<> {
     try {
-      co_await invocation.cluster().call_any(SetPolicyRequest{report.groups[i].group, changed[i].policy},
-                                             kPatience);
+      co_await with_warrant(invocation.cluster(), changed[i].name, kPatience, [&](Warrant warrant) -> Task<> {
+        const SetPolicyRequest request{report.groups[i].group, changed[i].policy, warrant};
+        co_await invocation.cluster().call_any(request, kPatience);
+      });
     } catch (const Error& error) {
       if (is_one) throw;
       failures.emplace(changed[i].name, error);

@@ -34,7 +34,9 @@ Task<NodeReport> look_up(Invocation& invocation, const NodeName& name) {
 
 Task<> change(Invocation& invocation, const NodeName& node, NodeChange change) {
   check_name("node", node);
-  co_await invocation.cluster().call_any(ChangeNodeRequest{node, change}, kPatience);
+  co_await with_warrant(invocation.cluster(), node, kPatience, [&](Warrant warrant) -> Task<> {
+    co_await invocation.cluster().call_any(ChangeNodeRequest{node, change, warrant}, kPatience);
+  });
 }
 
 Task<> list(Invocation& invocation) {

@@ -3,6 +3,7 @@
 
 #include "base/util/ids.h"
 #include "clients/net/rpc.h"
+#include "protocol/warrant.h"
 
 namespace varve {
 
@@ -63,6 +64,7 @@ struct RevokeRequest {
   static constexpr std::string_view kMethod = "access.revoke";
   using Reply = Revoked;
   std::string holder_or_id;
+  Warrant warrant;
 };
 
 // For nodes. Throws kDenied unless the token is good.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clients/net/rpc.h"
+#include "protocol/warrant.h"
 #include "stored/catalogue/catalogue.h"
 
 namespace varve {
@@ -97,6 +98,7 @@ struct PinBookmarkRequest {
   GroupId group;
   std::string name;
   bool pinned = true;
+  Warrant warrant;
 };
 
 // Throws kFailed if another cluster has adopted the bucket, or it is ahead of etcd: a pin then keeps nothing.

@@ -15,8 +15,8 @@ from tests.fixtures.capture import BUCKET, DISKS, OPTIONS, Etcd, digest, start_f
 ROOT = Path(__file__).parents[2]
 FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
-# A restore that cannot read it starts from the beginning.
-NEED_NOT_OPEN = {".varve-restore/progress"}
+# A restore that cannot read the first starts from the beginning. The second holds nothing.
+NEED_NOT_OPEN = {".varve-restore/progress", "warrants/SLOT"}
 
 
 def documented_names():

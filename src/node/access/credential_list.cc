@@ -103,8 +103,8 @@ CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Direct
                                           });
   server.handle<RecordTokenRequest>(people, std::bind_front(&CredentialList::record_token, this));
   server.handle<ListCredentialsRequest>({Role::kAdmin, Role::kNode}, [this](auto, auto) { return list(); });
-  server.handle<RevokeRequest>({Role::kAdmin},
-                               [this](auto, auto request) { return revoke(request.holder_or_id); });
+  server.handle<RevokeRequest>(
+      {Role::kAdmin}, [this](auto, auto request) { return revoke(request.holder_or_id, request.warrant); });
   server.handle<CheckTokenRequest>({Role::kNode},
                                    [this](auto, auto request) { return check_token(request.id); });
   server.handle<RevocationsRequest>({Role::kNode}, [this](auto, auto) -> Task<std::vector<Credential>> {
@@ -298,7 +298,7 @@ Task<std::vector<Credential>> CredentialList::list() {
   co_return all;
 }
 
-Task<Revoked> CredentialList::revoke(std::string holder_or_id) {
+Task<Revoked> CredentialList::revoke(std::string holder_or_id, Warrant warrant) {
   if (holder_or_id == kFounder) {
     throw Error(ErrorCode::kUsage,
                 "{} is the cluster file, which can issue any certificate. Revoke its tokens by id. If the "
@@ -321,11 +321,11 @@ Task<Revoked> CredentialList::revoke(std::string holder_or_id) {
   if (chosen.front().holder.name == holder_or_id) {
     const Credential name{
         id_of_name(holder_or_id), CredentialKind::kName, {.name = holder_or_id}, runtime().wall_time(), true};
-    co_await kv_.commit({.changes = {{credential_key(name.id), encode(name)}}});
+    co_await commit_under(kv_, warrant, {.changes = {{credential_key(name.id), encode(name)}}});
   }
   for (Credential& credential : chosen) {
     if (std::exchange(credential.revoked, true)) continue;
-    co_await kv_.commit({.changes = {{credential_key(credential.id), encode(credential)}}});
+    co_await commit_under(kv_, warrant, {.changes = {{credential_key(credential.id), encode(credential)}}});
   }
   try {
     if (archive_) co_await with_timeout(kArchivePatience, "writing to the store", archive_->exchange());

@@ -52,7 +52,7 @@ class CredentialList {
   Task<> record(Credential credential);
   Task<Credential> record_token(Identity caller, RecordTokenRequest request);
   Task<std::vector<Credential>> list();
-  Task<Revoked> revoke(std::string holder_or_id);
+  Task<Revoked> revoke(std::string holder_or_id, Warrant warrant);
   Task<Identity> check_token(std::string id);
   Task<> drop_expired_tokens();
 

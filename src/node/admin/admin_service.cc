@@ -51,13 +51,16 @@ AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
                                   [this](auto, auto request) { return inventory(request.group); });
   server.handle<StoredHistoryRequest>(kViewersAndUp,
                                       [this](auto, auto request) { return stored_history(request.group); });
-  server.handle<CreateGroupRequest>(admins,
-                                    [this](auto, auto request) { return create_group(request.group); });
-  server.handle<SetPolicyRequest>(
-      admins, [this](auto, auto request) { return set_policy(request.seen, request.policy); });
+  server.handle<TakeWarrantRequest>(
+      admins, [this](auto, auto request) { return take_warrant(parts_.kv, request.subject); });
+  server.handle<CreateGroupRequest>(
+      admins, [this](auto, auto request) { return create_group(request.group, request.warrant); });
+  server.handle<SetPolicyRequest>(admins, [this](auto, auto request) {
+    return set_policy(request.seen, request.policy, request.warrant);
+  });
   server.handle<DeleteGroupRequest>(admins, [this](auto, auto request) { return delete_group(request); });
   server.handle<ChangeNodeRequest>(admins, [this](Identity, ChangeNodeRequest request) -> Task<Done> {
-    co_await change_node(parts_.kv, request.node, request.change);
+    co_await change_node(parts_.kv, request.node, request.change, request.warrant);
     co_return Done{};
   });
 }
@@ -106,22 +109,34 @@ Task<> AdminService::require_nodes_for(uint32_t copies) {
   }
 }
 
-Task<Done> AdminService::create_group(GroupInfo group) {
+Task<Done> AdminService::create_group(GroupInfo group, Warrant warrant) {
   check_name("group", group.name);
   check_policy(group.policy);
   co_await require_nodes_for(group.policy.copies);
-  co_await parts_.logs.create_group(group);
-  co_return Done{};
+  KvTransaction also;
+  expect_warrant(also, warrant);
+  std::exception_ptr failure;
+  try {
+    co_await parts_.logs.continue_group(group, {}, 0, also);
+    co_return Done{};
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kExists) throw;
+    failure = std::current_exception();
+  }
+  co_await require_warrant(parts_.kv, warrant);
+  std::rethrow_exception(failure);
 }
 
-Task<Done> AdminService::set_policy(GroupInfo seen, GroupPolicy policy) {
+Task<Done> AdminService::set_policy(GroupInfo seen, GroupPolicy policy, Warrant warrant) {
   check_name("group", seen.name);
   check_policy(policy);
   if (policy.copies > seen.policy.copies) co_await require_nodes_for(policy.copies);
   auto [group, revision] = co_await load<GroupInfo>(parts_.kv, group_key(seen.name));
   if (group.id == seen.id && group.policy == policy) co_return Done{};
   if (group.id == seen.id && std::exchange(group.policy, policy) == seen.policy &&
-      co_await replace(parts_.kv, group_key(seen.name), revision, group)) {
+      co_await commit_under(parts_.kv, warrant,
+                            {.expect = {{group_key(seen.name), revision}},
+                             .changes = {{group_key(seen.name), encode(group)}}})) {
     co_return Done{};
   }
   throw Error(ErrorCode::kFailed, "someone else has just changed {}: look at it again", seen.name);

@@ -26,8 +26,8 @@ class AdminService {
  private:
   Task<Inventory> inventory(std::string only_group);
   Task<StoredHistory> stored_history(std::string group);
-  Task<Done> create_group(GroupInfo group);
-  Task<Done> set_policy(GroupInfo seen, GroupPolicy policy);
+  Task<Done> create_group(GroupInfo group, Warrant warrant);
+  Task<Done> set_policy(GroupInfo seen, GroupPolicy policy, Warrant warrant);
   Task<Done> delete_group(DeleteGroupRequest request);
   Task<> require_nodes_for(uint32_t copies);
 

@@ -76,7 +76,7 @@ Task<KvTransaction> require_enough_others(Kv& kv, NodeName leaving, NodeChange c
                           .changes = {{kTurnKey, encode(turn.value + 1)}}};
 }
 
-Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
+Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change, Warrant warrant) {
   auto listed = co_await load<NodeInfo>(kv, node_key(node));
   if (!listed.exists() && change != NodeChange::kAdmit) {
     if (change == NodeChange::kRemove && co_await is_removed(kv, node)) co_return true;
@@ -93,7 +93,7 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change) {
     if (listed.exists()) transaction.changes.push_back({node_key(node), encode(listed.value)});
     transaction.changes.push_back(admission_of(node));
   }
-  co_return (co_await kv.commit(transaction)).has_value();
+  co_return co_await commit_under(kv, warrant, transaction);
 }
 
 }  // namespace
@@ -135,9 +135,9 @@ Task<bool> is_removed(Kv& kv, NodeName node) {
   co_return removal && !removal->value.empty();
 }
 
-Task<> change_node(Kv& kv, NodeName node, NodeChange change) {
+Task<> change_node(Kv& kv, NodeName node, NodeChange change, Warrant warrant) {
   check_name("node", node);
-  while (!co_await try_to_change(kv, node, change)) co_await sleep_for(10ms);
+  while (!co_await try_to_change(kv, node, change, warrant)) co_await sleep_for(10ms);
 }
 
 }  // namespace varve

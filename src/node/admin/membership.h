@@ -17,6 +17,6 @@ KvChange admission_of(std::string_view node);
 
 Task<bool> is_removed(Kv& kv, NodeName node);
 
-Task<> change_node(Kv& kv, NodeName node, NodeChange change);
+Task<> change_node(Kv& kv, NodeName node, NodeChange change, Warrant warrant = {});
 
 }  // namespace varve

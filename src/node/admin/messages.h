@@ -7,6 +7,7 @@
 #include "node/catalogue/ownership.h"
 #include "node/collect/messages.h"
 #include "protocol/directory.h"
+#include "protocol/warrant.h"
 #include "stored/timeline/retention.h"
 
 namespace varve {
@@ -56,6 +57,7 @@ struct CreateGroupRequest {
   static constexpr std::string_view kMethod = "admin.create_group";
   using Reply = Done;
   GroupInfo group;
+  Warrant warrant;
 };
 
 // Fails if someone else has changed the group since the caller saw it as `seen`.
@@ -64,6 +66,7 @@ struct SetPolicyRequest {
   using Reply = Done;
   GroupInfo seen;
   GroupPolicy policy;
+  Warrant warrant;
 };
 
 struct DeleteGroupRequest {
@@ -84,6 +87,7 @@ struct ChangeNodeRequest {
   using Reply = Done;
   NodeName node;
   NodeChange change = NodeChange::kAdmit;
+  Warrant warrant;
 };
 
 }  // namespace varve

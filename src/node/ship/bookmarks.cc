@@ -61,7 +61,7 @@ std::vector<Timestamp> pinned_times(const BookmarkList& list) {
 
 Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
                          std::function<void(BookmarkList&, const Retention&)> change,
-                         std::function<Task<>()> before_saving) {
+                         std::function<Task<>()> before_saving, Warrant warrant) {
   Timeline timeline;
   Retention kept;
   while (true) {
@@ -83,7 +83,7 @@ Task<> Bookmarks::update(GroupInfo group, bool needs_retention,
     if (list.bookmarks == stored.value.bookmarks && list.held == stored.value.held) co_return;
     if (before_saving) co_await before_saving();
     co_await save_bookmarks(kv_, group, stored, std::move(list), transaction);
-    if (co_await kv_.commit(std::move(transaction))) co_return;
+    if (co_await commit_under(kv_, warrant, std::move(transaction))) co_return;
   }
 }
 
@@ -144,7 +144,7 @@ Task<Bookmark> Bookmarks::create(GroupLog& log, CreateBookmarkRequest request,
 
 Task<Bookmark> Bookmarks::pin(GroupInfo group, PinBookmarkRequest request) {
   Bookmark result;
-  co_await update(group, request.pinned, [&](BookmarkList& list, const Retention& kept) {
+  const auto change = [&](BookmarkList& list, const Retention& kept) {
     Bookmark& bookmark = *find_named(list, group, request.name);
     if (request.pinned && !kept.keeps(bookmark.time)) {
       throw Error(ErrorCode::kNotRetained, "the point of {}, {}, has already expired", bookmark.name,
@@ -152,7 +152,8 @@ Task<Bookmark> Bookmarks::pin(GroupInfo group, PinBookmarkRequest request) {
     }
     bookmark.pinned = request.pinned;
     result = bookmark;
-  });
+  };
+  co_await update(group, request.pinned, change, {}, request.warrant);
   co_return result;
 }
 

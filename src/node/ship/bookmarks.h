@@ -43,7 +43,7 @@ class Bookmarks {
   // `needs_retention`, and then takes effect only if no thinning came between.
   Task<> update(GroupInfo group, bool needs_retention,
                 std::function<void(BookmarkList&, const Retention&)> change,
-                std::function<Task<>()> before_saving = {});
+                std::function<Task<>()> before_saving = {}, Warrant warrant = {});
 
   Kv& kv_;
   Bucket bucket_;
