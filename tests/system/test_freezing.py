@@ -50,7 +50,7 @@ def test_thaw_follows_the_freeze_of_a_splitter_that_was_killed(shared_lab, folde
     config, other = lab.root / f"hooks-{group}.toml", lab.root / f"hooks-{group}-other.toml"
     for path, hooks in (
         (config, (freeze, thaw)),
-        (other, (f"until [ -s {trace} ]; do sleep 0.1; done", "true")),
+        (other, (f"until [ -s {trace} ] || [ ! -d {folder} ]; do sleep 0.1; done", "true")),
     ):
         text = 'freeze = "{}"\nthaw = "{}"\ntimeout = "2m"\n'.format(*hooks)
         path.write_text(f"{lab.host_config.read_text()}\n[hooks.{group}]\n{text}")
