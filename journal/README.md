@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 67 |
-| [Wrong answers](#wrong-answers) | 0 | 56 |
+| [Lost data](#lost-data) | 0 | 70 |
+| [Wrong answers](#wrong-answers) | 0 | 59 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 4 | 49 |
-| [The rest](#the-rest) | 0 | 29 |
+| [Hangs and outages](#hangs-and-outages) | 4 | 50 |
+| [The rest](#the-rest) | 0 | 30 |
 
 ## Lost data
 
@@ -31,6 +31,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
 | [dead-clients-late-proof-lands-over-a-standbys](bug-dead-clients-late-proof-lands-over-a-standbys.md) | Fixed |
 | [dead-clients-write-lands-over-a-later-one](bug-dead-clients-write-lands-over-a-later-one.md) | Fixed |
+| [dead-clients-write-lands-over-a-standbys-in-a-fill](bug-dead-clients-write-lands-over-a-standbys-in-a-fill.md) | Fixed |
 | [dead-tcp-clients-write-lands-over-a-standbys](bug-dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bug-default-export-becomes-another-volume.md) | Fixed |
 | [disk-that-wrote-alone-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
@@ -63,6 +64,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [paused-etcd-member-needs-no-witness](bug-paused-etcd-member-needs-no-witness.md) | Fixed |
+| [paused-node-replays-an-old-command](bug-paused-node-replays-an-old-command.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed |
@@ -75,6 +77,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
+| [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
@@ -100,6 +103,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
+| [fill-serves-what-its-target-dropped](bug-fill-serves-what-its-target-dropped.md) | Fixed |
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
@@ -115,6 +119,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
+| [mount-shows-a-file-system-from-before-the-partitions](bug-mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
@@ -125,6 +130,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
+| [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
@@ -205,6 +211,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
 | [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
+| [outage-with-a-bare-404-fails-a-fills-reads](bug-outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
@@ -229,32 +236,33 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
-| [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
-| [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
-| [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
-| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
-| [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
-| [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
-| [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
-| [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
-| [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
-| [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
+| [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
+| [cut-body-without-a-length-is-called-damage](bug-cut-body-without-a-length-is-called-damage.md) | Fixed |
+| [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |
 | [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
+| [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
+| [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
+| [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
+| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
+| [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
+| [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |
+| [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
 | [report-misses-an-outage-across-two-minutes](bug-report-misses-an-outage-across-two-minutes.md) | Fixed |
 | [report-says-met-without-protection](bug-report-says-met-without-protection.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bug-untrue-words-in-the-manual.md) | Fixed |
 | [upgrade-copies-every-volume-inside-a-gap](bug-upgrade-copies-every-volume-inside-a-gap.md) | Fixed |

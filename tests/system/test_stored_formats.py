@@ -15,8 +15,11 @@ from tests.fixtures.capture import BUCKET, DISKS, OPTIONS, Etcd, digest, start_f
 ROOT = Path(__file__).parents[2]
 FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
-# A restore that cannot read the first starts from the beginning. The second holds nothing.
-NEED_NOT_OPEN = {".varve-restore/progress", "warrants/SLOT"}
+NEED_NOT_OPEN = {
+    ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
+    "warrants/SLOT",  # It is empty.
+    "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
+}
 
 
 def documented_names():
