@@ -38,6 +38,4 @@ A node that is down, or whose store fails, has no vote, or one node's outage wou
 
 A commit with writes takes one more round trip to the store, and about seven more GETs, which cost about half a PUT. An idle commit takes one more GET. Each node asks each other node for one GET a minute.
 
-It shows most when leaders are short-lived. With a leader killed every 2.6 s under 50 MB/s, on a store of 50 to 300 ms, lag reached 22 s after 55 s, against 11 s just before this change.
-That is one pair of runs side by side, at `-O1` on a busy machine, and other fixes lie between the two builds. On a busier machine it reached 32 and 37 s. What could be won back: an object that answers before the last catalogue is
-looked for twice, and a new leader looks for an unpublished commit's objects only after its survey.
+It shows most when leaders are short-lived: [that bug's page](bug-leader-crashes-starve-shipping.md) has the figures, and what won it back.

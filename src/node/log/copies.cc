@@ -111,8 +111,8 @@ void Copies::note_synced(StreamId stream, Position through) {
 }
 
 void Copies::answer(const Live& live) {
-  const auto [fullness, group_limit] = pressure();
-  live.leader.answer(SyncedFrame{live.synced, fullness, group_limit});
+  const Pressure own = pressure();
+  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit});
 }
 
 Task<SealReply> Copies::handle(SealRequest request) {

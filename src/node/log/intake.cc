@@ -21,6 +21,11 @@ constexpr double kFurthestBelow = 0.05;  // Of a journal, for the level from the
 constexpr double kFurthestAbove = 0.15;
 constexpr double kFillSeconds = 25;  // To use up the room that is left below kSettlesAt.
 constexpr double kRateSeconds = 0.5;
+constexpr double kPeakSeconds = 30;
+
+// So many may all write at the floor.
+constexpr ptrdiff_t kFewGroups = 4;
+constexpr double kLeastFloor = 1e3;  // Bytes a second.
 
 double weight_of(double seconds, double memory) { return -std::expm1(-seconds / memory); }
 
@@ -47,8 +52,19 @@ Pressure Intake::pressure(uint64_t used, uint64_t capacity) {
     std::vector<double> rates = follow_groups(seconds);
     limit_ = level_ <= kSlowFrom ? kNoGroupLimit
                                  : std::min(fair_limit(std::move(rates), allowance(size)), kNoGroupLimit);
+    highest_floor_ =
+        level_ <= kSlowFrom ? kNoGroupLimit : share_of_rest((kAllStopAt * size) - static_cast<double>(used));
   }
-  return {static_cast<double>(used) / size, limit_};
+  return {static_cast<double>(used) / size, limit_, highest_floor_};
+}
+
+// At this rate the groups approach the end of `room` ever more slowly, and a small write never waits long.
+double Intake::share_of_rest(double room) const {
+  std::vector<double> peaks;
+  for (const auto& [id, group] : groups_) peaks.push_back(group.peak);
+  const double share = std::max(fair_limit(peaks, std::max(room, 0.0) / kFillSeconds), kLeastFloor);
+  const auto held = std::ranges::count_if(peaks, [&](double peak) { return peak > share; });
+  return held > kFewGroups ? share : kNoGroupLimit;
 }
 
 void Intake::follow_drain(double seconds, double used, double capacity) {
@@ -75,9 +91,10 @@ std::vector<double> Intake::follow_groups(double seconds) {
   for (auto& [id, group] : groups_) {
     const double rate = static_cast<double>(std::exchange(group.unseen, 0)) / seconds;
     group.rate += (rate - group.rate) * weight_of(seconds, kRateSeconds);
-    rates.push_back(group.rate);
+    group.peak = std::max(group.rate, group.peak * (1 - weight_of(seconds, kPeakSeconds)));
+    if (group.rate >= 1) rates.push_back(group.rate);
   }
-  std::erase_if(groups_, [](const auto& entry) { return entry.second.rate < 1; });
+  std::erase_if(groups_, [](const auto& entry) { return entry.second.peak < 1; });
   return rates;
 }
 

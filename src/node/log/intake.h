@@ -16,11 +16,13 @@ namespace varve {
 
 struct Pressure {
   double fullness = 0;
-  double group_limit = kNoGroupLimit;  // Bytes a second.
+  double group_limit = kNoGroupLimit;    // Bytes a second.
+  double highest_floor = kNoGroupLimit;  // Above this, the floors of many groups would fill the journal.
 
   void worsen(const Pressure& other) {
     fullness = std::max(fullness, other.fullness);
     group_limit = std::min(group_limit, other.group_limit);
+    highest_floor = std::min(highest_floor, other.highest_floor);
   }
 };
 
@@ -33,6 +35,7 @@ class Intake {
   static constexpr double kSlowFrom = 0.6;
   static constexpr double kSettlesAt = 0.82;
   static constexpr double kTakesNothingAt = 0.92;
+  static constexpr double kAllStopAt = 0.945;
 
   void add_new(GroupId group, uint64_t bytes) { groups_[group].unseen += bytes; }
 
@@ -46,11 +49,13 @@ class Intake {
   struct Group {
     uint64_t unseen = 0;
     double rate = 0;
+    double peak = 0;  // It fades slowly, since a group that is held back writes in bursts.
   };
 
   void follow_drain(double seconds, double used, double capacity);
   std::vector<double> follow_groups(double seconds);
   double allowance(double capacity) const;
+  double share_of_rest(double room) const;
   double drain() const { return std::max(freed_, 0.0) / std::max(freed_in_, 1.0); }
 
   std::map<GroupId, Group> groups_;
@@ -60,6 +65,7 @@ class Intake {
   double freed_in_ = 0;  // Seconds, fading alike.
   double level_ = 0;     // The fullness without its steps.
   double limit_ = kNoGroupLimit;
+  double highest_floor_ = kNoGroupLimit;
   Instant updated_;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 // Shares of a journal.
 constexpr double kLoudGroupsStop = Intake::kTakesNothingAt;
-constexpr double kQuietGroupsStop = 0.945;
+constexpr double kQuietGroupsStop = Intake::kAllStopAt;
 constexpr double kLargeWritesStop = 0.965;
 constexpr double kGapGroupsStop = 0.9;
 constexpr double kGapGroupsResume = 0.8;
@@ -54,7 +54,7 @@ bool Throttle::must_stop(double fullness, double added, OverloadPolicy policy) {
 Duration Throttle::admit(uint64_t bytes, Pressure pressure, uint64_t capacity, OverloadPolicy policy,
                          bool is_left_behind) {
   watch_freeing(pressure.fullness * static_cast<double>(capacity));
-  limit_ = std::max(pressure.group_limit, least_limit(pressure.fullness));
+  limit_ = std::max(pressure.group_limit, std::min(least_limit(pressure.fullness), pressure.highest_floor));
   allowance_.set_limits(limit_, 0);
   const double overdraft = kBurstBytes + (limit_ * to_seconds(kBurst));
   // The burst that a high limit allowed would take minutes to pay for under a low one.

@@ -100,6 +100,42 @@ TEST(Throttle, ManyQuietGroupsDoNotStarveALoudOne) {
   }
 }
 
+// Nothing is freed for a minute. Each of the others writes less than the floor.
+TEST(Throttle, ManyBusyGroupsDoNotStopAQuietOne) {
+  simulate(
+      [](LogCluster&) -> Task<> {
+        constexpr uint64_t kCapacity = 128 * kMiB;
+        Intake intake;
+        uint64_t used = 0;
+        Instant last_quiet_write = now();
+        Scope writers;
+        for (uint64_t group = 0; group <= 60; ++group) {
+          writers.spawn([&, group]() -> Task<> {
+            const uint64_t bytes = group == 0 ? 4 * kKiB : 64 * kKiB;
+            for (Throttle throttle;;) {
+              const Duration pause =
+                  throttle.admit(bytes, intake.pressure(used, kCapacity), kCapacity, OverloadPolicy::kSlow);
+              if (pause == Duration{}) {
+                intake.add_new(GroupId{group}, bytes);
+                intake.add_stored(bytes);
+                used += bytes;
+                if (group == 0) last_quiet_write = now();
+              }
+              co_await sleep_for(pause > Duration{} ? 5 * pause : group == 0 ? 200ms : 130ms);
+            }
+          });
+        }
+        Duration longest{};
+        for (int second = 0; second < 60; ++second) {
+          co_await sleep_for(1s);
+          longest = std::max(longest, now() - last_quiet_write);
+        }
+        EXPECT_LT(to_seconds(longest), 5);
+        EXPECT_GT(used, kCapacity * 9 / 10) << "the room is there to be used";
+      },
+      1);
+}
+
 TEST(Throttle, WhatAHighLimitLetThroughIsNotPaidForUnderALowOne) {
   simulate([](LogCluster&) -> Task<> {
     Throttle throttle;
