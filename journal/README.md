@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 0 | 70 |
 | [Wrong answers](#wrong-answers) | 0 | 59 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 4 | 50 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 52 |
 | [The rest](#the-rest) | 0 | 30 |
 
 ## Lost data
@@ -177,10 +177,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Open |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
-| [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
 | [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Fixed |
@@ -205,6 +203,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |
 | [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Fixed |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Fixed |
+| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
@@ -217,6 +216,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bug-second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
 | [serve-never-stops-for-a-paused-client](bug-serve-never-stops-for-a-paused-client.md) | Fixed |
+| [slow-store-stops-quiet-group](bug-slow-store-stops-quiet-group.md) | Fixed |
 | [small-read-of-a-stuck-disk-stops-the-host](bug-small-read-of-a-stuck-disk-stops-the-host.md) | Fixed |
 | [small-zstd-files-take-gigabytes](bug-small-zstd-files-take-gigabytes.md) | Fixed |
 | [splitter-takes-orders-from-a-deposed-leader](bug-splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
