@@ -151,6 +151,10 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
     co_await require_current(kv, stored, roster.sequence, "list of groups");
     if (roster.sequence > 0 && !stored.has(roster.sequence)) {
+      // The bucket may have been emptied since it was confirmed, and a roster would make that pass for ours.
+      // Only a start over on an empty bucket labels it last.
+      if (!co_await has_object(bucket, label_key(era)) && !(co_await load_owner(kv)).value.is_starting_over)
+        throw Error(ErrorCode::kUnavailable, "the bucket has just lost this cluster's label");
       co_await series.publish(roster.sequence, encode(roster));
       co_await series.supersede(roster.sequence);
     }

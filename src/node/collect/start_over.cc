@@ -239,8 +239,9 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const
   }
   doing = "publishing the catalogues";
   co_await give_up_lost_commits(parts);
+  if (keeps) co_await label(bucket, owner);  // A roster is published only beside it.
   co_await publish_all(kv, bucket, owner.era, catalogues);
-  co_await label(bucket, owner);
+  if (!keeps) co_await label(bucket, owner);
   co_await save_owner(kv, [&](Owner& saved) {
     if (saved.era != owner.era) return;
     saved.adopting = saved.is_starting_over = saved.is_emptied = false;

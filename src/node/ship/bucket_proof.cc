@@ -139,7 +139,8 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
     is_outvoted_ = true;
     throw others_.disagreement();
   }
-  if (!follows) co_await series.bridge(catalogue.sequence, encode(catalogue));
+  if (!follows && has_predecessor(catalogue.sequence))
+    co_await series.bridge(catalogue.sequence, encode(catalogue));
   if (has_own_objects && age == Age::kNew) witness_ = key;
 }
 

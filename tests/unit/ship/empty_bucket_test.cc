@@ -1,0 +1,67 @@
+// The store runs without its disk, and a group has no stored writes whose absence would give that away.
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+using Objects = std::map<std::string, Bytes>;
+
+// The group's first write comes while the bucket is empty, and must outlast the return of `disk`.
+Task<> expect_first_write_to_wait(Site& site, sim::SimStore& store, Objects disk) {
+  co_await site.write("g", 0, noise(64 * kKiB, 1));
+  const KnownPoint point = co_await site.point("g");
+  EXPECT_TRUE(co_await failure_of(site.admin.call_leader("g", WaitShippedRequest{.patience = 30s}, 35s)));
+  store.objects() = std::move(disk);
+  co_await site.ship("g");
+  co_await site.expect_exact(point);
+}
+
+TEST(EmptyBucket, IsNotTakenForOursByANewGroup) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    Gate gate;
+    site.hook = gate.hook([](const Request& request) {
+      return request.is_done && request.what.starts_with("put catalogues/roster");
+    });
+    co_await site.create("g");
+    co_await gate.reached();
+    co_await sleep_for(100ms);
+    Objects disk = std::exchange(store.objects(), {});
+    gate.open();
+    co_await expect_first_write_to_wait(site, store, std::move(disk));
+    site.hook = {};
+  });
+}
+
+TEST(EmptyBucket, GetsNoRosterFromANodeThatTakesItsFirstGroup) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    co_await sleep_for(6s);  // Each node has seen the label, and trusts that for a while.
+    const std::string leader = co_await site.leader("g");
+    Objects disk = std::exchange(store.objects(), {});
+    site.kill(leader);
+    co_await sleep_for(3s);
+    site.start(leader);
+    EXPECT_TRUE(store.objects().empty());
+    co_await expect_first_write_to_wait(site, store, std::move(disk));
+  });
+}
+
+TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
+  for (Duration delay = 0ms; delay < 1s; delay += 20ms) {
+    SCOPED_TRACE(delay / 1ms);
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.ship("g");
+      co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+        if (part == 0) co_return void(co_await failure_of(site.collect()));
+        co_await sleep_for(delay);
+        store.objects().clear();
+      });
+      EXPECT_EQ(bytes_under(store, "catalogues/roster/"), 0U);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace varve::rig
