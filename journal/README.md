@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 70 |
+| [Lost data](#lost-data) | 0 | 72 |
 | [Wrong answers](#wrong-answers) | 0 | 59 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 52 |
@@ -72,11 +72,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
 | [resize-zeroes-a-grown-device-unasked](bug-resize-zeroes-a-grown-device-unasked.md) | Fixed |
+| [restart-of-nodes-hides-a-direct-write](bug-restart-of-nodes-hides-a-direct-write.md) | Fixed |
 | [restoring-a-host-voids-a-pinned-bookmark](bug-restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bug-retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
+| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |

@@ -84,7 +84,7 @@ Task<> ForeignBytes::question(VolumeRun newest) {
     suspect.compare_with(newest);
     if (!suspect.is_explained()) co_await compare_with_version(suspect, floor_);
     if (suspect.is_explained() || ++searches_ > kMostSearches) co_return;
-    co_await compare_with_writes(suspect, floor_, changes_.at);
+    co_await compare_with_writes(suspect, floor_, changes_.at, co_await read(suspect, floor_, changes_.at));
     if (!suspect.is_explained()) proof_.set();
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable) throw;  // The others would wait as long.
@@ -92,17 +92,32 @@ Task<> ForeignBytes::question(VolumeRun newest) {
 }
 
 // Finds each write by halving. What it replaced counts too, since that may have come with a copy.
-Task<> ForeignBytes::compare_with_writes(Suspect& suspect, Position after, Position until) {
-  if (suspect.is_explained() || until <= after) co_return;
-  const VolumeRuns written = co_await read(suspect, after, until);
-  if (written.runs.empty()) co_return;
+Task<> ForeignBytes::compare_with_writes(Suspect& suspect, Position after, Position until,
+                                         VolumeRuns written) {
+  if (suspect.is_explained() || written.runs.empty()) co_return;
   for (const VolumeRun& run : written.runs) suspect.compare_with(run);
   if (until == after + 1) co_return co_await compare_with_version(suspect, after);
-  const Position middle = after + ((until.value - after.value) / 2);
-  co_await parallel_for(2, 2, [&](size_t half) {
-    return half == 0 ? compare_with_writes(suspect, after, middle)
-                     : compare_with_writes(suspect, middle, until);
+  const std::pair<Position, VolumeRuns> first = co_await read_part(suspect, after, until);
+  const Position middle = first.first;
+  co_await parallel_for(2, 2, [&](size_t half) -> Task<> {
+    if (half == 0) co_return co_await compare_with_writes(suspect, after, middle, first.second);
+    co_await compare_with_writes(suspect, middle, until, co_await read(suspect, middle, until));
   });
+}
+
+// The changes up to a position in between, as near the middle as there is one: a recovery skips many.
+Task<std::pair<Position, VolumeRuns>> ForeignBytes::read_part(const Suspect& suspect, Position after,
+                                                              Position until) {
+  for (uint64_t step = (until.value - after.value) / 2; step > 0; step /= 2) {
+    for (const Position middle : {after + step, Position{until.value - step}}) {
+      try {
+        co_return {middle, co_await read(suspect, after, middle)};
+      } catch (const Error& error) {
+        if (error.code() != ErrorCode::kInGap) throw;
+      }
+    }
+  }
+  throw Error(ErrorCode::kNotRetained, "history has not every version");
 }
 
 Task<> ForeignBytes::compare_with_version(Suspect& suspect, Position at) {

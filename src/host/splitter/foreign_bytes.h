@@ -39,7 +39,8 @@ class ForeignBytes {
 
   void keep_in_sample(const VolumeRun& run);
   Task<> question(VolumeRun newest);
-  Task<> compare_with_writes(Suspect& suspect, Position after, Position until);
+  Task<> compare_with_writes(Suspect& suspect, Position after, Position until, VolumeRuns written);
+  Task<std::pair<Position, VolumeRuns>> read_part(const Suspect& suspect, Position after, Position until);
   Task<> compare_with_version(Suspect& suspect, Position at);
   Task<VolumeRuns> read(const Suspect& suspect, Position since, Position at);
 
