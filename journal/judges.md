@@ -10,7 +10,8 @@ A model that had written none of them took each out, and put back only what the 
 | Any moment after a meddled volume's last write may become a gap | Only from 2 s before the change. If the change is evident, only until the next start | A host knows the log's time only from replies, which are late. It errs early, and believes its file's time only within 2 s. Beside a running splitter a gap begins at the last clean check, up to `kLongestUnchecked` earlier |
 | An evident change is suspect until any later gap | Suspect without a break until a gap that begins by the file's change time, or by the start if a snapshot has taken that time back | That is the manual's table |
 | Where another program wrote, any byte will do | Its byte, or one that the volume had just before | A roll forward has no third source |
-| A roll forward may go over another's write | Not after a kill, if the start took under 2 s and history still has each version | See below |
+| A roll forward may go over another's write | Not after a kill outside a copy, if the start took under 2 s, no read failed, and history still has each version | See below |
+| In a `gap` group, or after harm to a node, no moment need be marked for lacking another's write | Only if the change was not evident, and a stall or a start really opened a gap after it | That copy expects a difference, so [no evidence is left](bug-recopy-hides-an-outside-write.md) |
 | After a power cut in a copy, with short retention, the primary may be any mix of sent bytes | It is one whole version, outside the ranges of the writes that were in flight into that copy | Those were never acknowledged, so a disk may tear them. Thinned history no longer says which bytes they wrote |
 | A host without its state directory may lose unflushed writes. Every start had `--supersede` | It must have them all, or be refused. Only the next start has `--supersede`. A refusal needs a wiped or meddled host | The operator has then agreed to the loss |
 | Once two nodes were harmed or a host was meddled with, any later power cut may take unflushed writes | Only the first start after that event | A start syncs the primary |
@@ -29,6 +30,9 @@ We first demanded that no roll forward ever goes over another program's write. S
 which is when it stops asking history. That is [what its fix leaves](bug-roll-forward-over-a-direct-write.md), and the price of a start that needs no store.
 Opening a gap whenever history is silent would instead cost one after each kill during an outage.
 
+With the narrower demand, 3 seeds of 10,000 failed. In one the primary could not be read, and in one it was in its first copy, where history has nothing to compare with. The third was
+[a bug](bug-restart-of-nodes-hides-a-direct-write.md).
+
 ## Two bounds on the faults that stay
 
 - Removals never make the wrong clocks a majority. Those seeds demand true times, which is promised only while most nodes agree. Other seeds let any number of clocks jump, and judge times as labels.
@@ -40,11 +44,23 @@ Opening a gap whenever history is silent would instead cost one after each kill 
 | --- | --- |
 | Reads fail for a while on a node's index, a primary or a state directory. Journals had this already | Nothing |
 | A tenth or half of the packs, timelines, catalogues or all objects are away or refused, in the midst of the other faults | A restore that overlaps the spell may fail. A `verify` that met it must be run again |
-| The bucket goes back, and what it lacks is copied in later. Or it is empty, and what it took meanwhile is gone | The same. `latest` from an old bucket alone is that bucket's latest |
+| The bucket goes back, and what it lacks is copied in later. Or it is empty, and what it took meanwhile is gone | The same. `latest` from an old bucket alone is that bucket's latest. A catalogue that went to the empty one is reported as missing until the next commit |
 | Compressed files and copies of copies, with caches from 128 KiB and a collection about every second | Nothing |
 
 The first form emptied the bucket before the cluster had used it. Three seeds then stopped shipping, and asked for `adopt` or `check`. That is right: nothing tells a new bucket from a store without its disk,
-and what was shipped there is really gone. The fault now waits for the first roster.
+and what was shipped there is really gone. The fault now waits for the first roster. Seven later seeds were [a bug](bug-roster-makes-an-empty-bucket-pass-for-ours.md).
+
+## Do they bite?
+
+We undid fixes one at a time, and ran only the seeds that draw their faults.
+
+| Undone | Caught |
+| --- | --- |
+| A commit looks for its objects | By the 36th seed |
+| A roll forward looks for foreign bytes | By the 19th |
+| A primary without its state directory is compared | By the 85th |
+| A gap begins at the change, not at the stop. Nor as late as the next start | Not in 281 at first: a change seldom came over 2 s after the stop. With longer waits, by the 53rd and the 120th |
+| A batch with folds names the bases of its early matches | **Not in 243.** It needs one base to leave the cache in mid-batch, and to be condemned just then. Only its unit test shows it |
 
 ## The check of the promises
 

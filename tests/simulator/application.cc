@@ -149,7 +149,9 @@ void Application::after_start() {
 // A roll forward must not go over them, if it could ask history about every page that it found lacking.
 void Application::check_foreign_bytes(const Image& found) const {
   const bool could_ask = meddling->next_start > world_.true_time() - kPatienceWithHistory && !lost_power_ &&
-                         !estate_.plan.short_memory && !estate_.excuses.lacked_objects_since(meddling->at);
+                         !was_copying_ && !estate_.plan.short_memory &&
+                         !estate_.excuses.lacked_objects_since(meddling->at) &&
+                         intersect(estate_.excuses.failing_reads, {{*meddling->next_start}}).empty();
   require(!could_ask || meddling->went_back || meddling->state_of ||
               truth.foreign_bytes_missing_from(found) < kTooManyForChance,
           "at {} the splitter of {}/{} has rolled forward over another program's write",
@@ -309,7 +311,8 @@ Task<> Application::change(splitter::Volume& volume) {
   spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
                 range.offset);
   const Defer time_it([this, since = now()] { note_wait(since); });
-  if (!volume.is_protected()) unsaved_during_copy_[version] = range;
+  was_copying_ = !volume.is_protected();
+  if (was_copying_) unsaved_during_copy_[version] = range;
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
   unsaved_during_copy_.erase(version);
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);

@@ -103,6 +103,7 @@ class Application {
   std::optional<Image> must_be_kept_;  // Until the next start has ended.
   bool awaits_another_program_ = false;
   std::map<size_t, Range> unsaved_during_copy_;  // By version: sent before the volume was protected.
+  bool was_copying_ = true;                      // When the last write was sent.
   bool supersedes_ = false;
   bool has_started_ = false;
   bool lost_power_ = false;

@@ -18,6 +18,12 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
 
 bool is_harmed_beyond(const Estate& estate) { return estate.excuses.lost_until.has_value(); }
 
+// Of a restore that began at `began`. A catalogue that the store has lost is stored again at the next commit.
+bool is_the_stores_fault(const Excuses& excuses, Timestamp began, const Error& error) {
+  return excuses.lacked_objects_since(began) ||
+         (excuses.has_lost_uploads && std::string_view(error.what()).starts_with("the newest catalogue of"));
+}
+
 bool is_rechecking(const GroupState& state) {
   return std::ranges::any_of(state.volumes,
                              [](const auto& entry) { return entry.second.rechecked_since.has_value(); });
@@ -122,7 +128,7 @@ Task<> Auditor::check_reported_lag() {
   const Target target = at(*status->shipped_until);
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
-  if (estate_.excuses.lacked_objects_since(began)) co_return;
+  if (error && is_the_stores_fault(estate_.excuses, began, *error)) co_return;
   const bool is_mistimed = estate_.plan.wild_clocks && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
@@ -200,7 +206,7 @@ Task<> Auditor::probe() {
   const bool was_shipped = shipped_ != Timestamp::min();
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, from_store);
-  if (!error || estate_.excuses.lacked_objects_since(began)) co_return;
+  if (!error || is_the_stores_fault(estate_.excuses, began, *error)) co_return;
   const ErrorCode code = error->code();
   require(code == ErrorCode::kUnavailable || code == ErrorCode::kInGap || code == ErrorCode::kNotRetained ||
               (!from_store && code == ErrorCode::kFailed && estate_.excuses.is_adopted) ||

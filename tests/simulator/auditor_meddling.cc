@@ -52,18 +52,39 @@ Task<> Auditor::wait_until_meddling_is_found() {
   }
 }
 
+// A copy that has another cause expects a difference, so it takes in without a finding what left no evidence.
+bool Auditor::may_be_copied_unseen(const Meddling& meddling) const {
+  const auto is_later_stall_or_start = [&](Window lapse) {
+    return lapse.to >= meddling.at && lapse.to != Timestamp::max();
+  };
+  const auto has_gap = [&](Window lapse) {
+    return std::ranges::any_of(
+        final_.gaps, [&](const Outage& gap) { return gap.from <= lapse.to && gap.to >= lapse.from; });
+  };
+  return !meddling.is_evident &&
+         std::ranges::any_of(estate_.excuses.lapses.at(group_.name),
+                             [&](Window lapse) { return is_later_stall_or_start(lapse) && has_gap(lapse); });
+}
+
 // A moment whose restore lacks another's bytes must, in the end, be refused or listed as suspect.
 void Auditor::check_meddling_is_shown() const {
-  // Expiry forgets gaps, and a copy that has another cause mends history without a finding.
+  // Expiry forgets gaps.
   if (estate_.plan.short_memory || estate_.plan.wrong_clocks > 0) return;
-  const bool has_other_copies =
-      estate_.excuses.gap_groups.contains(group_.name) || estate_.excuses.may_doubt_a_log();
   const auto is_refused = [&](Timestamp time) {
     return time < final_.first_point || find_outage(final_.gaps, time) != nullptr ||
            find_outage(final_.first_copies, time) != nullptr;
   };
   for (const Application* volume : volumes_) {
     if (!volume->meddling || volume->meddling->is_forgotten) continue;
+    // In a `gap` group or after a restart of its nodes, earlier moments may have waited for this host in
+    // vain.
+    const Timestamp before = volume->meddling->safe_until;
+    const Outage* early = find_outage(final_.gaps, before);
+    require(early == nullptr || estate_.excuses.allows_gap(group_.name, {early->from, before}) ||
+                may_be_taken_back(before) || estate_.excuses.stopped_nodes.size() >= 2 ||
+                estate_.excuses.gap_groups.contains(group_.name),
+            "{}/{} was changed at {}, and its gap reaches back past {}", group_.name, volume->plan.name,
+            clock_text(volume->meddling->at), clock_text(before));
     if (const std::optional<Timestamp> due = volume->meddling->gap_due) {
       const Timestamp after = volume->meddling->at + 1us;
       const auto gap = std::ranges::find_if(final_.gaps, [&](const Outage& one) { return one.to > after; });
@@ -73,7 +94,7 @@ void Auditor::check_meddling_is_shown() const {
               "{}/{} was changed at {} after a clean stop, and is not suspect until a gap that begins by {}",
               group_.name, volume->plan.name, clock_text(after), clock_text(*due));
     }
-    if (has_other_copies || !volume->truth.has_foreign_bytes()) continue;
+    if (may_be_copied_unseen(*volume->meddling) || !volume->truth.has_foreign_bytes()) continue;
     for (const Restored& restored : restored_) {
       const auto image = restored.images.find(volume->plan.name);
       if (image == restored.images.end() ||

@@ -53,6 +53,10 @@ struct Excuses {
   Windows old_buckets;   // A reader with only the bucket then has no way to know of later moments.
   std::set<std::string> may_be_rebuilt;  // The keys of those objects.
 
+  bool has_lost_uploads = false;  // The store has taken some while it ran without its disk.
+
+  Windows failing_reads;  // Of a disk or of the store.
+
   bool etcd_upset = false;
   bool is_adopted = false;  // Another cluster has begun to take the bucket over.
 };

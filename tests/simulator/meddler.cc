@@ -45,7 +45,7 @@ Task<> Meddler::meddle() {
   const bool by_power = world_.chance(0.5);
   spdlog::info("FAULT: {} {}", host.name(), by_power ? "loses power" : "is killed");
   by_power ? host.power_cut() : host.kill();
-  co_await sleep_for(spread(world_, 1ms, 4s));
+  co_await sleep_for(world_.chance(0.3) ? world_.between(3s, 6s) : spread(world_, 1ms, 4s));
   if (before_the_cut) estate_.network.heal();
   co_await change_while_down(host, std::move(before_the_cut));
   co_await sleep_for(spread(world_, 1ms, 8s));

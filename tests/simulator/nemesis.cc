@@ -205,6 +205,14 @@ Task<> Nemesis::fill_disk() {
   node.disk.set_space(UINT64_MAX);
 }
 
+Task<> Nemesis::linger_with_failing_reads() {
+  Windows& spells = estate_.excuses.failing_reads;
+  const size_t index = spells.size();
+  spells.push_back({world_.true_time()});
+  co_await linger();
+  spells[index].to = world_.true_time();
+}
+
 // As when storage that several nodes share goes away. It harms nothing, so it excuses no gap.
 Task<> Nemesis::fail_reads() {
   std::vector<SimDisk*> disks;
@@ -216,7 +224,7 @@ Task<> Nemesis::fail_reads() {
     if (on_index) disks.push_back(&node.index_disk);
   }
   for (SimDisk* disk : disks) disk->fail_reads(true);
-  co_await linger();
+  co_await linger_with_failing_reads();
   spdlog::info("FAULT ENDS: reads work");
   for (SimDisk* disk : disks) disk->fail_reads(false);
 }
@@ -232,7 +240,7 @@ Task<> Nemesis::fail_reads_on_host() {
                application.group.name, application.plan.name, on_state ? ", and of its state directory" : "");
   application.primary.bad_sector = bad;
   host.disk.fail_reads(on_state);
-  co_await linger();
+  co_await linger_with_failing_reads();
   spdlog::info("FAULT ENDS: reads work on {}", host.name());
   application.primary.bad_sector = {};
   host.disk.fail_reads(false);
@@ -256,7 +264,7 @@ Task<> Nemesis::upset_store() {
   faults.down = world_.chance(0.4);
   faults.errors = faults.duplicates = static_cast<double>(1 + world_.below(4)) / 8;
   spdlog::info("FAULT: the store is {}", faults.down ? "down" : "unreliable");
-  co_await linger();
+  co_await linger_with_failing_reads();
   spdlog::info("FAULT ENDS: the store works");
   faults.down = false;
   faults.errors = faults.duplicates = 0;

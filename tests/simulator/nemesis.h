@@ -59,6 +59,7 @@ class Nemesis {
                    std::function<void(Machine&)> meanwhile = {});
   Task<> admit(const NodeName& node);
   Task<> linger() { return sleep_for(spread(world_, 1ms, 12s)); }
+  Task<> linger_with_failing_reads();
   Task<> keep_old_disks();
   Task<> keep_old_buckets();
   bool begin_absence();

@@ -67,6 +67,7 @@ Task<> Nemesis::turn_bucket_back() {
   spdlog::info("FAULT: the bucket {}", is_empty ? "is empty" : "goes back");
   Objects whole = std::exchange(objects, is_empty ? Objects{} : pick(world_, old_buckets_));
   for (const auto& [key, content] : whole) estate_.excuses.may_be_rebuilt.insert(key);
+  if (is_empty) estate_.excuses.has_lost_uploads = true;
   estate_.excuses.old_buckets.push_back({world_.true_time()});
   co_await linger();
   is_empty ? void(objects = std::move(whole)) : objects.merge(whole);
