@@ -1,3 +1,4 @@
+// How records change a GroupState. What readers ask of one is in group_queries.cc.
 #include "stored/format/group_state.h"
 
 #include <algorithm>
@@ -17,18 +18,6 @@ constexpr size_t kMaxSuspect = 100;
 constexpr size_t kMaxUnproven = 100;
 constexpr size_t kMaxWithheldForHost = 100;
 constexpr size_t kMaxCopying = 2 * kMaxVolumesInGroup;
-
-void remove_stretch(std::vector<Outage>& stretches, const Outage& cut) {
-  std::vector<Outage> rest;
-  const auto keep = [&](Timestamp from, std::optional<Timestamp> to) {
-    if (!to || from + 1ns < *to) rest.push_back({from, to});
-  };
-  for (const auto& [from, to] : stretches) {
-    keep(from, std::min(to.value_or(Timestamp::max()), cut.from + 1ns));
-    if (cut.to) keep(std::max(from, *cut.to - 1ns), to);
-  }
-  stretches = std::move(rest);
-}
 
 bool any_in_phase(const GroupState& state, VolumePhase phase) {
   return std::ranges::any_of(state.volumes, [&](const auto& entry) { return entry.second.phase == phase; });
@@ -350,12 +339,6 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
 
 }  // namespace
 
-Timestamp VolumeState::settled_until(Timestamp time) const {
-  if (given_up) return time;
-  const Timestamp vouched = vouched_until.value_or(time);
-  return is_held_at(time) ? std::min(vouched, held_since) : vouched;
-}
-
 void VolumeState::give_up(Timestamp time) {
   const Timestamp proven = settled_until(time);
   doubted_since = doubt == Doubt::kNone ? proven : std::min(proven, doubted_since);
@@ -404,12 +387,6 @@ void GroupState::apply(const Record& record) {
   last_news = position;
 }
 
-Timestamp GroupState::settled_until() const {
-  Timestamp settled = time;
-  for (const auto& [id, volume] : volumes) settled = std::min(settled, volume.settled_until(time));
-  return settled;
-}
-
 void GroupState::close_finished_outages() {
   if (!any_in_phase(*this, VolumePhase::kResync)) close_outage(gaps, time);
   end_finished_rollback(*this);
@@ -421,48 +398,7 @@ void GroupState::close_finished_outages() {
   if (!first_point && !volumes.empty()) first_point = time;
 }
 
-std::vector<Outage> GroupState::unproven_stretches() const {
-  std::vector<Outage> stretches = unproven;
-  for (const auto& [id, volume] : volumes) {
-    if (volume.doubt != Doubt::kNone) insert_stretch(stretches, {volume.doubted_since});
-    if (volume.rechecked_since) insert_stretch(stretches, {*volume.rechecked_since});
-    if (volume.may_start_alone) insert_stretch(stretches, {volume.clean_at});
-  }
-  return stretches;
-}
-
-bool GroupState::is_protected() const {
-  if (std::max(gaps.size(), first_copies.size()) >= kMaxOutages) return false;
-  return !volumes.empty() && std::ranges::all_of(volumes, [](const auto& entry) {
-    const VolumeState& volume = entry.second;
-    return volume.phase == VolumePhase::kProtected && !volume.must_vouch() && !volume.given_up &&
-           !volume.rollback && !volume.mismatch;
-  });
-}
-
 bool GroupState::is_rolling_back() const { return !none_of_volumes(*this, &VolumeState::rollback); }
-
-std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
-  std::map<std::string, EncryptionAlert> live;
-  for (const auto& [name, alert] : alerts) live[name] = {alert.raised, before_outages(alert.last_clean)};
-  return live;
-}
-
-std::vector<Outage> GroupState::gaps_and_withheld() const {
-  std::vector<Outage> all = gaps;
-  for (const auto& [host, stretches] : withheld) {
-    for (const Outage& stretch : stretches) insert_stretch(all, stretch);
-  }
-  return all;
-}
-
-void GroupState::judge_only(std::span<const std::string> names) {
-  std::vector<Outage> explained;
-  for (const FirstCopy& copy : copying) insert_stretch(explained, copy.when);
-  for (const Outage& stretch : explained) remove_stretch(first_copies, stretch);
-  std::erase_if(copying, [&](const FirstCopy& copy) { return std::ranges::count(names, copy.volume) == 0; });
-  for (const FirstCopy& copy : copying) insert_stretch(first_copies, copy.when);
-}
 
 bool GroupState::dismiss_alert(const std::string& volume, Timestamp raised) {
   const auto alert = alerts.find(volume);
@@ -481,26 +417,6 @@ bool GroupState::expire_alerts(Timestamp now) {
     if (now - alert.raised > EncryptionAlert::kKeptFor) dismiss_alert(volume, alert.raised);
   }
   return alerts.size() < before;
-}
-
-const Outage* GroupState::outage_at(Timestamp moment) const {
-  if (const Outage* gap = find_outage(gaps, moment)) return gap;
-  for (const auto& [host, stretches] : withheld) {
-    if (const Outage* stretch = find_outage(stretches, moment)) return stretch;
-  }
-  return find_outage(first_copies, moment);
-}
-
-Timestamp GroupState::before_outages(Timestamp moment) const {
-  while (const Outage* outage = outage_at(moment)) moment = outage->from;
-  return moment;
-}
-
-std::optional<VolumeId> GroupState::find_volume(std::string_view name) const {
-  for (const auto& [id, volume] : volumes) {
-    if (volume.name == name) return id;
-  }
-  return std::nullopt;
 }
 
 void GroupState::add_volume(VolumeId id, const Attach& details, Timestamp since) {
@@ -530,33 +446,6 @@ void GroupState::lose_volume(VolumeId volume, std::optional<Timestamp> spares_un
   lapse(*this, lost, time, {.found_loss = true, .spares_until = spares_until});
   lost.session = {};
   lost.attached = false;
-}
-
-void check_record(const VolumeState& volume, const Record& record) {
-  if (!record.is_intact())
-    throw Error(ErrorCode::kDamaged, "a record for {} fails its checksum", volume.name);
-  const auto require = [&](bool holds, std::string_view rule) {
-    if (!holds) throw Error(ErrorCode::kUsage, "a record for {} is refused: {}", volume.name, rule);
-  };
-  require(record.kind >= RecordKind::kWrite && record.kind <= RecordKind::kChecked,
-          "a splitter may not send its kind");
-  if (record.kind == RecordKind::kWrite) {
-    const size_t size = record.payload.size();
-    require((record.expanded_checksum ? size < record.length : size == record.length) &&
-                record.length <= kMaxWriteSize,
-            "its length is wrong");
-  } else {
-    require(record.payload.size() < kKiB && !record.expanded_checksum, "its payload is too large");
-  }
-  if (record.kind == RecordKind::kWrite || record.kind == RecordKind::kZero) {
-    require(record.length > 0 && record.offset <= volume.size && record.length <= volume.size - record.offset,
-            "it is empty, or goes past the volume's end");
-  }
-  if (record.kind == RecordKind::kResize) require(record.length <= kMaxVolumeSize, "the size is too large");
-  if (record.kind == RecordKind::kVouch) decode<Vouch>(record.payload);
-  if (record.kind == RecordKind::kChecked) decode<Checked>(record.payload);
-  if (record.kind == RecordKind::kLapse) lapse_of(record);
-  if (record.kind == RecordKind::kDetach) detach_of(record);
 }
 
 }  // namespace varve

@@ -1,0 +1,97 @@
+// What a GroupState says of its volumes and its moments.
+#include <algorithm>
+
+#include "stored/format/group_state.h"
+#include "stored/format/outages.h"
+
+namespace varve {
+namespace {
+
+void remove_stretch(std::vector<Outage>& stretches, const Outage& cut) {
+  std::vector<Outage> rest;
+  const auto keep = [&](Timestamp from, std::optional<Timestamp> to) {
+    if (!to || from + 1ns < *to) rest.push_back({from, to});
+  };
+  for (const auto& [from, to] : stretches) {
+    keep(from, std::min(to.value_or(Timestamp::max()), cut.from + 1ns));
+    if (cut.to) keep(std::max(from, *cut.to - 1ns), to);
+  }
+  stretches = std::move(rest);
+}
+
+}  // namespace
+
+Timestamp VolumeState::settled_until(Timestamp time) const {
+  if (given_up) return time;
+  const Timestamp vouched = vouched_until.value_or(time);
+  return is_held_at(time) ? std::min(vouched, held_since) : vouched;
+}
+
+Timestamp GroupState::settled_until() const {
+  Timestamp settled = time;
+  for (const auto& [id, volume] : volumes) settled = std::min(settled, volume.settled_until(time));
+  return settled;
+}
+
+std::vector<Outage> GroupState::unproven_stretches() const {
+  std::vector<Outage> stretches = unproven;
+  for (const auto& [id, volume] : volumes) {
+    if (volume.doubt != Doubt::kNone) insert_stretch(stretches, {volume.doubted_since});
+    if (volume.rechecked_since) insert_stretch(stretches, {*volume.rechecked_since});
+    if (volume.may_start_alone) insert_stretch(stretches, {volume.clean_at});
+  }
+  return stretches;
+}
+
+bool GroupState::is_protected() const {
+  if (std::max(gaps.size(), first_copies.size()) >= kMaxOutages) return false;
+  return !volumes.empty() && std::ranges::all_of(volumes, [](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    return volume.phase == VolumePhase::kProtected && !volume.must_vouch() && !volume.given_up &&
+           !volume.rollback && !volume.mismatch;
+  });
+}
+
+std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
+  std::map<std::string, EncryptionAlert> live;
+  for (const auto& [name, alert] : alerts) live[name] = {alert.raised, before_outages(alert.last_clean)};
+  return live;
+}
+
+std::vector<Outage> GroupState::gaps_and_withheld() const {
+  std::vector<Outage> all = gaps;
+  for (const auto& [host, stretches] : withheld) {
+    for (const Outage& stretch : stretches) insert_stretch(all, stretch);
+  }
+  return all;
+}
+
+void GroupState::judge_only(std::span<const std::string> names) {
+  std::vector<Outage> explained;
+  for (const FirstCopy& copy : copying) insert_stretch(explained, copy.when);
+  for (const Outage& stretch : explained) remove_stretch(first_copies, stretch);
+  std::erase_if(copying, [&](const FirstCopy& copy) { return std::ranges::count(names, copy.volume) == 0; });
+  for (const FirstCopy& copy : copying) insert_stretch(first_copies, copy.when);
+}
+
+const Outage* GroupState::outage_at(Timestamp moment) const {
+  if (const Outage* gap = find_outage(gaps, moment)) return gap;
+  for (const auto& [host, stretches] : withheld) {
+    if (const Outage* stretch = find_outage(stretches, moment)) return stretch;
+  }
+  return find_outage(first_copies, moment);
+}
+
+Timestamp GroupState::before_outages(Timestamp moment) const {
+  while (const Outage* outage = outage_at(moment)) moment = outage->from;
+  return moment;
+}
+
+std::optional<VolumeId> GroupState::find_volume(std::string_view name) const {
+  for (const auto& [id, volume] : volumes) {
+    if (volume.name == name) return id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace varve
