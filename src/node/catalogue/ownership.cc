@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "clients/s3/object_refused.h"
 #include "node/catalogue/continuity.h"
 #include "node/catalogue/foreign_history.h"
 #include "node/catalogue/stored_bookmarks.h"
@@ -101,7 +102,8 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
     try {
       labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kFailed || later == 1 || !owner.labelled) throw;
+      const bool is_refused = dynamic_cast<const ObjectRefused*>(&error) != nullptr;
+      if ((error.code() != ErrorCode::kFailed && !is_refused) || later == 1 || !owner.labelled) throw;
       unreadable = error;
     }
   });

@@ -10,6 +10,7 @@
 
 #include "base/runtime/scope.h"
 #include "base/util/codec.h"
+#include "clients/s3/object_refused.h"
 #include "stored/catalogue/envelope.h"
 
 namespace varve {
@@ -42,7 +43,8 @@ uint64_t stride_at(uint64_t sequence) {
 // Asks for keys in rounds, each key once, and keeps the answers.
 class Series::Search {
  public:
-  explicit Search(const Series& series) : series_(series) {}
+  // Versions up to `known` are known to have been decided.
+  Search(const Series& series, uint64_t known) : series_(series), known_(known) {}
 
   void ask(std::string key) {
     if (answers_.try_emplace(key).second) round_.push_back(std::move(key));
@@ -80,11 +82,24 @@ class Series::Search {
   Task<bool> run_round() {
     const std::vector<std::string> round = std::exchange(round_, {});
     co_await parallel_for(round.size(), round.size(), [&](size_t index) -> Task<> {
-      auto stored = co_await series_.bucket_.store.get(round[index], Urgency::kMetadata);
+      std::optional<Bytes> stored;
+      try {
+        stored = co_await series_.bucket_.store.get(round[index], Urgency::kMetadata);
+      } catch (const ObjectRefused&) {
+        refused_[round[index]] = std::current_exception();
+      }
       if (stored) highest_ = std::max(highest_, series_.sequence_of(round[index]).value_or(0));
       if (stored && stored->empty()) stored.reset();
       answers_[round[index]] = std::move(stored);
     });
+    // A refusal does not show that the object exists, so it counts as damage only for a version that does.
+    for (const auto& [key, refusal] : refused_) {
+      const uint64_t sequence = series_.sequence_of(key).value_or(UINT64_MAX);
+      if (sequence > std::max(highest_, known_)) std::rethrow_exception(refusal);
+      highest_ = std::max(highest_, sequence);
+      answers_[key] = Bytes(std::string("refused"));
+    }
+    refused_.clear();
     co_return !round.empty();
   }
 
@@ -128,6 +143,8 @@ class Series::Search {
 
  private:
   const Series& series_;
+  uint64_t known_;
+  std::map<std::string, std::exception_ptr> refused_;  // In this round.
   std::map<std::string, std::optional<Bytes>> answers_;
   std::vector<std::string> round_;
   uint64_t highest_ = 0;
@@ -228,7 +245,7 @@ Task<Series::Survey> Series::survey(OnLikely on_likely) const {
 }
 
 Task<Series::Survey> Series::survey_after(uint64_t listed, OnLikely on_likely) const {
-  Search search(*this);
+  Search search(*this, listed);
   co_await search.climb(listed, std::move(on_likely));
   Survey survey = search.survey();
   if (survey.readable && search.has(marker_key_of(survey.highest))) {
@@ -263,7 +280,7 @@ Task<Series::Survey> Series::survey_after(uint64_t listed, OnLikely on_likely) c
 }
 
 Task<Series::Survey> Series::survey_from(uint64_t expected) const {
-  Search search(*this);
+  Search search(*this, expected);
   search.ask_beyond(expected);
   search.ask(key_of(expected + 2));
   co_await search.run_round();
