@@ -53,7 +53,9 @@ Task<> add(Invocation& invocation, const Options& options) {
   const std::filesystem::path file = options.out.empty() ? options.node + ".toml" : options.out.string();
   require_absent(file);
   co_await change(invocation, options.node, NodeChange::kAdmit);
-  co_await invocation.cluster().call_any(RecordCertificateRequest{config.credentials.certificate}, kPatience);
+  const RecordCertificateRequest listing{.certificate = config.credentials.certificate,
+                                         .for_etcd = config.etcd.credentials.certificate};
+  co_await invocation.cluster().call_any(listing, kPatience);
   save_config(file, config, "For `varve node`, as /etc/varve/node.toml.");
   invocation.print(
       {{"name", options.node}, {"config", file}},
