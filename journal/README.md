@@ -9,7 +9,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Wrong answers](#wrong-answers) | 0 | 59 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 52 |
-| [The rest](#the-rest) | 0 | 30 |
+| [The rest](#the-rest) | 0 | 31 |
 
 ## Lost data
 
@@ -253,6 +253,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
+| [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
@@ -263,7 +264,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
-| [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bug-untrue-words-in-the-manual.md) | Fixed |

@@ -24,3 +24,9 @@ Collections and checks alone take it for damage. The object is never absent to t
 ## Tests and cost
 
 `S3QuirksTest.TellsAnObjectThatIsRefusedFromAnOutage` and `test_a_pack_that_the_store_refuses_as_rotten_is_named_and_healed`. A read that fails in an outage makes one more request. The first read of a refused object takes the client's whole patience, 20 s; later ones do not.
+
+## Catalogues and labels
+
+These at first stayed outages. A search for the newest catalogue asks for many keys that do not exist, and a store with one part down may refuse those too: taking each refusal for an object would invent newer catalogues.
+So a refusal is damage only for a version that is known to exist, by a later one, its twin, the listing or etcd. A reader then takes the twin, and the cluster stores both again. A cluster's own label that is refused is treated as one with wrong bytes:
+the roster shows whose bucket it is, and the label is written again. `Refused.ACatalogueOrALabelIsStoredAgain` shows it.

@@ -7,6 +7,7 @@
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/outage.h"
+#include "protocol/fill_messages.h"
 #include "protocol/ship_messages.h"
 
 namespace varve {
@@ -195,8 +196,10 @@ Task<> Filling::save_plan() {
 // A command's own hold ends minutes after a crash, and the fill may be taken up days later.
 Task<> Filling::pin() {
   Source& source = moment_.source();
-  const CreateBookmarkRequest request{
-      .name = bookmark(), .pinned = true, .token = plan_.token, .time = plan_.time};
+  const CreateBookmarkRequest request{.name = fill_bookmark(plan_.token),
+                                      .pinned = true,
+                                      .token = fill_token(plan_.token),
+                                      .time = plan_.time};
   while (true) {
     try {
       co_await source.cluster().call_leader(source.group(), request, kPatience);
@@ -212,15 +215,12 @@ Task<> Filling::pin() {
 
 Task<> Filling::unpin() {
   Source& source = moment_.source();
-  const PinBookmarkRequest release{.name = bookmark(), .pinned = false};
-  const DeleteBookmarkRequest removal{.name = bookmark(), .token = plan_.token};
   try {
-    co_await source.cluster().call_leader(source.group(), release, kPatience);
-    co_await source.cluster().call_leader(source.group(), removal, kPatience);
+    co_await source.cluster().call_leader(source.group(), EndFillRequest{.secret = plan_.token}, kPatience);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound)
       spdlog::warn("run `varve bookmark unpin {} {}`, which this command could not: {}", source.group(),
-                   bookmark(), error.what());
+                   fill_bookmark(plan_.token), error.what());
   }
 }
 

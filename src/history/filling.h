@@ -54,7 +54,6 @@ class Filling {
   Task<> save_plan();
   Task<> pin();
   Task<> unpin();
-  std::string bookmark() const { return fmt::format("fill-{:016x}", plan_.token); }
   VolumeId id_of(const std::string& volume) const;
   uint64_t size_of(const std::string& volume) const { return moment_.volumes().at(id_of(volume)).size; }
 

@@ -78,6 +78,7 @@ def test_it_is_finished_through_a_gap_and_says_so(uncached_lab, folder):
 
 def test_its_moment_stays_pinned_until_it_ends(uncached_lab, folder):
     lab, fill = uncached_lab, Fill(uncached_lab, folder)
+    lab.lab("credentials", "olga", "--role", "operator")
     fill.begin()
 
     def pinned():
@@ -85,6 +86,7 @@ def test_its_moment_stays_pinned_until_it_ends(uncached_lab, folder):
 
     assert wait_until(pinned, "the pin") == [fill.time]
     assert fill.server.stop() == 1 and pinned() == [fill.time]
+    fill.options += ("--config", lab.root / "olga.toml")
     assert fill.finish() == 0 and pinned() == []
 
 
