@@ -32,6 +32,8 @@ A group that has shipped nothing now confirms the bucket with each catalogue, wh
 ## What is left
 
 If the store loses its disk while the upload of a new roster is on its way, that lands in the empty bucket. It takes a group's creation or deletion in the same round trip.
+The same goes for a label that is being stored again. One later seed did that, and then retired the writer of a group's last commit, so that the group shipped to the empty bucket.
+A mend for that second step would count an object as given up only if it was condemned by name, and not with its writer.
 
 ## Tests
 
