@@ -5,10 +5,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 72 |
-| [Wrong answers](#wrong-answers) | 0 | 59 |
+| [Lost data](#lost-data) | 1 | 74 |
+| [Wrong answers](#wrong-answers) | 0 | 61 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 52 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 53 |
 | [The rest](#the-rest) | 0 | 31 |
 
 ## Lost data
@@ -78,6 +78,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [retire-in-a-gap-group-drops-the-last-writes](bug-retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [rollback-beside-a-stopped-added-volume-loses-its-undo](bug-rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
+| [rollback-loses-its-target-at-its-question](bug-rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
 | [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
@@ -120,6 +122,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
+| [lost-rollback-goes-to-another-moment](bug-lost-rollback-goes-to-another-moment.md) | Fixed |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bug-mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
@@ -137,6 +140,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
+| [rollback-does-not-wait-for-a-comparison](bug-rollback-does-not-wait-for-a-comparison.md) | Fixed |
 | [rollback-keeps-a-regrown-devices-leftovers](bug-rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
 | [rollback-keeps-foreign-bytes](bug-rollback-keeps-foreign-bytes.md) | Fixed |
 | [rollback-tears-a-group](bug-rollback-tears-a-group.md) | Fixed |
@@ -214,6 +218,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
 | [outage-with-a-bare-404-fails-a-fills-reads](bug-outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
+| [refused-rollback-keeps-clients-out](bug-refused-rollback-keeps-clients-out.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |

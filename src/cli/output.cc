@@ -1,16 +1,19 @@
 #include "cli/output.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
 #include <iostream>
 
+#include "base/runtime/sync.h"
 #include "base/util/error.h"
 #include "base/util/units.h"
 
 namespace varve::cli {
 
 constexpr std::string_view kClearLine = "\r\033[K";
+constexpr Duration kLookForAnswerEvery = 50ms;
 
 void sort_rows(Table& rows) { std::sort(rows.begin() + 1, rows.end()); }
 
@@ -55,21 +58,37 @@ void Progress::update(uint64_t done, uint64_t total) {
 
 bool can_ask() { return isatty(STDIN_FILENO) == 1; }
 
-void confirm(const std::string& consequence, bool yes) {
-  if (yes) {
-    std::cerr << consequence << '\n';
-    return;
-  }
-  if (!can_ask()) {
+namespace {
+
+// Returns whether an answer is due.
+bool ask(const std::string& consequence, bool yes) {
+  if (!yes && !can_ask())
     throw Error(ErrorCode::kUsage, "{}\nNothing was changed. To go ahead, add --yes.", consequence);
-  }
-  std::cerr << consequence << "\nGo ahead? [y/N] ";
+  std::cerr << consequence << (yes ? "\n" : "\nGo ahead? [y/N] ");
+  return !yes;
+}
+
+void require_consent() {
   std::string answer;
   std::getline(std::cin, answer);
   boost::trim(answer);
   if (!boost::iequals(answer, "y") && !boost::iequals(answer, "yes")) {
     throw Error(ErrorCode::kFailed, "nothing was changed");
   }
+}
+
+}  // namespace
+
+void confirm(const std::string& consequence, bool yes) {
+  if (ask(consequence, yes)) require_consent();
+}
+
+// A thread that read the answer could not be cancelled.
+Task<> confirm_while_running(std::string consequence, bool yes) {
+  if (!ask(consequence, yes)) co_return;
+  pollfd terminal{.fd = STDIN_FILENO, .events = POLLIN};
+  while (poll(&terminal, 1, 0) <= 0) co_await sleep_for(kLookForAnswerEvery);
+  require_consent();
 }
 
 }  // namespace varve::cli

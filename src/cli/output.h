@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/runtime/task.h"
 #include "base/util/time.h"
 
 namespace varve::cli {
@@ -40,5 +41,8 @@ bool can_ask();
 // Says what will be lost, and returns if `yes` is set or the user agrees. Without a terminal it throws
 // kUsage.
 void confirm(const std::string& consequence, bool yes);
+
+// The same, but the command's other tasks run while it waits for the answer.
+Task<> confirm_while_running(std::string consequence, bool yes);
 
 }  // namespace varve::cli

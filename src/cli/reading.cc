@@ -149,6 +149,15 @@ std::vector<std::string> names_in(const VolumePaths& paths) {
   return names;
 }
 
+Task<> confirm_holding(Moment& moment, std::string consequence, bool yes) {
+  co_await confirm_while_running(std::move(consequence), yes);
+  if (yes) co_return;
+  // The answer may have taken long, and a suspended command renews no pin.
+  Source& source = moment.source();
+  co_await check_point_again(source, *co_await source.reload(), moment.mark().time);
+  co_await moment.confirm();
+}
+
 Task<> confirm_overwriting(const VolumePaths& paths, Moment& moment, std::string group_at_point, bool yes) {
   std::vector<std::string> lost;
   for (const auto& [name, path] : paths) {
@@ -162,11 +171,7 @@ Task<> confirm_overwriting(const VolumePaths& paths, Moment& moment, std::string
       fmt::format("This overwrites {} with {}@{}.", fmt::join(lost, ", "), source.group(), format_time(time));
   for (const std::string& warning : caveats.warnings) question += fmt::format("\n{}.", warning);
   if (caveats.is_held_back) question += "\nIf the target has later writes, they may be in no point.";
-  confirm(question, yes);
-  if (yes) co_return;
-  // The answer may have taken long, and the pin was not renewed meanwhile.
-  co_await check_point_again(source, *co_await source.reload(), time);
-  co_await moment.confirm();
+  co_await confirm_holding(moment, question, yes);
 }
 
 CLI::Option* add_volume_option(CLI::App& command, std::vector<std::string>& names) {

@@ -49,6 +49,9 @@ using VolumePaths = std::map<std::string, std::filesystem::path>;
 VolumePaths parse_volume_paths(const std::vector<std::string>& arguments, std::string_view option);
 std::vector<std::string> names_in(const VolumePaths& paths);
 
+// As confirm(). The moment stays held while it asks, and is judged again after the answer.
+Task<> confirm_holding(Moment& moment, std::string consequence, bool yes);
+
 // Names the moment, which was opened as `group_at_point`, and each of its warnings before it asks.
 Task<> confirm_overwriting(const VolumePaths& paths, Moment& moment, std::string group_at_point, bool yes);
 

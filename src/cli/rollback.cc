@@ -31,28 +31,45 @@ Task<> run(Invocation& invocation, const Options& options) {
     }
     const RollbackScope scope = co_await scope_of_rollback(moment);
     if (!scope.retired.empty()) {
-      confirm(fmt::format(
-                  "Only part of that point will go back. {} left the group since, and only `varve restore` "
-                  "brings that back.",
-                  fmt::join(scope.retired, ", ")),
-              options.yes);
+      co_await confirm_holding(
+          moment,
+          fmt::format(
+              "Only part of that point will go back. {} left the group since, and only `varve restore` "
+              "brings that back.",
+              fmt::join(scope.retired, ", ")),
+          options.yes);
     }
     for (const std::string& name : scope.added)
       spdlog::warn("{} was added after that point, and stays as it is", name);
     std::optional<Progress> progress;
+    std::string step;
+    const auto show = [&](const std::string& what, uint64_t done, uint64_t total) {
+      if (std::exchange(step, what) != what) progress.emplace(what);
+      progress->update(done, total);
+    };
     UndoCheck check(moment, scope.volumes);
     check.on_progress = [&](uint64_t read, uint64_t found) {
-      if (!progress) progress.emplace("Checking that it can be undone");
-      progress->update(read, found);
+      show("Checking that it can be undone", read, found);
     };
+    const RollbackWatchers watchers{
+        .on_comparing =
+            [&](const OrderStatus& status) {
+              if (!progress)
+                spdlog::info(
+                    "another program may have written a primary of {}, so it is first compared with its "
+                    "history",
+                    group);
+              show("Comparing", status.progress, status.total);
+            },
+        .on_marked =
+            [&](const Bookmark& before) {
+              progress.reset();
+              spdlog::info("to undo this: varve rollback {}@{}", group, before.name);
+              show("Rolling back " + group, 0, 0);
+            },
+        .on_progress = [&](const OrderStatus& status) { progress->update(status.progress, status.total); }};
     const auto [undo, bytes] = co_await roll_group_back(
-        invocation.cluster(), moment, scope, options.skips_undo_check ? nullptr : &check,
-        [&](const Bookmark& before) {
-          progress.reset();
-          spdlog::info("to undo this: varve rollback {}@{}", group, before.name);
-          progress.emplace("Rolling back " + group);
-        },
-        [&](const OrderStatus& status) { progress->update(status.progress, status.total); });
+        invocation.cluster(), moment, scope, options.skips_undo_check ? nullptr : &check, watchers);
     progress.reset();
     const std::string time = format_time(moment.mark().time);
     std::string text = fmt::format("Rolled {} back to {}, changing {}.", group, time, format_size(bytes));

@@ -1,16 +1,18 @@
 #include "history/rollback.h"
 
 #include <date/date.h>
+#include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "history/lasting.h"
+#include "history/point.h"
 #include "protocol/rollback.h"
 #include "protocol/ship_messages.h"
 
 namespace varve {
 namespace {
 
-Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source) {
-  const GroupState live = (co_await source.status()).state;
+Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source, const GroupState& live) {
   // The log's time stands still after the clocks have stepped back, so the name may be taken.
   for (auto stamp = floor<std::chrono::milliseconds>(live.time);; ++stamp) {
     const CreateBookmarkRequest request{
@@ -24,6 +26,16 @@ Task<Bookmark> mark_for_undo(ClusterClient& cluster, Source& source) {
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kExists) throw;
     }
+  }
+}
+
+// Nothing is left to undo, and a pin would keep that state for ever.
+Task<> unpin(ClusterClient& cluster, std::string group, std::string name) {
+  if (name.empty()) co_return;
+  try {
+    co_await cluster.call_leader(group, PinBookmarkRequest{.name = name, .pinned = false}, kOrderPatience);
+  } catch (const Error& error) {
+    spdlog::warn("{}@{} has nothing to undo, but may still be pinned: {}", group, name, error.what());
   }
 }
 
@@ -45,7 +57,8 @@ Task<RollbackScope> scope_of_rollback(Moment& moment) {
   }
   for (const auto& [id, volume] : live.volumes) {
     const bool goes_back = moment.volumes().contains(id);
-    if (goes_back && !volume.attached)
+    // One that stays as it is may open a gap over the undo bookmark when it starts.
+    if (!volume.attached && (goes_back || !live.is_rolling_back()))
       throw Error(ErrorCode::kUnavailable, "nothing was changed: start the splitter of {} on {} first",
                   volume.name, volume.host);
     (goes_back ? scope.volumes : scope.added).push_back(volume.name);
@@ -56,22 +69,31 @@ Task<RollbackScope> scope_of_rollback(Moment& moment) {
 }
 
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 UndoCheck* check, std::function<void(const Bookmark&)> on_marked,
-                                 OrderProgress on_progress) {
+                                 UndoCheck* check, RollbackWatchers watchers) {
   Source& source = moment.source();
   RolledBack result;
-  // It may take longer than a promise lasts, so it comes first, but after all that refuses at once.
-  if (check != nullptr) {
-    co_await rehearse_rollback(cluster, source.group(), scope.volumes, moment.position());
-    co_await check->catch_up();
-  }
+  // These two may take longer than a promise lasts, so they come first. But a rehearsal also waits for an
+  // unfinished rollback, which may be stuck in the very outage that the check is skipped for.
+  if (check != nullptr || !(co_await source.status()).state.is_rolling_back())
+    co_await rehearse_rollback(cluster, source.group(), scope.volumes, moment.position(),
+                               watchers.on_comparing);
+  if (check != nullptr) co_await check->catch_up();
   // Clients are kept away first, so that the bookmark holds all that the rollback replaces.
   const auto mark = [&]() -> Task<> {
     if (check != nullptr) co_await check->catch_up();
-    result.undo = co_await mark_for_undo(cluster, source);
-    if (on_marked) on_marked(result.undo);
+    const GroupState live = (co_await source.status()).state;
+    result.undo = co_await mark_for_undo(cluster, source, live);
+    // An unfinished rollback has made sure of the state before it, and the group is not protected until it
+    // ends.
+    if (!live.is_rolling_back())
+      co_await require_lasting_present(cluster, source.group(), "a rollback could not be undone");
+    // From the decision on, the log keeps the target, and nothing looks at it again.
+    co_await check_point_again(source, *co_await source.reload(), moment.mark().time);
+    co_await moment.confirm_at_end();
+    if (watchers.on_marked) watchers.on_marked(result.undo);
   };
-  const RollbackOptions options{moment.mark().time, mark, std::move(on_progress)};
+  const RollbackOptions options{moment.mark().time, mark, std::move(watchers.on_progress),
+                                [&] { return unpin(cluster, source.group(), result.undo.name); }};
   result.bytes =
       co_await roll_volumes_back(cluster, source.group(), scope.volumes, moment.position(), options);
   co_return result;

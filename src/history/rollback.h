@@ -20,10 +20,14 @@ struct RolledBack {
   uint64_t bytes = 0;
 };
 
-// The caller holds the moment. `on_marked` is called with the undo bookmark, before anything changes. Without
-// a `check`, nothing shows that this bookmark can be restored.
+struct RollbackWatchers {
+  OrderProgress on_comparing;                      // As in rehearse_rollback().
+  std::function<void(const Bookmark&)> on_marked;  // With the undo bookmark, before anything changes.
+  OrderProgress on_progress;
+};
+
+// The caller holds the moment. Without a `check`, nothing shows that the undo bookmark can be restored.
 Task<RolledBack> roll_group_back(ClusterClient& cluster, Moment& moment, RollbackScope scope,
-                                 UndoCheck* check, std::function<void(const Bookmark&)> on_marked = {},
-                                 OrderProgress on_progress = {});
+                                 UndoCheck* check, RollbackWatchers watchers = {});
 
 }  // namespace varve

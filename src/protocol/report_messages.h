@@ -24,8 +24,9 @@ struct RollbackView {
   Timestamp time;  // Of a committed record, at which the rest holds.
   std::optional<RollbackPart> part;
   uint64_t last_rollback = 0;
-  bool is_under_way = false;  // For any of the group's volumes.
-  Timestamp withdrawn_until;  // As in VolumeState.
+  bool is_under_way = false;    // For any of the group's volumes.
+  Timestamp withdrawn_until;    // As in VolumeState.
+  bool is_target_lost = false;  // The time of the part's target is in a gap, or before the first point.
 };
 
 // As in LogStatusRequest, a `quick` answer may be stale.

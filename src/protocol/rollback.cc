@@ -29,9 +29,13 @@ Order order_for(OrderKind kind, const BeginRollbackRequest& begin) {
 }  // namespace
 
 Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
-                         Position target) {
+                         Position target, OrderProgress on_comparing) {
   const auto begin = co_await draft(cluster, group, volumes, {runtime().random() | 1, target});
-  const Round promised = co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin));
+  const auto report = [&](const OrderStatus& status) {
+    if (on_comparing && status.total > 0) on_comparing(status);
+  };
+  const Round promised =
+      co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin), report);
   co_await order_all(cluster, group, volumes, order_for(OrderKind::kRelease, begin));
   promised.rethrow();
 }
@@ -50,16 +54,20 @@ Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std:
   } catch (const Error&) {
     refusal = std::current_exception();
   }
+  try {
+    if (!refusal) co_await cluster.call_leader(group, begin, kOrderPatience);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kUnavailable) {
+      throw Error(error.code(), "{}\nThe rollback may have begun: `varve group show {}` says so.",
+                  error.what(), group);
+    }
+    if (error.code() != ErrorCode::kFailed) throw;
+    refusal = std::current_exception();
+  }
   if (refusal) {
     co_await order(OrderKind::kRelease);
+    if (options.on_refused) co_await options.on_refused();
     std::rethrow_exception(refusal);
-  }
-  try {
-    co_await cluster.call_leader(group, begin, kOrderPatience);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) throw;
-    throw Error(error.code(), "{}\nThe rollback may have begun: `varve group show {}` says so.", error.what(),
-                group);
   }
   try {
     const Round rolled = co_await order(OrderKind::kRollBack, options.on_progress);

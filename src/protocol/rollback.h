@@ -13,11 +13,14 @@ struct RollbackOptions {
   std::function<Task<>()>
       on_promised;  // Nothing changes any more. If it throws, the rollback does not begin.
   OrderProgress on_progress;
+  std::function<Task<>()> on_refused;  // It will never begin, and the volumes have been released.
 };
 
-// Throws what would refuse that rollback now. It has the splitters promise it, and releases them.
+// Throws what would refuse that rollback now. It has the splitters promise it, and releases them. One that
+// has cause to doubt its primary first compares it with history, which may take hours, and `on_comparing`
+// follows.
 Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,
-                         Position target);
+                         Position target, OrderProgress on_comparing);
 
 // Returns the bytes that it changed, once the volumes are served again. It changes none unless all of them
 // are protected and free of clients.

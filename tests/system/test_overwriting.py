@@ -1,8 +1,11 @@
 """A command that overwrites says with what, and what is wrong with it, before it asks."""
 
 import os
+import pty
+import signal
+import subprocess
 
-from lab.harness.programs import MiB, wait_until
+from lab.harness.programs import VARVE, MiB, wait_until
 
 
 def test_the_question_names_the_moment_and_its_warnings(lab, folder):
@@ -19,6 +22,30 @@ def test_the_question_names_the_moment_and_its_warnings(lab, folder):
         assert f"{target} with g@{held_back['time']}" in question and held_back["warnings"][0] in question
     assert target.read_bytes() == newer
     assert f"varve rollback g@{held_back['time']}" in lab.varve("rollback", "g@latest", expect=4).stderr
+
+
+def test_a_command_goes_on_running_while_it_asks(lab):
+    """It must, to renew its pin. That it heeds a signal shows it without a wait of minutes."""
+    lab.create_group("g")
+    lab.protect("g/v", "g/old", size=MiB)
+    point = lab.bookmark("g", "good")
+    lab.varve("volume", "retire", "g/old", "--yes")
+    keyboard, terminal = pty.openpty()
+    command = (VARVE, "--config", lab.admin_config, "rollback", str(point))
+    for is_answered in (False, True):
+        with subprocess.Popen(command, stdin=terminal, stderr=subprocess.PIPE) as rollback:
+            try:
+                assert any(b"Only part of that point" in line for line in rollback.stderr)
+                if is_answered:
+                    os.write(keyboard, b"y\n")
+                else:
+                    rollback.send_signal(signal.SIGTERM)
+                assert rollback.wait(60) == (0 if is_answered else 1)
+                assert b"nothing was changed" not in rollback.stderr.read()
+            finally:
+                rollback.kill()
+    os.close(keyboard)
+    os.close(terminal)
 
 
 def test_a_rollback_does_not_overwrite_what_the_store_has_lost(make_lab):

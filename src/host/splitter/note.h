@@ -39,6 +39,7 @@ struct RollbackPromise {
   bool is_shared = false;    // Other volumes have a part too, and are not known to have gone back.
   bool has_begun = false;    // This primary has been changed for it, or has finished its part.
   uint64_t declared_as = 0;  // Its token since the log lost that decision.
+  Timestamp target_time;     // From the decision. A log that has lost `target` may use that position again.
 };
 
 // What 0.1.0 kept in place of a Sighting. open_note() turns it into one.

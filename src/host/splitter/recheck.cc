@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/defer.h"
 #include "host/splitter/digest_check.h"
 #include "host/splitter/verify.h"
 
@@ -11,6 +12,10 @@ namespace {
 constexpr Duration kLookEvery = 5s;
 constexpr Duration kPauseAfterFailure = 30s;
 constexpr Duration kAskLogEvery = 1h;
+constexpr Duration kGlance = 100ms;
+
+// The one that is under way, the one that was due after it, and one to spare.
+constexpr uint64_t kMostPassesAwaited = 3;
 
 // Volumes that were first copied together do not all come due together.
 constexpr Duration kSpread = 24h;
@@ -60,84 +65,118 @@ Task<bool> may_differ(Replica& replica, Protection& protection) {
   co_return true;
 }
 
-class Rechecker {
- public:
-  Rechecker(Replica& replica, Protection& protection)
-      : replica_(replica), protection_(protection), note_(replica.ledger.note()) {}
-
-  Task<> run() {
-    for (;; co_await sleep_for(kLookEvery)) {
-      try {
-        if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
-        if (!protection_.is_protected()) continue;
-        if (!is_due() && now() >= ask_log_at_) co_await consult_schedule();
-        while (is_due()) co_await compare_next_span();
-        continue;
-      } catch (const Error& error) {
-        spdlog::warn("comparing {} with its history: {}; trying again", replica_.name.text(), error.what());
-      }
-      co_await sleep_for(kPauseAfterFailure);
-    }
-  }
-
- private:
-  bool is_due() const { return note_.recheck || note_.comparison.is_asked_for; }
-
-  Task<> consult_schedule() {
-    const VolumeView view = co_await describe_volume(replica_);
-    ask_log_at_ = now() + kAskLogEvery;
-    if (view.time - view.state.compared_at > kCompareEvery - head_start_) note_.comparison.ask();
-  }
-
-  Task<> compare_next_span() {
-    co_await protection_.wait_until_mirrored();
-    const auto turn = co_await replica_.host.rechecking.acquire();
-    if (!is_due()) co_return;
-    Comparison& comparison = note_.comparison;
-    if (note_.recheck && note_.recheck->reached != comparison.reached) comparison.ask();
-    if (!comparison.began) {
-      const Timestamp time = (co_await describe_volume(replica_)).time;
-      comparison.ask();
-      comparison.began = time;
-    }
-    const Timestamp began = *comparison.began;
-    const bool is_for_doubt = note_.recheck.has_value();
-    // What could not be read is tried again once all else has been compared.
-    const bool is_retry = !comparison.unread.empty() && comparison.reached >= replica_.primary.size();
-    const Range span = is_retry ? comparison.unread : Range{comparison.reached, kSpan};
-    OrderStatus status{.progress = span.offset};
-    Range unread =
-        co_await verify(replica_, protection_, {.repair = true, .span = span.length, .yields = true}, status);
-    if (!is_retry) unread = hull_of(unread, comparison.unread);
-    const uint64_t reached = is_retry ? comparison.reached : status.progress;
-    const auto is_outdated = [&] {
-      return comparison.began != began || is_for_doubt != note_.recheck.has_value();
-    };
-    const bool is_complete = reached >= status.total && unread.empty();
-    if (is_complete && !is_outdated()) co_await report_equal(replica_, protection_, began, false);
-    if (is_outdated()) co_return;
-    comparison.reached = reached;
-    comparison.unread = unread;
-    if (note_.recheck) note_.recheck->reached = reached;
-    if (is_complete) {
-      comparison = {.is_asked_for = comparison.is_due_again, .has_cause = comparison.is_due_again};
-      note_.recheck.reset();
-      spdlog::info("{} has been compared with its history", replica_.name.text());
-    }
-    co_await replica_.ledger.save();
-    if (unread.empty()) co_return;
-    replica_.note_trouble(Trouble::kComparison, describe_unread(unread));
-    if (is_retry) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
-  }
-
-  Replica& replica_;
-  Protection& protection_;
-  Note& note_;
-  Instant ask_log_at_;
-  Duration head_start_{runtime().random() % kSpread.count()};
-};
-
 }  // namespace
+
+Task<> Rechecker::run() {
+  const Duration head_start(runtime().random() % kSpread.count());
+  for (;; co_await awaited_.wait_for(kLookEvery)) {
+    try {
+      if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
+      if (!protection_.is_protected()) continue;
+      if (!is_due() && now() >= ask_log_at_) co_await consult_schedule(head_start);
+      while (is_due()) co_await compare_next_span();
+      continue;
+    } catch (const Error& error) {
+      spdlog::warn("comparing {} with its history: {}; trying again", replica_.name.text(), error.what());
+      failure_ = error;
+    }
+    co_await awaited_.wait_for(kPauseAfterFailure);
+  }
+}
+
+// What cannot be read is left out, since a rollback may be what mends it.
+bool Rechecker::has_doubt() const {
+  const Comparison& comparison = note_.comparison;
+  const bool has_covered = comparison.began && comparison.reached >= replica_.primary.size() &&
+                           (!note_.recheck || note_.recheck->reached == comparison.reached);
+  return (comparison.has_cause || note_.recheck) && (!has_covered || comparison.is_due_again);
+}
+
+Task<> Rechecker::settle_doubt(OrderStatus& status) {
+  co_await replica_.look();
+  ++waiters_;
+  const Defer leave([this] { --waiters_; });
+  failure_.reset();
+  bool has_retried = false;  // A span that was under way may have met a fault that is over.
+  for (const uint64_t last_pass = passes_ + kMostPassesAwaited; has_doubt(); co_await sleep_for(kGlance)) {
+    if (protection_.has_ended()) throw Error(ErrorCode::kFailed, "it is no longer protected");
+    if (failure_ && !std::exchange(has_retried, true)) failure_.reset();
+    if (failure_) {
+      throw Error(ErrorCode::kFailed,
+                  "another program may have written its primary, and the comparison with its history failed: "
+                  "{}\nNothing was changed. Try again, or stop its splitter and use `varve restore --onto`",
+                  failure_->what());
+    }
+    if (passes_ >= last_pass) {
+      throw Error(ErrorCode::kFailed,
+                  "another program keeps opening its primary for writing, so nothing was changed: end that "
+                  "program first");
+    }
+    status.total = replica_.primary.size();
+    status.progress = note_.comparison.began ? std::min(status_.progress, status.total) : 0;
+    awaited_.notify();
+  }
+}
+
+Task<> Rechecker::consult_schedule(Duration head_start) {
+  const VolumeView view = co_await describe_volume(replica_);
+  ask_log_at_ = now() + kAskLogEvery;
+  if (view.time - view.state.compared_at > kCompareEvery - head_start) note_.comparison.ask();
+}
+
+// The host's other volumes may keep theirs for hours.
+Task<Semaphore::Permit> Rechecker::take_turn() {
+  const auto for_a_rollback = [this]() -> Task<Semaphore::Permit> {
+    if (waiters_ == 0) co_await awaited_.wait();
+    co_return co_await replica_.host.rolling_back.acquire();
+  };
+  co_return co_await race(replica_.host.rechecking.acquire(), for_a_rollback());
+}
+
+Task<> Rechecker::compare_next_span() {
+  co_await protection_.wait_until_mirrored();
+  const auto turn = co_await take_turn();
+  if (!is_due()) co_return;
+  Comparison& comparison = note_.comparison;
+  if (note_.recheck && note_.recheck->reached != comparison.reached) comparison.ask();
+  // What cannot be read must not put the next one off.
+  if (comparison.is_due_again && comparison.reached >= replica_.primary.size()) comparison.ask();
+  if (!comparison.began) {
+    const Timestamp time = (co_await describe_volume(replica_)).time;
+    comparison.ask();
+    comparison.began = time;
+  }
+  const Timestamp began = *comparison.began;
+  const bool is_for_doubt = note_.recheck.has_value();
+  // What could not be read is tried again once all else has been compared.
+  const bool is_retry = !comparison.unread.empty() && comparison.reached >= replica_.primary.size();
+  const Range span = is_retry ? comparison.unread : Range{comparison.reached, kSpan};
+  status_ = {.progress = span.offset};
+  const VerifyOptions options{
+      .repair = true, .span = span.length, .yields = [this] { return waiters_ == 0; }};
+  Range unread = co_await verify(replica_, protection_, options, status_);
+  if (!is_retry) unread = hull_of(unread, comparison.unread);
+  const uint64_t reached = is_retry ? comparison.reached : status_.progress;
+  const auto is_outdated = [&] {
+    return comparison.began != began || is_for_doubt != note_.recheck.has_value();
+  };
+  const bool is_complete = reached >= status_.total && unread.empty();
+  if (is_complete && !is_outdated()) co_await report_equal(replica_, protection_, began, false);
+  if (reached >= status_.total) ++passes_;
+  if (is_outdated()) co_return;
+  comparison.reached = reached;
+  comparison.unread = unread;
+  if (note_.recheck) note_.recheck->reached = reached;
+  if (is_complete) {
+    comparison = {.is_asked_for = comparison.is_due_again, .has_cause = comparison.is_due_again};
+    note_.recheck.reset();
+    spdlog::info("{} has been compared with its history", replica_.name.text());
+  }
+  co_await replica_.ledger.save();
+  if (unread.empty()) co_return;
+  replica_.note_trouble(Trouble::kComparison, describe_unread(unread));
+  if (is_retry) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
+}
 
 Task<> compare_before_copy(Replica& replica, Protection& protection) {
   Note& note = replica.ledger.note();
@@ -150,10 +189,6 @@ Task<> compare_before_copy(Replica& replica, Protection& protection) {
     protection.open_gap();
   }
   note.uncompared_from.reset();
-}
-
-Task<> keep_rechecking(Replica& replica, Protection& protection) {
-  co_await Rechecker(replica, protection).run();
 }
 
 }  // namespace varve::splitter

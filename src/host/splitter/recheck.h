@@ -6,13 +6,41 @@
 #pragma once
 
 #include "host/splitter/protection.h"
+#include "protocol/order_messages.h"
 
 namespace varve::splitter {
 
 constexpr Duration kCompareEvery = 7 * 24h;
 
-// Runs for ever.
-Task<> keep_rechecking(Replica& replica, Protection& protection);
+class Rechecker {
+ public:
+  Rechecker(Replica& replica, Protection& protection)
+      : replica_(replica), protection_(protection), note_(replica.ledger.note()) {}
+
+  // Runs for ever.
+  Task<> run();
+
+  // Returns once history has all that another program may have written. Meanwhile run() neither yields nor
+  // takes turns, and `status` shows its progress. Throws kFailed if that comparison fails, or stays due.
+  Task<> settle_doubt(OrderStatus& status);
+
+ private:
+  bool is_due() const { return note_.recheck || note_.comparison.is_asked_for; }
+  bool has_doubt() const;
+  Task<> consult_schedule(Duration head_start);
+  Task<Semaphore::Permit> take_turn();
+  Task<> compare_next_span();
+
+  Replica& replica_;
+  Protection& protection_;
+  Note& note_;
+  Instant ask_log_at_;
+  OrderStatus status_;   // Of the last span.
+  uint64_t passes_ = 0;  // How many spans have reached the volume's end.
+  std::optional<Error> failure_;
+  size_t waiters_ = 0;  // In settle_doubt(), which notifies this:
+  Signal awaited_;
+};
 
 // A disk that has only lost its state directory should still equal its history, and its copy would erase any
 // sign that it does not. So if the note asks for it, this compares first. Unless the two are found equal, the

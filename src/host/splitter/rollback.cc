@@ -193,6 +193,7 @@ Task<bool> Rollback::declare_if_lost(const RollbackView& log) {
     promise->declared_as = runtime().random() | 1;
   const BeginRollbackRequest request{.rollback = {.token = promise->declared_as,
                                                   .target = promise->target,
+                                                  .target_time = promise->target_time,
                                                   .volumes = {protection_.volume()}},
                                      .deadline = std::max(log.time, log.withdrawn_until) + kLogPatience,
                                      .follows = log.last_rollback};
@@ -215,7 +216,8 @@ Task<bool> Rollback::do_part(RollbackPart part) {
     const uint64_t token = promise->token;
     promise->deadline = {};  // It begins only once.
     promise->target = part.target;
-    co_await put_back(token, part.target);
+    promise->target_time = part.target_time;
+    co_await put_back(token, part);
     co_await note_beginning(token);
     note_.rolling_back_to.reset();
     note_.rolled_back = {token, part.token};
@@ -286,12 +288,31 @@ Task<uint64_t> Rollback::size_at(Position position) const {
   co_return (co_await replica_.host.cluster.call_any(request, kHistoryPatience, Lane::kBulk)).size;
 }
 
-// Its writes are ordinary ones, so history keeps them, and doing it twice is harmless.
-Task<> Rollback::put_back(uint64_t token, Position target) {
-  const auto turn = co_await reshaping_.acquire();
+// A log that has lost its end may give the target's position to another record. So each attachment must hear
+// that the log has the decision, and, if that was declared again, the target too. Only a mirrored volume has
+// reported all of its gaps. Returns the logging period that this holds for.
+Task<std::optional<uint64_t>> Rollback::require_target(RollbackPart part) {
   co_await protection_.wait_until_mirrored();
+  const std::optional<uint64_t> period = replica_.path.logging_period();
+  const RollbackView log = co_await ask_log(false);
+  if (!log.part || log.part->token != part.token)
+    throw Error(ErrorCode::kFailed, "the cluster has lost the decision, or another rollback has replaced it");
+  const RollbackPromise* promise = find_promise(part.token);
+  if (log.is_target_lost && promise != nullptr && promise->declared_as == part.token)
+    throw Error(ErrorCode::kNotRetained, "its target was lost with the journals");
+  co_return period;
+}
+
+// Its writes are ordinary ones, so history keeps them, and doing it twice is harmless.
+Task<> Rollback::put_back(uint64_t token, RollbackPart part) {
+  const auto turn = co_await reshaping_.acquire();
+  std::optional<uint64_t> period = co_await require_target(part);
+  const auto confirm_target = [&]() -> Task<> {
+    if (period != replica_.path.logging_period()) period = co_await require_target(part);
+  };
   const auto room = co_await replica_.host.rolling_back.acquire();
-  const uint64_t size = co_await size_at(target);
+  const uint64_t size = co_await size_at(part.target);
+  co_await confirm_target();
   bool has_begun = size != replica_.primary.size();
   if (has_begun) co_await note_beginning(token);
   co_await resize_(nearest_size(size));
@@ -304,8 +325,9 @@ Task<> Rollback::put_back(uint64_t token, Position target) {
                                 .volume = protection_.volume(),
                                 .at = replica_.path.saved_position(),
                                 .ranges = {rest},
-                                .back_to = target};
+                                .back_to = part.target};
     const auto use = [&](const Digests& reply) -> Task<> {
+      co_await confirm_target();
       if (!reply.digests.empty() && !std::exchange(has_begun, true)) co_await note_beginning(token);
       co_await put_back(reply);
     };

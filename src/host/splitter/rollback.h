@@ -46,7 +46,8 @@ class Rollback {
   void withdraw_old_promises();
   Task<> drop_promises(const RollbackView& log);
   Task<> note_beginning(uint64_t token);
-  Task<> put_back(uint64_t token, Position target);
+  Task<std::optional<uint64_t>> require_target(RollbackPart part);
+  Task<> put_back(uint64_t token, RollbackPart part);
   Task<> put_back(const Digests& reply);
   Task<bool> holds(const Record& write);
   uint64_t nearest_size(uint64_t size) const;

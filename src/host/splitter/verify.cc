@@ -102,7 +102,7 @@ class Verification {
         status_.progress += digest.range.length;
       }
       if (candidates_.count() + damaged_.count() >= kMostCandidates) co_await settle_candidates();
-      if (options_.yields)
+      if (options_.yields && options_.yields())
         co_await sleep_for(
             std::max(reading, from_seconds(static_cast<double>(reply.read_bytes) / kYieldingReadRate)));
     };

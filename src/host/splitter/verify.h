@@ -13,7 +13,9 @@ struct VerifyOptions {
   bool repair = false;         // What differs, or cannot be read from history, is copied again.
   uint64_t check = 0;          // As in DigestVolumeRequest.
   uint64_t span = UINT64_MAX;  // It stops once it has covered so much of the volume.
-  bool yields = false;         // It leaves the primary and the downlink to others for part of the time.
+
+  // While this holds, it leaves the primary and the downlink to others for part of the time.
+  std::function<bool()> yields;
 };
 
 // Begins at `status.progress`, and fills in `status` as it goes. The log is told of whatever it finds.

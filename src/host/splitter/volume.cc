@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
-#include "host/splitter/recheck.h"
 #include "host/splitter/verify.h"
 
 namespace varve::splitter {
@@ -36,7 +35,7 @@ Volume::Volume(Host& host, VolumeName name, Primary& primary)
 Task<> Volume::start() {
   const Defer release_clients([this] { started_.set(); });
   co_await protection_.start();
-  rechecking_.spawn(keep_rechecking(replica_, protection_));
+  rechecking_.spawn(rechecker_.run());
   co_await rollback_.start();
 }
 
@@ -120,7 +119,8 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_return co_await compare_and_resend(replica_, protection_, order.ranges);
     case OrderKind::kReserve:
       require_no_clients("roll back");
-      co_return co_await rollback_.promise(order);
+      co_await rollback_.promise(order);
+      co_return co_await rechecker_.settle_doubt(status);  // Only what history knows of is put back.
     case OrderKind::kRelease:
       co_return co_await rollback_.release(order.token);
     case OrderKind::kRollBack:

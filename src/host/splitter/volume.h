@@ -1,6 +1,7 @@
 // One protected volume, as its clients and its administrators see it.
 #pragma once
 
+#include "host/splitter/recheck.h"
 #include "host/splitter/rollback.h"
 
 namespace varve::splitter {
@@ -67,6 +68,7 @@ class Volume : public nbd::Export {
   bool shrinking_ = false;
   Semaphore reshaping_{1};  // Held by a resize or a rollback.
   Rollback rollback_;
+  Rechecker rechecker_{replica_, protection_};
   Scope rechecking_;
 };
 

@@ -58,9 +58,13 @@ Task<RollbackView> VolumeReports::handle(Identity caller, DescribeRollbackReques
   if (!request.quick) co_await leader_->tick();
   const GroupState& state = leader_->committed();
   const VolumeState& volume = find_volume(state, caller, request.volume);
-  co_return RollbackView{leader_->group().id,     state.time,
-                         volume.rollback,         state.last_rollback,
-                         state.is_rolling_back(), volume.withdrawn_until};
+  const Timestamp target = volume.rollback ? volume.rollback->target_time : Timestamp{};
+  const bool is_target_lost =
+      target != Timestamp{} &&
+      (target < state.first_point.value_or(Timestamp::max()) || find_outage(state.gaps, target) != nullptr);
+  co_return RollbackView{
+      leader_->group().id,    state.time,    volume.rollback, state.last_rollback, state.is_rolling_back(),
+      volume.withdrawn_until, is_target_lost};
 }
 
 Task<Done> VolumeReports::handle(Identity caller, RolledBackRequest request) {

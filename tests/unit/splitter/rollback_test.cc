@@ -3,6 +3,7 @@
 #include "estate.h"
 #include "history/point.h"
 #include "protocol/rollback.h"
+#include "protocol/ship_messages.h"
 
 namespace varve::splitter {
 namespace {
@@ -51,11 +52,14 @@ struct TwoHosts {
   }
 
   // What `varve rollback` does once it has checked that it can be undone.
-  Task<RolledBack> roll_back(Timestamp time) {
+  Task<RolledBack> roll_back(Timestamp time, std::function<Task<>()> once_opened = {}) {
     Archive archive({*estate.admin_store, {}}, 8 * kMiB);
     Source source(archive, "g", &estate.admin);
     const auto moment = co_await Moment::open(source, {co_await resolve_point(source, time)});
-    co_return co_await roll_group_back(estate.admin, *moment, co_await scope_of_rollback(*moment), nullptr);
+    const RollbackScope scope = co_await scope_of_rollback(*moment);
+    if (once_opened) co_await once_opened();
+    co_return co_await roll_group_back(estate.admin, *moment, scope, nullptr,
+                                       {.on_marked = [this](const Bookmark&) { marked.notify(); }});
   }
 
   // Returns once the log has decided it, and the command then dies. The other host's primary is slow.
@@ -95,6 +99,7 @@ struct TwoHosts {
   Estate& estate;
   TestHost one{estate, kMiB / 4};
   TestHost other{estate, kMiB / 4, "other"};
+  Signal marked;  // Just before a rollback is decided.
 };
 
 TEST(Rollback, GoesBackAcrossAResizeAndCanBeUndone) {
@@ -130,11 +135,19 @@ TEST(Rollback, IsWholeOrNotBegunOnEveryHostWhoeverDiesAtAnyStep) {
     const Timestamp good = co_await Estate::moment();
     const Images target = hosts.primaries();
     std::set<bool> outcomes;
-    for (Duration life = 10ms; life < 1s; life += life / 2) {
+    // The command waits for about a second before it decides, so its life counts from either side of that.
+    std::vector<std::pair<Duration, bool>> lives;
+    for (Duration life = 10ms; life < 1s; life += life / 2)
+      lives.insert(lives.end(), {{life, false}, {life, true}});
+    for (const auto& [life, is_late] : lives) {
+      const auto live = [&]() -> Task<> {
+        if (is_late) co_await hosts.marked.wait();
+        co_await sleep_for(life);
+      };
       co_await hosts.scribble();
       const Images before = hosts.primaries();
       const Timestamp began = co_await Estate::moment();
-      co_await race(deliver(hosts.roll_back(good), Promise<RolledBack>()), sleep_for(life));
+      co_await race(deliver(hosts.roll_back(good), Promise<RolledBack>()), live());
       std::vector<TestHost*> dead;
       for (TestHost* host : {&hosts.one, &hosts.other}) {
         if (estate.world.chance(0.5)) dead.emplace_back(host)->power_cut();
@@ -145,7 +158,8 @@ TEST(Rollback, IsWholeOrNotBegunOnEveryHostWhoeverDiesAtAnyStep) {
       const Images after = hosts.primaries();
       EXPECT_TRUE(after == target || after == before);
       outcomes.insert(after == target);
-      for (Timestamp time = died; time > began; time -= life / 8 + 5ms) {
+      for (Timestamp time = died; time > began;
+           time -= (died - time <= life ? life : died - began) / 8 + 5ms) {
         const std::optional<Images> images = co_await hosts.history_at(time);
         EXPECT_TRUE(!images || images == before || images == after);
       }
@@ -314,6 +328,42 @@ TEST(Rollback, LeavesNoMixInHistoryIfTheLogLosesItHalfWay) {
   });
 }
 
+TEST(Rollback, ThatLosesItsTargetWithTheJournalsTakesNoOtherRecordForIt) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    estate.store.faults().bytes_per_second = 5e3;
+    co_await host.volume().write(0, estate.noise(kSize));
+    // This log leaps to the positions that the next one will leap to.
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await estate.wait_until_protected();
+    co_await host.volume().write(0, estate.noise(kSize));
+    const GroupState good = co_await estate.state();
+    co_await host.scribble(200);
+    const Bytes before = host.primary->content();
+    host.primary->slowest = 200ms;
+    const Promise<uint64_t> outcome;
+    Scope command;
+    command.spawn(deliver(roll_volumes_back(estate.admin, "g", {"v"}, good.position, {good.time}), outcome));
+    while (host.primary->content() == before && !outcome.settled()) co_await sleep_for(10ms);
+    if (outcome.settled()) co_await outcome.get();
+    command.cancel();
+    host.kill();
+    host.primary->slowest = 1ms;
+    const Bytes left = host.primary->content();
+    estate.machines.clear();
+    estate.store.faults() = {};
+    co_await lose_every_journal(estate);
+    co_await host.start();
+    co_await sleep_for(3min);
+    EXPECT_FALSE(admits_clients(host.volume()));
+    EXPECT_TRUE(host.primary->content() == left);
+    EXPECT_TRUE(find_outage((co_await estate.state()).gaps, good.time) != nullptr);
+  });
+}
+
 TEST(Rollback, ThatALaterOneHasReplacedIsNotDeclaredAgainByAVolumeLeftOut) {
   simulate([](Estate& estate) -> Task<> {
     TwoHosts hosts(estate);
@@ -377,6 +427,31 @@ TEST(Rollback, IsRefusedIfAVolumeOfThePointHasBeenAddedAgain) {
   });
 }
 
+TEST(Rollback, IsRefusedWhileAVolumeThatStaysCouldOpenAGapOverItsUndo) {
+  for (const bool is_killed : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TwoHosts hosts(estate);
+      co_await hosts.one.protect();
+      const Timestamp good = co_await Estate::moment();
+      const Bytes target = hosts.one.primary->content();
+      co_await hosts.other.protect();
+      if (!is_killed) co_await hosts.other.stop();
+      hosts.other.kill();
+      hosts.other.primary->tamper(make_write(0, estate.noise(10)));
+      co_await hosts.one.scribble(20);
+      const Bytes before = hosts.one.primary->content();
+      EXPECT_TRUE(co_await failure_of(hosts.roll_back(good)));
+      EXPECT_TRUE(hosts.one.primary->content() == before);
+      EXPECT_TRUE(admits_clients(hosts.one.volume()));
+
+      co_await hosts.other.protect();
+      const RolledBack result = co_await hosts.roll_back(good);
+      EXPECT_TRUE(hosts.one.primary->content() == target);
+      EXPECT_TRUE((co_await hosts.history_at(result.undo.time)).value().at("v") == before);
+    });
+  }
+}
+
 TEST(Rollback, IsRefusedUntilAPrimaryThatDiffersHasBeenRepaired) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -389,6 +464,28 @@ TEST(Rollback, IsRefusedUntilAPrimaryThatDiffersHasBeenRepaired) {
     co_await estate.order({.kind = OrderKind::kRepair});
     co_await roll_volumes_back(estate.admin, "g", {"v"}, good);
     EXPECT_TRUE(host.primary->content() == target);
+  });
+}
+
+TEST(Rollback, FirstFinishesAComparisonThatHasACause) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.scribble(20);
+    const Position good = (co_await estate.state()).position;
+    const Bytes target = host.primary->content();
+    co_await host.scribble(20);
+    co_await sleep_for(30s);
+    host.primary->slowest = 1s;
+    host.primary->tamper(make_write(kSize - 100 * kKiB, estate.noise(10)), sim::SimPrimary::Trace::kNone);
+    host.primary->change_metadata();
+    const Bytes before = host.primary->content();
+    Timestamp undo;
+    const auto mark = [&]() -> Task<> { undo = co_await Estate::moment(); };
+    co_await rehearse_rollback(estate.admin, "g", {"v"}, good, {});
+    co_await roll_volumes_back(estate.admin, "g", {"v"}, good, {.on_promised = mark});
+    EXPECT_TRUE(host.primary->content() == target);
+    EXPECT_TRUE(co_await estate.restore(undo) == before);
   });
 }
 
@@ -441,6 +538,44 @@ TEST(Rollback, LetsClientsBackToAWholeVolumeWhoseProtectionIsEnded) {
     EXPECT_TRUE(admits_clients(hosts.one.volume()));
     EXPECT_TRUE(hosts.one.primary->content() == target);
   });
+}
+
+TEST(Rollback, ThatLosesToAnotherKeepsNoClientOut) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    const Position good = (co_await estate.state()).position;
+    co_await host.scribble(20);
+    const auto overtake = [&]() -> Task<> { co_await roll_volumes_back(estate.admin, "g", {"v"}, good); };
+    EXPECT_EQ(
+        co_await failure_of(roll_volumes_back(estate.admin, "g", {"v"}, good, {.on_promised = overtake})),
+        ErrorCode::kFailed);
+    EXPECT_TRUE(admits_clients(host.volume()));
+  });
+}
+
+TEST(Rollback, DoesNotBeginIfItsTargetHasBeenThinnedAwayMeanwhile) {
+  const GroupPolicy brief{.keep_all = 5s, .keep = {}};
+  simulate(
+      [](Estate& estate) -> Task<> {
+        const auto network = estate.network.attach({Role::kNode, "collector"});
+        RpcClient rpc(*network);
+        ClusterClient collector(rpc, Estate::seeds());
+        TwoHosts hosts(estate);
+        co_await hosts.protect();
+        const Timestamp good = co_await Estate::moment();
+        const auto thin = [&]() -> Task<> {
+          co_await sleep_for(3min);
+          co_await estate.ship();
+          co_await collector.call_leader("g", ThinRequest{}, 1min);
+        };
+        EXPECT_EQ(co_await failure_of(hosts.roll_back(good, thin)), ErrorCode::kNotRetained);
+        EXPECT_EQ((co_await estate.state()).last_rollback, 0);
+        EXPECT_TRUE(admits_clients(hosts.one.volume()));
+        for (const Bookmark& bookmark : co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s))
+          EXPECT_FALSE(bookmark.pinned);
+      },
+      brief);
 }
 
 TEST(Rollback, DoesNotBeginAfterItsPromisesHaveRunOut) {
