@@ -175,10 +175,20 @@ def test_a_primary_that_hangs_at_the_start(shared_lab, folder):
         wait_until(ready.exists, "the disk")
         stack.callback(run, "umount", "--lazy", image.parent)
         lab.primary("opening/hung").symlink_to(image)
-        host = stack.enter_context(lab.protect("opening/hung", "opening/sound", size=32 * MiB))
+        lab.primary("opening/sound").write_bytes(bytes(32 * MiB))
+        host = stack.enter_context(lab.protect("opening/sound"))
         assert host.stop() == 0
+        host.command.append(f"opening/hung={lab.primary('opening/hung')}")
         disk.pause()
         stack.callback(disk.resume)
+        host.start()
+        wait_until(lambda: "opening/hung" in lab.varve("status").stdout, "the new volume to need attention")
+        lab.varve("wait", "opening", "--protected", "--timeout=1s", expect=3)
+        disk.resume()
+        lab.wait("opening", "protected")
+
+        assert host.stop() == 0
+        disk.pause()
         host.start()
         assert_serves(host, "opening/sound")
         disk.resume()

@@ -41,6 +41,8 @@ Task<> Station::open_primaries() {
       co_await race(primary->wait_until_open(), sleep_for(patience));
       if (!primary->file()) {
         spdlog::warn("{} waits for its primary {} to open", name, path);
+        // The log knows nothing of a new volume yet. Once it has the volume, this counts no longer.
+        options.splitter.on_failure(name, "its primary hung when it was opened");
         use_check = std::make_shared<UseCheck>();
         patience /= 2;
       }
