@@ -22,4 +22,21 @@ runs each load for 4 s, in the table's order, with data that compresses to half.
 The ranges overlap in every row. The medians are worse for lone writes (3%), lone reads (4%), large writes (8%), shipping (0.6 s) and the restore (0.2 s). We had expected lone reads to lose much more, since
 [they now wake a worker](bug-small-read-of-a-stuck-disk-stops-the-host.md). The later shipping would fit [the proof of the bucket in each commit](bug-one-node-ships-to-the-old-bucket.md), but three runs do not show that.
 
-Not measured: writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
+## The later fixes
+
+The same method, after about sixty more fixes.
+
+| | 619139f | 1c0cf75 |
+| --- | --- | --- |
+| Random writes of 4 KiB, one at a time, a second | 1,343, 1,315, 1,310 | 1,314, 1,286, 1,154 |
+| Random writes of 8 KiB, 32 at a time | 17,056, 19,125, 19,936 | 18,174, 18,801, 18,952 |
+| Random reads of 4 KiB, one at a time | 9,757, 9,592, 8,586 | 9,430, 8,309, 8,747 |
+| Writes of 256 KiB, 8 at a time | 2,014, 1,932, 1,684 | 1,900, 1,758, 1,985 |
+| Until all is shipped, in s | 5.4, 4.8, 4.2 | 4.5, 5.2, 5.4 |
+| The restore, in s | 2.6, 2.7, 2.9 | 3.6, 3.3, 3.5 |
+| CPU seconds of the whole run | 97, 93, 93 | 96, 96, 99 |
+
+The restore is now slower in every run, by 0.8 s in the median. We have not traced which fix costs that, nor whether it grows with the volume.
+The other ranges overlap. Their medians are worse by 2% for all three kinds of write, 9% for lone reads, and 0.4 s for shipping.
+
+Not measured: a rollback, which now [reads back what it overwrites](bug-rollback-over-damaged-history-cannot-be-undone.md); writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
