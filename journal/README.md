@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 74 |
+| [Lost data](#lost-data) | 1 | 75 |
 | [Wrong answers](#wrong-answers) | 0 | 61 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 53 |
@@ -46,6 +46,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [filled-device-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [finished-fill-cuts-a-grown-volume](bug-finished-fill-cuts-a-grown-volume.md) | Fixed |
 | [gc-deletes-a-base-of-a-new-commit](bug-gc-deletes-a-base-of-a-new-commit.md) | Fixed |
+| [gc-takes-a-pinned-bookmark-behind-an-absent-segment](bug-gc-takes-a-pinned-bookmark-behind-an-absent-segment.md) | Fixed |
 | [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |

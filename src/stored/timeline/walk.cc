@@ -88,7 +88,7 @@ class SpanWalk {
     std::vector<Changes> segments;
     co_await for_each_segment(walk_.cache.bucket(), segments_between(span_, seen(), {}),
                               [&](const Changes& changes) { segments.push_back(changes); });
-    co_await visit_pieces(segments, Timestamp::max(), nullptr);
+    co_await visit_pieces(segments, nullptr);
   }
 
   Task<> visit_remains() {
@@ -103,8 +103,7 @@ class SpanWalk {
     report_lost(harm_.in_layers, span_.base.mark.time);
     report_lost(segments, sound_until);
     if (!walk_.visitor.pieces) co_return;
-    co_await visit_pieces(salvage.sound_segments(), harm_.has_lost_segments ? sound_until : Timestamp::max(),
-                          &salvage);
+    co_await visit_pieces(salvage.sound_segments(), &salvage);
     // A fresh checkpoint will be made of this.
     if (span_.is_open()) co_await salvage.scan_end(walk_.cache, 0, reporter(span_.last().time), {});
   }
@@ -114,14 +113,22 @@ class SpanWalk {
     for (const auto& [object, what] : objects) walk_.visitor.lost({object, what, from, until});
   }
 
-  // Moments after `last` cannot be opened.
-  Task<> visit_pieces(const std::vector<Changes>& segments, Timestamp last, const Salvage* salvage) {
+  // A moment that reads a lost segment can be opened again once that is back. What it shows of the writes up
+  // to there is unknown, and older than the loss, so a hold keeps it. What it shows of later ones is named.
+  void pass_lost_segments(Timestamp moment, const Salvage& salvage) {
+    for (const SegmentRef& segment : segments_between(span_, kLogStart, {moment})) {
+      if (salvage.lost().contains(segment.id)) seen_ = std::max(seen_, segment.last.position);
+    }
+  }
+
+  Task<> visit_pieces(const std::vector<Changes>& segments, const Salvage* salvage) {
     const Timestamp all_since = walk_.kept.all_since;
     const auto points = points_in(span_, walk_.kept);
     std::vector moments(points.begin(), points.end());
     if (span_.end.time > all_since) moments.push_back(std::max(all_since, span_.base.mark.time));
     for (const Timestamp moment : moments) {
-      if (moment <= last) co_await visit_moment(segments, moment, salvage);
+      if (salvage != nullptr) pass_lost_segments(moment, *salvage);
+      co_await visit_moment(segments, moment, salvage);
     }
     if (span_.end.time <= all_since) co_return;
     for (const Changes& changes : segments) {

@@ -70,5 +70,38 @@ TEST(LostSegment, APointFromAfterTheCheckpointIsWholeOnceItIsBackAndCostsNothing
   });
 }
 
+// Its pack is younger than the hold, and no point that can be opened shows it. With more commits, a
+// checkpoint is made meanwhile, whose fallback is such a point too.
+TEST(LostSegment, APointThatIsPinnedWhileItIsAwayKeepsWhatWasWrittenSince) {
+  for (const int commits : {0, 12}) {
+    SCOPED_TRACE(commits);
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g", kShort);
+      co_await site.fill("g", 1);
+      auto away = store.objects().extract(timeline_key((co_await timeline_of(site)).open.segments.back().id));
+      co_await site.check();
+      co_await thin_and_collect(site);
+      const auto rewrite = [&](uint64_t seed) -> Task<KnownPoint> {
+        co_await site.write("g", 100 * kKiB, noise(64 * kKiB, seed));
+        co_return co_await site.ship("g");
+      };
+      KnownPoint pinned = co_await rewrite(2);
+      const CreateBookmarkRequest request{.name = "b", .pinned = true};
+      pinned.time = (co_await site.admin.call_leader("g", request, kPatience)).time;
+      co_await rewrite(3);
+      co_await commit_some(site, commits);
+      co_await site.check();
+      co_await rewrite(4);
+      co_await thin_and_collect(site);
+      co_await site.forget_released_records();
+
+      store.objects().insert(std::move(away));
+      co_await site.expect_exact(pinned);
+      EXPECT_TRUE((co_await site.check()).damage.empty());
+      EXPECT_TRUE((co_await site.collect()).problems.empty());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace varve::rig
