@@ -6,7 +6,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 75 |
-| [Wrong answers](#wrong-answers) | 0 | 61 |
+| [Wrong answers](#wrong-answers) | 0 | 63 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 53 |
 | [The rest](#the-rest) | 0 | 31 |
@@ -114,6 +114,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
+| [group-made-under-slow-clocks-gives-later-writes](bug-group-made-under-slow-clocks-gives-later-writes.md) | Fixed |
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [grown-devices-last-page-parts-from-history](bug-grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
@@ -150,6 +151,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [serve-misses-a-gap-after-a-failover](bug-serve-misses-a-gap-after-a-failover.md) | Fixed |
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
+| [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |

@@ -136,7 +136,7 @@ void ClusterClock::move_to(Duration offset) {
   const Timestamp before = time();
   const Duration own = own_offset();
   offset_ = std::chrono::abs(own - offset) <= kAgreement ? own : offset;
-  if (checked_ && time() - before > kLargeClockStep) skipped_ = ClockStep{before, time()};
+  if (checked_ && abs(time() - before) > kLargeClockStep) last_step_ = ClockStep{before, time()};
 }
 
 ClockReading ClusterClock::read_since(Duration& offset) const {
@@ -144,16 +144,17 @@ ClockReading ClusterClock::read_since(Duration& offset) const {
   ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
   if (abs(moved) > kLargeClockStep) reading.step = {reading.time - moved, reading.time};
   // An idle log hears of it late.
-  if (reading.step && skipped_ && abs(skipped_->to - skipped_->from - moved) < kLargeClockStep)
-    reading.step = skipped_;
+  if (moved > kLargeClockStep && last_step_ &&
+      abs(last_step_->to - last_step_->from - moved) < kLargeClockStep)
+    reading.step = last_step_;
   return reading;
 }
 
 ClockReading ClusterClock::read_after(Timestamp last_record) const {
   ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
-  if (skipped_ && last_record < skipped_->to - kLargeClockStep &&
-      reading.time >= skipped_->to - kLargeClockStep)
-    reading.step = skipped_;
+  if (last_step_ && last_record < last_step_->to - kLargeClockStep &&
+      reading.time >= last_step_->to - kLargeClockStep)
+    reading.step = last_step_;
   return reading;
 }
 

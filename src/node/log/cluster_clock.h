@@ -29,6 +29,9 @@ class ClusterClock {
   // For one that it takes over.
   ClockReading read_after(Timestamp last_record) const;
 
+  // If not, this node was down for some of the time since, and may have missed a step.
+  bool has_run_since(Timestamp moment) const { return time() - (now() - started_) <= moment; }
+
   // This node's wall clock, less the cluster's. In a dispute, less the one that is furthest from it.
   Duration own_error() const;
 
@@ -54,8 +57,8 @@ class ClusterClock {
   bool checked_ = false;
   bool backed_by_most_ = false;  // Most of the listed nodes have once agreed with it.
   std::vector<NodeName> witnesses_;
-  std::optional<ClockStep> skipped_;  // The last large step forward.
-  std::optional<Duration> dispute_;   // See own_error().
+  std::optional<ClockStep> last_step_;  // Of the large ones.
+  std::optional<Duration> dispute_;     // See own_error().
   Signal adjusted_;
   Scope tasks_;
 };

@@ -49,7 +49,8 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const ClockReading reading = clock.read_after(end_time);
   const Timestamp cluster_time = reading.time;
   const std::vector<Outage> mistimed = state.mistimed;
-  note_clock_of_new_epoch(state, reading, end.from_disks);
+  const bool was_unwatched = state.first_point && !clock.has_run_since(end_time);
+  note_clock_of_new_epoch(state, reading, end.from_disks || was_unwatched);
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end, placement, time);

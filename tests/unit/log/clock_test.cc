@@ -215,6 +215,41 @@ TEST(Log, ABadStepLiftsNoRefusalOfTheCorrectionThatItUndoes) {
   });
 }
 
+TEST(Log, AGroupThatIsMadeUnderWrongClocksIsToldOfTheirStep) {
+  for (const Duration error : {-10s, 10s}) {
+    with_spells([&](Spells& test) -> Task<> {
+      co_await test.step(error);
+      co_await test.cluster.add_group("new");
+      TestHost host(test.cluster, "other", "new");
+      co_await host.attach();
+      const Timestamp wrong = co_await test.pass();
+      co_await test.step(-error);
+      co_await host.write();
+      EXPECT_NE(find_outage((co_await test.cluster.status("new")).state.mistimed, wrong), nullptr);
+    });
+  }
+}
+
+TEST(Log, SlowClocksThatRebootsMendAreRefusedWhoeverLeadsNext) {
+  for (const NodeName rebooted : {"n1", "n2"}) {
+    with_spells([&](Spells& test) -> Task<> {
+      const Timestamp wrong = co_await test.step(-10s);
+      const NodeName survivor = rebooted == "n1" ? "n2" : "n1";
+      test.cluster.machine(survivor).process.pause();
+      test.nodes = {rebooted, "n3"};
+      for (const NodeName& node : test.nodes) test.cluster.kill(node);
+      co_await sleep_for(1s);
+      for (const NodeName& node : test.nodes) test.cluster.machine(node).process.shift_wall_clock(10s);
+      for (const NodeName& node : test.nodes) co_await test.cluster.start(node);
+      co_await sleep_for(200ms);
+      test.cluster.machine(survivor).process.resume();
+      co_await test.pass();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_FALSE(co_await test.refuses(test.before));
+    });
+  }
+}
+
 TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
   for (const Duration error : {Duration(-20s), Duration(-1000 * 24h), Duration(1000 * 24h), Duration(0s)}) {
     SCOPED_TRACE(to_seconds(error));
