@@ -6,9 +6,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 75 |
-| [Wrong answers](#wrong-answers) | 0 | 63 |
+| [Wrong answers](#wrong-answers) | 2 | 65 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 53 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 54 |
 | [The rest](#the-rest) | 0 | 31 |
 
 ## Lost data
@@ -96,6 +96,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open |
+| [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | Open |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
@@ -111,6 +113,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
 | [fill-serves-what-its-target-dropped](bug-fill-serves-what-its-target-dropped.md) | Fixed |
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
@@ -118,6 +121,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [grown-devices-last-page-parts-from-history](bug-grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
+| [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | Fixed |
 | [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
@@ -216,6 +220,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
+| [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
 | [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |

@@ -12,27 +12,26 @@ A file without a note was judged by its age alone, and a device by whether it ha
 
 ## Options
 
-The earlier guess was that content cannot tell a stale disk from a restored point. That holds for one point only: the one at which the disk was left. Any earlier point lacks that disk's last writes.
+The earlier guess was that content cannot tell a stale disk from a restored point. We thought that this held only for the point at which the disk was left, and were wrong: later points have that disk's last writes too.
 
 | Option | |
 | --- | --- |
 | Refuse every disk that lacks later writes | Each restore of an earlier point onto a device would need `--supersede` |
-| Check a file's identity, as a device's | Built. It catches a touch, a mount and a `fsck`, but no copy |
+| **Check a file's identity, as a device's** | Built. It catches a touch, a mount and a `fsck`, but no copy |
 | Read the old disk's last writes from history | A start would need the store, and thinning forgets which were last |
-| **Keep the old disk's last writes in the log's state** | Built. A disk that holds them, and lacks most of the later marks, is stale |
+| Keep the old disk's last writes in the log's state, and refuse a disk that holds them and lacks most of the later marks | Built, and [taken out again](bug-new-filled-device-is-called-stale.md) |
 | Have `restore` tell the cluster what it wrote | `--from-store` has no cluster |
-| **Have `restore` and a fill mark their files** | Built, for the one point that content cannot tell. The mark is an attribute with the file's time, so a touch ends it, and no clocks are compared |
+| **Have `restore` and a fill mark their files** | Built, so that an earlier primary can be given any point. The mark is an attribute with the file's time, so a touch ends it, and no clocks are compared |
 
 A power cut takes a disk's newest writes. So the state keeps three: the newest, the newest that the splitter has reported durable, and the one that will be that next. After a crash only the durable ones count. They are noted at a change of
 lineage, and not of identity, since devices without a serial number all have the same identity.
 
 ## Cost, and what is left
 
-About 80 bytes of state for each volume, and as much again for each of its last four changes of lineage. A device has no room for the mark. So one that was restored to the very moment at which a disk was left, or after a crash to its last seconds,
-needs `--supersede` if later writes exist. So does such a file once it has been written or copied.
+About 80 bytes of state for each volume, and as much again for each of its last four changes of lineage. No start reads those writes any more.
 
-A copy that has also been written where those last writes lay shows nothing that an earlier point would not. Nor does a disk that was left under 0.2.0, whose log kept neither identities nor writes. Both are still accepted.
+Still accepted are [a copy](bug-copied-stale-disk-becomes-latest.md), [a disk whose successor began with a log replay](bug-stale-disk-passes-after-a-log-replay.md), and a touched one that was left under 0.2.0, whose log kept no identities.
 
 ## Tests
 
-`Lineage.AnOldFileIsRefusedThoughItHasBeenWrittenSince`, `Lineage.ACopyOfAnOldDiskIsRefusedButNotAnEarlierOrALaterPoint` and `test_only_a_restore_makes_an_old_disks_content_fresh`.
+`Lineage.AnOldFileIsRefusedThoughItHasBeenWrittenSince` and `test_only_a_restore_makes_an_old_disk_fresh`.

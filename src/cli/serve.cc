@@ -1,7 +1,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "base/io/restore_mark.h"
 #include "base/util/units.h"
 #include "cli/listening.h"
 #include "cli/reading.h"
@@ -95,7 +94,6 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
   co_await race(server.drain(), sleep_for(kDrainLimit));
   if (filling) co_await filling->flush();
   if (unfinished) throw Error(*unfinished);
-  for (const auto& [volume, path] : paths) mark_as_restored(path);
 }
 
 Task<> run(Invocation& invocation, const Options& options) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/io/identity.h"
+#include "base/io/restore_mark.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/outage.h"
@@ -112,8 +113,12 @@ VolumeId Filling::id_of(const std::string& volume) const {
 
 std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   if (!paths_.contains(volume.name)) return nullptr;
-  auto overlay =
-      std::make_unique<Overlay>(paths_.at(volume.name), volume.size, folder_ / log_name(volume.name));
+  const fs::path& path = paths_.at(volume.name);
+  const bool was_marked = is_as_restored(Descriptor(path, O_RDONLY));
+  auto overlay = std::make_unique<Overlay>(path, volume.size, folder_ / log_name(volume.name));
+  if (was_marked) mark_as_restored(path);  // Opening has renewed its time.
+  if (!plan_.has_ended || !gaps_between(overlay->held(0, volume.size), {0, volume.size}).empty())
+    written_.insert(volume.name);
   overlay->before_change = std::bind_front(&Filling::note_change, this, volume.name);
   overlay->after_write = std::bind_front(&Filling::note_written, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
@@ -125,6 +130,7 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
 // A write that covers a sample is sampled too. That is saved first, so the target has the one or the other.
 // Only samples that are still followed can stay sure.
 Task<> Filling::note_change(std::string volume, Range range, Bytes content) {
+  written_.insert(volume);
   Sampling& sampling = sampling_[volume];
   FilledTarget& target = plan_.targets.at(volume);
   const size_t covered = std::erase_if(
@@ -144,6 +150,7 @@ Task<> Filling::note_change(std::string volume, Range range, Bytes content) {
 }
 
 Task<> Filling::note_written(std::string volume, uint64_t offset, Bytes content) {
+  if (is_copied_) mark_as_restored(paths_.at(volume));
   const auto is_awaited = [&](const ContentSample& sample) {
     return !sample.is_sure && sample.range.offset == offset && ContentSample::of(offset, content) == sample;
   };
@@ -170,6 +177,12 @@ Task<FilledTarget> Filling::telling_samples(std::string volume) {
     if (checksum(before) != written[i].checksum) target.written.push_back(written[i]);
   });
   co_return target;
+}
+
+// A target that an earlier run has finished may have been handed over since, and left behind.
+void Filling::mark_targets() const {
+  if (!is_copied_) return;
+  for (const std::string& volume : written_) mark_as_restored(paths_.at(volume));
 }
 
 Task<> Filling::note_end() {
@@ -233,6 +246,8 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
     std::optional<Error> failure;
     try {
       co_await fill_overlays(moment_, overlays_, *extents, progress);
+      is_copied_ = true;
+      mark_targets();
       if (!plan_.has_ended) co_await note_end();
       co_await source.look_once_more();
       break;
@@ -257,6 +272,7 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
 
 Task<> Filling::flush() {
   for (const auto& [volume, overlay] : overlays_) co_await overlay->flush();
+  mark_targets();
 }
 
 }  // namespace varve

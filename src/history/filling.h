@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/io/local_disk.h"
 #include "history/fill.h"
@@ -50,6 +51,7 @@ class Filling {
   Task<> note_change(std::string volume, Range range, Bytes content);
   Task<> note_written(std::string volume, uint64_t offset, Bytes content);
   Task<FilledTarget> telling_samples(std::string volume);
+  void mark_targets() const;
   Task<> note_end();
   Task<> save_plan();
   Task<> pin();
@@ -65,6 +67,8 @@ class Filling {
   Semaphore saving_{1};
   std::map<std::string, Sampling> sampling_;
   std::map<VolumeId, Overlay*> overlays_;
+  std::set<std::string> written_;  // The volumes whose targets this run writes.
+  bool is_copied_ = false;
 };
 
 }  // namespace varve

@@ -6,7 +6,7 @@ import re
 import shutil
 import time
 
-from lab.harness.programs import MiB
+from lab.harness.programs import MiB, wait_until
 
 
 def assert_latest_is(lab, image):
@@ -56,7 +56,51 @@ def test_failing_back_with_the_old_disk_still_there(make_lab):
     assert filecmp.cmp(back.restore(before) / "v.img", back.primary("g/v"), shallow=False)
 
 
-def test_only_a_restore_makes_an_old_disks_content_fresh(make_lab):
+def assert_is_stale(lab, disk):
+    state = lab.fresh_path("host")
+    protect = ("protect", "--state", state, "--listen", f"unix:{lab.sockets}/old", f"g/v={disk}")
+    assert "looks stale" in lab.varve(*protect, config=lab.host_config, expect=2).stderr
+
+
+def is_marked(file):
+    mark = "{}.{:09}".format(*divmod(file.stat().st_mtime_ns, 10**9)).encode()
+    return "user.varve.restored" in os.listxattr(file) and os.getxattr(file, "user.varve.restored") == mark
+
+
+def test_a_fill_marks_only_what_it_has_written_and_does_so_at_once(make_lab):
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    lab.create_group("g")
+    disk, state = lab.primary("g/v"), lab.fresh_path("fill")
+    work_and_stop(lab, lab.protect("g/v", size=4 * MiB))
+    point = lab.bookmark("g", "b")
+    disk.rename(disk.with_name("first"))
+
+    def fill():
+        server = lab.serve(point, "--fill", f"v={disk}", "--state", state)
+        wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
+        return server
+
+    server = fill()
+    assert is_marked(disk)
+    server.client("g/v").pwrite(b"mine", 5000)
+    assert is_marked(disk)
+    server.kill()
+    assert fill().stop() == 0
+    assert is_marked(disk)
+
+    work_and_stop(lab, lab.protect("g/v"))
+    old = disk.rename(disk.with_name("old"))
+    (lab.restore("g@latest") / "v.img").rename(disk)
+    work_and_stop(lab, lab.protect("g/v"))
+    newest = disk.rename(disk.with_name("newest"))
+    old.rename(disk)
+    assert fill().stop() == 0
+    assert not is_marked(disk)
+    assert_is_stale(lab, disk)
+    assert_latest_is(lab, newest)
+
+
+def test_only_a_restore_makes_an_old_disk_fresh(make_lab):
     lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
     lab.create_group("g")
     disk = lab.primary("g/v")
@@ -68,14 +112,12 @@ def test_only_a_restore_makes_an_old_disks_content_fresh(make_lab):
     (lab.restore(parting) / "v.img").rename(disk)
     work_and_stop(lab, lab.protect("g/v"))
 
-    touched = lab.restore(parting) / "v.img"
-    for stale in (old, touched, shutil.copyfile(old, disk.with_name("copy"))):
-        os.utime(stale, (time.time() + 10,) * 2)
-        state = lab.fresh_path("host")
-        protect = ("protect", "--state", state, "--listen", f"unix:{lab.sockets}/old", f"g/v={stale}")
-        assert "looks stale" in lab.varve(*protect, config=lab.host_config, expect=2).stderr
+    os.utime(old, (time.time() + 10,) * 2)
+    assert_is_stale(lab, old)
     assert_latest_is(lab, disk)
 
-    (lab.restore(parting) / "v.img").rename(disk)
+    content = shutil.copyfile(old, disk.with_name("copy"))
+    disk.rename(disk.with_name("second"))
+    lab.varve("restore", parting, "--onto", f"v={old.rename(disk)}", "--yes")
     lab.protect("g/v")
-    assert_latest_is(lab, old)
+    assert_latest_is(lab, content)

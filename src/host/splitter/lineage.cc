@@ -23,19 +23,13 @@ Task<bool> lacks_writes_after(Position position, Primary& primary, const Success
   co_return 2 * co_await count_lacking(primary, marks) > marks.size();
 }
 
-// It is a former primary, or has the last writes of one, and lacks those of its successors. A disk with an
-// earlier point on it lacks both.
+// It is a former primary, and lacks the writes of its successors. Content alone must not decide: a point from
+// after a disk was left has that disk's last writes too, and may lack every sampled one.
 Task<bool> was_left_behind(Primary& primary, const Succession& succession) {
   for (const Succession::Former& former : succession.formers) {
     if (former.primary == fingerprint(primary) &&
         co_await lacks_writes_after(former.until, primary, succession))
       co_return true;
-  }
-  for (const Succession::Parting& parting : succession.partings) {
-    if (co_await count_lacking(primary, parting.held) == 0 &&
-        co_await lacks_writes_after(parting.until, primary, succession)) {
-      co_return true;
-    }
   }
   co_return false;
 }

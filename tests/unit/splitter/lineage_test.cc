@@ -106,34 +106,29 @@ TEST(Lineage, AnOldFileIsRefusedThoughItHasBeenWrittenSince) {
   });
 }
 
-TEST(Lineage, ACopyOfAnOldDiskIsRefusedButNotAnEarlierOrALaterPoint) {
+// Both points have the first disk's last writes, and lack the newest version of every later one.
+TEST(Lineage, ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted) {
   for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
-    for (const bool loses_power : {false, true}) {
+    for (const bool is_later : {false, true}) {
       simulate([&](Estate& estate) -> Task<> {
         TestHost first(estate);
         co_await first.protect();
-        co_await first.scribble(20);
-        const Bytes earlier = first.primary->content();
-        for (uint64_t page = 0; page < 60; ++page) {
-          co_await first.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
-          co_await sleep_for(page < 50 ? 1s : 0s);
-        }
-        if (!loses_power) co_await first.stop();
-        first.power_cut();
+        co_await first.volume().write(40 * kKiB, estate.noise(4 * kKiB));
+        co_await first.stop();
         co_await sleep_for(10s);
         TestHost second(estate);
-        second.primary = disk_with(estate, co_await estate.restore(co_await Estate::moment()), kind);
-        co_await work_and_stop(second);
+        second.primary = disk_with(estate, first.primary->content(), kind);
+        co_await second.protect();
+        if (is_later) co_await second.volume().write(0, estate.noise(4 * kKiB));
+        const Bytes point = co_await estate.restore(co_await Estate::moment());
+        co_await second.volume().write(0, estate.noise(4 * kKiB));
+        co_await second.stop();
         co_await sleep_for(10s);
 
-        TestHost third(estate);
-        third.primary = disk_with(estate, first.primary->content(), kind);
-        co_await expect_refused(estate, third, second);
-        for (const Bytes& content : {second.primary->content(), earlier}) {
-          TestHost restored(estate);
-          restored.primary = disk_with(estate, content, kind);
-          co_await work_and_stop(restored);
-        }
+        TestHost restored(estate);
+        restored.primary = disk_with(estate, point, kind);
+        co_await restored.protect();
+        EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == point);
       });
     }
   }

@@ -1,0 +1,32 @@
+# A new device that was restored or filled was refused as stale
+
+Found by a model tester of the hosts. It came with the fix of [a touched stale disk](bug-touched-stale-disk-becomes-latest.md), and was never released.
+
+## How it showed
+
+A volume had once been protected anew, and its application rewrote hot pages. Its disk died, and a recent bookmark was restored onto a new device, or `latest` was filled onto one while the application ran. `protect` called that device stale, in 5 of 5 runs.
+The advice, to restore `latest`, would have destroyed the flushed writes of the fill's clients.
+
+## Cause
+
+Any disk was refused that held the last writes of an earlier disk, and lacked most of a sample of later writes. We had assumed that a restored point lacks both. That holds only for points from before the change of disks. Every later one has those last writes while
+their blocks are cold, and the sample follows the newest version of hot pages, which only `latest` has. A device has no room for the mark that exempted a restored file.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Refuse only a disk that has, at the sampled places, what history had when the old disk was left | A start would need the store. A point from before the sampled writes would still be refused |
+| Keep the rule for files alone | It would still refuse a restored file that was then copied to its host, checked or mounted |
+| Keep the successor's first writes too, and accept a disk that has one | It changes the stored state, and hot pages overwrite those as well |
+| **Let content alone refuse nothing** | Built. Only a disk with an earlier primary's identity is compared with the sample |
+
+## Cost, and what is left
+
+[A copy of a stale disk](bug-copied-stale-disk-becomes-latest.md) is accepted again. The log's state still keeps the old disks' last writes, which no start reads now: dropping them would change the format.
+
+By reading, a device that has an earlier primary's identity is still refused if it is given a point that lacks most of the sample. That rule is older, and `--supersede` gets past it.
+
+## Test
+
+`Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted`.
