@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 75 |
+| [Lost data](#lost-data) | 2 | 75 |
 | [Wrong answers](#wrong-answers) | 2 | 65 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 54 |
@@ -16,6 +16,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Open |
+| [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Open |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |

@@ -1,6 +1,6 @@
 # History came to need a pack that an empty store had taken
 
-The simulator found it, in one of about 1,000 seeds with absent objects, after [the fix of the roster](bug-roster-makes-an-empty-bucket-pass-for-ours.md). It is open, and has not been shown on real processes.
+The simulator found it, in one of 1,258 seeds with absent objects, after [the fix of the roster](bug-roster-makes-an-empty-bucket-pass-for-ours.md). It is open, and has not been shown on real processes.
 
 ## How it shows
 

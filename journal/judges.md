@@ -50,6 +50,9 @@ With the narrower demand, 3 seeds of 10,000 failed. In one the primary could not
 The first form emptied the bucket before the cluster had used it. Three seeds then stopped shipping, and asked for `adopt` or `check`. That is right: nothing tells a new bucket from a store without its disk,
 and what was shipped there is really gone. The fault now waits for the first roster. Seven later seeds were [a bug](bug-roster-makes-an-empty-bucket-pass-for-ours.md).
 
+After that fix, 4 of 1,258 seeds with absent objects failed. Two are what it leaves, and one is [open](bug-pack-from-an-empty-store-is-needed.md). In the fourth a group's only catalogue
+had gone to the empty store. The restore was rightly refused, but in other words than the judge allows, and the judge has not been mended.
+
 ## Do they bite?
 
 We undid fixes one at a time, and ran only the seeds that draw their faults.
