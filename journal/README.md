@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 2 | 75 |
 | [Wrong answers](#wrong-answers) | 2 | 65 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 54 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 55 |
 | [The rest](#the-rest) | 0 | 31 |
 
 ## Lost data
@@ -203,6 +203,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
 | [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
+| [failed-rollbacks-use-up-the-promises](bug-failed-rollbacks-use-up-the-promises.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Fixed |

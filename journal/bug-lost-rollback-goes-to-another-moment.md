@@ -19,4 +19,4 @@ nothing more, and the volume waits for another rollback. It asks again after eac
 It costs one field in the note, and one call for each volume of a rollback. A rollback that an older release began has no time in its note, and goes by the position.
 The check for undoing makes all this rare, since it ships the target first. It takes `--no-undo-check`.
 
-`Rollback.ThatLosesItsTargetWithTheJournalsTakesNoOtherRecordForIt` shows it.
+`Rollback.ThatLosesItsTargetWithTheJournalsTakesNoOtherRecordForIt` shows it. Its first form passed without the fix: while etcd lives, a leap begins after every position that was used. So the test now puts a position of the next log into the note.

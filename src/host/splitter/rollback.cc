@@ -165,8 +165,9 @@ Task<> Rollback::follow_log() {
     if (co_await declare_if_lost(log)) continue;
     if (!log.part || log.part->is_done) {
       replica_.note_trouble(Trouble::kRollback, "");
-    } else if (co_await do_part(*log.part)) {
-      continue;
+    } else {
+      co_await drop_promises(log);  // The part may never end, and other rollbacks need room to replace it.
+      if (co_await do_part(*log.part)) continue;
     }
     co_return co_await drop_promises(log);
   }
@@ -262,14 +263,25 @@ void Rollback::withdraw_old_promises() {
   }
 }
 
-// Another volume may have declared again a decision that this one never saw.
+// Another volume may have declared again a decision that this one never saw, so the newest shared promise
+// stays while any rollback is under way. The one that has begun stays for as long as it may have to be
+// declared again.
 Task<> Rollback::drop_promises(const RollbackView& log) {
   withdraw_old_promises();
   const RollbackPromise* current = log.part ? find_promise(log.part->token) : nullptr;
   const uint64_t kept = current != nullptr ? current->token : 0;
+  const bool has_work = log.part && !log.part->is_done;
+  const auto cannot_begin = [&](const RollbackPromise& promise) {
+    return promise.deadline < log.time || promise.deadline <= log.withdrawn_until;
+  };
+  uint64_t newest_shared = 0;
+  for (const RollbackPromise& promise : note_.rollback_promises) {
+    if (promise.is_shared && cannot_begin(promise)) newest_shared = promise.token;
+  }
   const size_t dropped = std::erase_if(note_.rollback_promises, [&](const RollbackPromise& promise) {
-    const bool cannot_begin = promise.deadline < log.time || promise.deadline <= log.withdrawn_until;
-    return cannot_begin && promise.token != kept && !(promise.is_shared && log.is_under_way);
+    if (!cannot_begin(promise) || promise.token == kept) return false;
+    if (promise.has_begun) return !has_work && !(promise.is_shared && log.is_under_way);
+    return promise.token != newest_shared || !log.is_under_way;
   });
   if (dropped > 0) co_await replica_.ledger.save();
 }

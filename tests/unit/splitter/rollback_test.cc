@@ -240,6 +240,37 @@ TEST(Rollback, ThatIsUnfinishedCanBeUndone) {
   });
 }
 
+TEST(Rollback, ThatCannotEndIsReplacedAfterAnyNumberOfOthers) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TwoHosts hosts(estate);
+    co_await hosts.protect();
+    co_await hosts.scribble();
+    co_await estate.ship();
+    const Position good = (co_await estate.state()).position;
+    const auto old = estate.store.objects();
+    for (TestHost* host : {&hosts.one, &hosts.other}) co_await host->volume().zero(0, kMiB / 4, false);
+    co_await estate.ship();
+    const Position present = (co_await estate.state()).position;
+    const Images before = hosts.primaries();
+    for (const auto& [key, object] : old) {
+      if (key.starts_with("packs/")) estate.store.objects().erase(key);
+    }
+    for (auto& [name, machine] : estate.machines) machine.node.reset();  // And what they have uploaded.
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await estate.wait_until_protected();
+    for (int attempt = 0; attempt < 18; ++attempt) {
+      co_await rehearse_rollback(estate.admin, "g", {"v", "w"}, good, {});
+      EXPECT_EQ(co_await failure_of(roll_volumes_back(estate.admin, "g", {"v", "w"}, good)),
+                ErrorCode::kDamaged);
+    }
+    EXPECT_FALSE(admits_clients(hosts.one.volume()));
+    co_await roll_volumes_back(estate.admin, "g", {"v", "w"}, present);
+    co_await hosts.until_served();
+    EXPECT_TRUE(hosts.primaries() == before);
+  };
+  simulate(body, {}, 1);
+}
+
 TEST(Rollback, NeverOverwritesAPrimaryThatDidNotPromiseItNorCallsItDone) {
   for (const bool loses_state : {false, true}) {
     simulate([&](Estate& estate) -> Task<> {
@@ -332,13 +363,9 @@ TEST(Rollback, ThatLosesItsTargetWithTheJournalsTakesNoOtherRecordForIt) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
+    const Position shipped = (co_await estate.state()).position;
     co_await estate.ship();
     estate.store.faults().bytes_per_second = 5e3;
-    co_await host.volume().write(0, estate.noise(kSize));
-    // This log leaps to the positions that the next one will leap to.
-    for (auto& [name, machine] : estate.machines) machine.node.reset();
-    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
-    co_await estate.wait_until_protected();
     co_await host.volume().write(0, estate.noise(kSize));
     const GroupState good = co_await estate.state();
     co_await host.scribble(200);
@@ -353,6 +380,11 @@ TEST(Rollback, ThatLosesItsTargetWithTheJournalsTakesNoOtherRecordForIt) {
     host.kill();
     host.primary->slowest = 1ms;
     const Bytes left = host.primary->content();
+    // Where etcd is lost too, the next log may have a record at the target's position. This stands in for
+    // that.
+    Note note = open_note((co_await host.state.load("g@v.note")).value());
+    note.rolling_back_to = note.rollback_promises.at(0).target = shipped;
+    co_await host.state.save("g@v.note", seal_note(note));
     estate.machines.clear();
     estate.store.faults() = {};
     co_await lose_every_journal(estate);
