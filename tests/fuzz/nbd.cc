@@ -54,7 +54,8 @@ void serve(const Bytes& input) {
     nbd::Stream server(std::move(far));
     Scope reader;
     reader.spawn(deliver(client.skip(UINT64_MAX), Promise<>()));
-    nbd::Terms terms = co_await nbd::negotiate(server, exports, nullptr);
+    const auto has_started = [](nbd::Export&) -> Task<> { co_return; };
+    nbd::Terms terms = co_await nbd::negotiate(server, exports, nullptr, has_started);
     nbd::Roster roster;
     nbd::Transmission transmission(server, std::move(terms), budget, roster);
     co_await transmission.receive();
