@@ -262,7 +262,7 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
   co_await race(pinning.join(), sleep_for(kPatience));  // Or its request might arrive after the next ones.
   pinning.cancel();
   if (source.has_cluster()) co_await unpin();
-  if (find_outage(source.newest_state().gaps, plan_.time) == nullptr) co_return std::nullopt;
+  if (find_outage(source.newest_state().gaps_and_withheld(), plan_.time) == nullptr) co_return std::nullopt;
   co_return Error(
       ErrorCode::kInGap,
       "the fill has ended, with all that its clients wrote. But a gap has been found around {}@{}, so "

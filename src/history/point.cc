@@ -92,6 +92,12 @@ std::string explain_open_gap(const GroupState& state, const Outage& gap) {
       format_time(gap.from), fmt::join(volumes, ", "));
 }
 
+// These two can befall a moment that was a point.
+bool is_in_gap_or_withheld(const GroupState& state, Timestamp time) {
+  return time <= state.time &&
+         (find_outage(state.gaps, time) != nullptr || !hosts_withholding(state, time).empty());
+}
+
 std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& state, bool is_shipped) {
   const Outage* gap = find_outage(state.gaps, time);
   if (time > state.time && (!is_shipped || time > runtime().wall_time()))
@@ -355,15 +361,13 @@ Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp t
     throw Error(ErrorCode::kNotRetained, "{}@{} cannot be read: retention has thinned it away",
                 source.group(), format_time(time));
   }
-  const Outage* gap = find_outage(catalogue.state.gaps, time);
-  if (time < catalogue.timeline.all_since || (gap != nullptr && time <= catalogue.state.time))
+  if (time < catalogue.timeline.all_since || is_in_gap_or_withheld(catalogue.state, time))
     co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 
 Task<> check_no_gap_is_known(Source& source, Timestamp time) {
   if (source.outlasts_gaps()) co_return;
-  if (time > source.newest_state().time || find_outage(source.newest_state().gaps, time) == nullptr)
-    co_return;
+  if (!is_in_gap_or_withheld(source.newest_state(), time)) co_return;
   const GroupState state = source.newest_state();
   const auto catalogue = co_await source.catalogue();
   check_point(source.group(), time, state, {catalogue->timeline.all_since}, false);

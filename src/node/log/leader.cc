@@ -395,7 +395,8 @@ Task<> Leader::note_served(Timestamp time) {
 bool Leader::has_unnoted_refusals() const {
   const GroupState& known = noted_ && noted_->position > released_.position ? *noted_ : released_;
   return known.last_news < committed_.last_news &&
-         (known.gaps != committed_.gaps || known.mistimed != committed_.mistimed);
+         (known.gaps != committed_.gaps || known.withheld != committed_.withheld ||
+          known.mistimed != committed_.mistimed);
 }
 
 Task<> Leader::note_refusals() {
