@@ -10,4 +10,4 @@ does not know what is retained.
 
 It costs two calls for each rollback.
 
-`Rollback.DoesNotBeginIfItsTargetHasBeenThinnedAwayMeanwhile` shows the last look, and `test_a_command_goes_on_running_while_it_asks` that the loop runs.
+`Rollback.DoesNotBeginIfItsTargetHasBeenThinnedAwayMeanwhile` shows the last look, and `test_a_command_goes_on_running_while_it_asks` that the loop runs. That test first sent a signal, and passed without the fix, since a signal also ends a blocked read.

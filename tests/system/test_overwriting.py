@@ -2,8 +2,9 @@
 
 import os
 import pty
-import signal
+import re
 import subprocess
+from pathlib import Path
 
 from lab.harness.programs import VARVE, MiB, wait_until
 
@@ -25,25 +26,27 @@ def test_the_question_names_the_moment_and_its_warnings(lab, folder):
 
 
 def test_a_command_goes_on_running_while_it_asks(lab):
-    """It must, to renew its pin. That it heeds a signal shows it without a wait of minutes."""
+    """It must, to renew its pin. That its thread goes on waking shows it without a wait of minutes."""
     lab.create_group("g")
     lab.protect("g/v", "g/old", size=MiB)
     point = lab.bookmark("g", "good")
     lab.varve("volume", "retire", "g/old", "--yes")
     keyboard, terminal = pty.openpty()
     command = (VARVE, "--config", lab.admin_config, "rollback", str(point))
-    for is_answered in (False, True):
-        with subprocess.Popen(command, stdin=terminal, stderr=subprocess.PIPE) as rollback:
-            try:
-                assert any(b"Only part of that point" in line for line in rollback.stderr)
-                if is_answered:
-                    os.write(keyboard, b"y\n")
-                else:
-                    rollback.send_signal(signal.SIGTERM)
-                assert rollback.wait(60) == (0 if is_answered else 1)
-                assert b"nothing was changed" not in rollback.stderr.read()
-            finally:
-                rollback.kill()
+    with subprocess.Popen(command, stdin=terminal, stderr=subprocess.PIPE) as rollback:
+
+        def sleeps():
+            status = Path(f"/proc/{rollback.pid}/status").read_text()
+            return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.M)[1])
+
+        try:
+            assert any(b"Only part of that point" in line for line in rollback.stderr)
+            asked = sleeps()
+            wait_until(lambda: sleeps() > asked + 10, "the command to run")
+            os.write(keyboard, b"y\n")
+            assert rollback.wait(120) == 0
+        finally:
+            rollback.kill()
     os.close(keyboard)
     os.close(terminal)
 
