@@ -12,7 +12,8 @@ A node without etcd gives its inventory from memory, and says so. The command ig
 
 ## Fix
 
-Both take the inventory as `status` [now does](bug-status-blames-etcd-for-one-nodes-link.md), from a node that reaches etcd. If none does, `restore --all` adds the groups that the bucket lists.
+Both take the inventory as `status` [now does](bug-status-blames-etcd-for-one-nodes-link.md), from a node that reaches etcd. If none does, `restore --all` takes what all nodes remember, and adds the bucket's list only if one of them is silent.
+The first fix always added that list. A tester showed that it then waited for a deleted group, and exited with 3: the bucket learns of a deletion only at the next collection. With a silent node that doubt is real, and stays.
 Refusing without etcd was simpler, but that is just when a restore of everything is likely.
 
 ## Test
@@ -21,4 +22,4 @@ Refusing without etcd was simpler, but that is just when a restore of everything
 
 ## Cost
 
-Without etcd it starts 1.5 s later, and reads the bucket's list.
+Without etcd it starts 3.5 s later.

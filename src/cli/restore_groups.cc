@@ -28,14 +28,32 @@ std::vector<GroupRestore> parse_named(const GroupChoice& choice) {
   return groups;
 }
 
-// A node's memory may lack the newest, so without etcd the store is asked too. Its list also has those that
-// were deleted.
+// Without etcd, each group is in the memory of its own nodes at least. Returns whether all nodes answered.
+Task<bool> add_remembered_groups(ClusterClient& cluster, std::vector<NodeInfo> nodes,
+                                 std::set<std::string>& names) {
+  constexpr Duration kMemoryPatience = 10s;
+  bool is_whole = true;
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+    try {
+      const Inventory known =
+          co_await cluster.rpc().call(nodes[i].address, InventoryRequest{}, kMemoryPatience);
+      for (const GroupInfo& group : known.groups) names.insert(group.name);
+    } catch (const Error&) {
+      is_whole = false;
+    }
+  });
+  co_return is_whole;
+}
+
+// The store's list is the last resort, since it also has those that were deleted.
 Task<std::set<std::string>> list_groups(const Archive& archive, ClusterClient* cluster) {
   std::set<std::string> names;
-  Inventory inventory;
-  if (cluster != nullptr) inventory = co_await take_inventory(*cluster, {.patience = kPatience});
-  for (const GroupInfo& group : inventory.groups) names.insert(group.name);
-  if (inventory.etcd_answered) co_return names;
+  if (cluster != nullptr) {
+    const Inventory inventory = co_await take_inventory(*cluster, {.patience = kPatience});
+    for (const GroupInfo& group : inventory.groups) names.insert(group.name);
+    if (inventory.etcd_answered || co_await add_remembered_groups(*cluster, inventory.nodes, names))
+      co_return names;
+  }
   for (std::string& name : co_await find_group_names(archive.bucket)) names.insert(std::move(name));
   co_return names;
 }

@@ -74,6 +74,8 @@ def test_all_has_the_groups_that_a_node_without_etcd_has_not_heard_of(lab):
         lab.start("node1")
         lab.varve("node", "drain", "node1")
         fill(lab, ["old"], MiB)
+        fill(lab, ["gone"], MiB).stop()
+        lab.varve("group", "delete", "gone", "--yes")
         for relay in relays:
             relay.answer = b""
         fill(lab, ["new"], MiB)
