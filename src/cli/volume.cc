@@ -3,7 +3,9 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "cli/command.h"
+#include "cli/reading.h"
 #include "history/lasting.h"
+#include "history/pack_order.h"
 #include "host/splitter/replica.h"
 #include "node/admin/report_json.h"
 #include "protocol/orders.h"
@@ -15,6 +17,7 @@ using splitter::VolumeName;
 
 constexpr Duration kReportPatience = 2s;
 constexpr Duration kLongestHandover = 30s;
+constexpr Duration kShippingPatience = 2min;
 constexpr int kTriesToReassign = 5;
 
 struct Options {
@@ -100,6 +103,31 @@ Task<> dismiss(Invocation& invocation, const Options& options) {
                    fmt::format("The alert for {} is dismissed.", name.text()));
 }
 
+// Damage in the store may have gone unnoticed, and the primary then has the only copy of `cut`.
+Task<> read_back(Invocation& invocation, VolumeName name, Range cut) {
+  const WaitShippedRequest shipping{.patience = kShippingPatience};
+  const auto read = [&](Moment& moment) -> Task<> {
+    const VolumeId id = choose_volumes(moment, {name.volume}).begin()->first;
+    co_await moment.scan_all(range_of(id, cut.offset, cut.end()), [&](Extents extents) -> Task<> {
+      std::erase_if(extents, [](const Extent& extent) { return extent.is_zeros(); });
+      std::ranges::sort(extents, {}, &Extent::piece);
+      co_await fetch_sorted(moment, std::move(extents), Fetching::kLeastBytes,
+                            [](auto) -> Task<> { co_return; });
+    });
+  };
+  try {
+    co_await invocation.cluster().call_leader(name.group, shipping, kShippingPatience + kPatience);
+    co_await with_moment(invocation, {}, name.group + "@latest", read);
+  } catch (const Error& error) {
+    throw Error(error.code(),
+                "nothing was changed: what would be cut off cannot be read back from the store: {}\n{}",
+                error.what(),
+                error.code() == ErrorCode::kDamaged
+                    ? fmt::format("`varve verify {} --repair` stores that again.", name.group)
+                    : fmt::format("Try again after `varve wait {} --shipped`.", name.group));
+  }
+}
+
 Task<> resize(Invocation& invocation, const Options& options) {
   const VolumeName name = VolumeName::parse(options.target);
   const VolumeState volume = co_await describe(invocation.cluster(), name);
@@ -111,8 +139,8 @@ Task<> resize(Invocation& invocation, const Options& options) {
     confirm(fmt::format("The last {} of {} will be cut off. Earlier points keep them.",
                         format_size(volume.size - options.size), name.text()),
             options.yes);
-    co_await require_lasting_present(invocation.cluster(), name.group,
-                                     danger);  // The answer may have taken long.
+    co_await read_back(invocation, name, Range::between(options.size, volume.size));
+    co_await require_lasting_present(invocation.cluster(), name.group, danger);  // Those two may take long.
   }
   co_await give_order(invocation.cluster(), name.group, name.volume,
                       {.kind = OrderKind::kResize, .size = options.size});

@@ -1,5 +1,7 @@
 """A volume shrinks only while a point has what is cut off."""
 
+import os
+
 import pytest
 
 from lab.harness.programs import MiB
@@ -22,3 +24,26 @@ def test_not_while_another_host_of_the_group_is_away(lab, policy):
     before = lab.bookmark("g", "before")
     lab.varve(*shrink)
     assert (lab.restore(before) / "a.img").read_bytes()[15 * MiB :].startswith(b"at the end")
+
+
+def test_not_while_the_store_cannot_give_back_what_is_cut_off(lab, bucket_of):
+    lab.set_store(errors=0, list_delay="0s")
+    lab.create_group("g")
+    client, data = lab.protect("g/v").client("g/v"), os.urandom(MiB)
+    client.pwrite(data, 15 * MiB)
+    client.shutdown()
+    lab.wait("g", "shipped")
+    lab.kill(*lab.names("node"))
+    bucket_of(lab).objects.filter(Prefix="packs/").delete()
+    for node in lab.names("node"):
+        lab.start(node)
+    lab.wait("g", "protected")
+    shrink = ("volume", "resize", "g/v", "4MiB", "--yes")
+    assert "verify g --repair" in lab.varve(*shrink, expect=6).stderr
+    assert lab.primary("g/v").read_bytes()[15 * MiB :] == data
+
+    lab.varve("verify", "g", "--repair", expect=None)
+    lab.wait("g", "protected")
+    before = lab.bookmark("g", "before")
+    lab.varve(*shrink)
+    assert (lab.restore(before) / "v.img").read_bytes()[15 * MiB :] == data
