@@ -14,6 +14,12 @@ Record part_of(const Record& record, Range range) {
              : make_write(range.offset, record.payload.slice(range.offset - record.offset, range.length));
 }
 
+// Returns what a device counts for it.
+uint64_t put_on_disk(const Record& record, SimPrimary::Content& disk) {
+  disk.change(record);
+  return 1 + (record.length / kSector);
+}
+
 }  // namespace
 
 void SimPrimary::Content::change(const Record& record) {
@@ -50,7 +56,15 @@ Bytes SimPrimary::peek(Range range) const {
 void SimPrimary::tamper(const Record& change, Trace trace) {
   cached_.change(change);
   if (!splitter::changed_by(change).within(bad_sector).empty()) bad_sector = {};
-  if (trace == Trace::kNone) return durable_.change(change);
+  if (trace == Trace::kNone) {
+    // Older edits of these bytes reach the disk first, or a later sync would undo the change there alone.
+    const auto is_under_it = [&](const Record& edit) {
+      return !splitter::changed_by(edit).within(splitter::changed_by(change)).empty();
+    };
+    for (; std::ranges::any_of(unsynced_, is_under_it); ++synced_, unsynced_.pop_front())
+      sectors_written_ += put_on_disk(unsynced_.front(), durable_);
+    return durable_.change(change);
+  }
   unsynced_.push_back(change);
   cached_.modified = cached_.changed = runtime().wall_time();
   if (trace == Trace::kAlarm) ++alarms_;
@@ -129,10 +143,8 @@ Task<> SimPrimary::sync(bool with_times) {
   const auto times = std::pair(cached_.modified, cached_.changed);
   co_await delay();
   if (failing_syncs) throw Error(ErrorCode::kFailed, "the primary cannot be synced");
-  for (; synced_ < covered; ++synced_, unsynced_.pop_front()) {
-    durable_.change(unsynced_.front());
-    sectors_written_ += 1 + (unsynced_.front().length / kSector);
-  }
+  for (; synced_ < covered; ++synced_, unsynced_.pop_front())
+    sectors_written_ += put_on_disk(unsynced_.front(), durable_);
   if (with_times) std::tie(durable_.modified, durable_.changed) = times;
 }
 

@@ -45,5 +45,24 @@ TEST(ForeignBytes, AreNotWhatAPowerCutLeavesOfVersionsOnBothSidesOfARestart) {
   });
 }
 
+TEST(ForeignBytes, ThatWereCopiedAreNotFoundAgainAfterAPowerCut) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary = std::make_unique<sim::SimPrimary>(estate.world, kMiB, sim::SimPrimary::Kind::kDevice);
+    co_await host.protect();
+    co_await host.volume().write(0, estate.noise(4 * kKiB));
+    co_await host.expect_mirrored();
+    host.primary->tamper(make_write(100, estate.noise(28)), sim::SimPrimary::Trace::kNone);
+    host.kill();
+    co_await host.protect();
+    co_await host.volume().write(kHot, estate.noise(64 * kKiB));
+    co_await host.expect_mirrored();
+    const Bytes saved = host.primary->content();
+    host.power_cut();
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == saved);
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter
