@@ -5,18 +5,16 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 2 | 75 |
+| [Lost data](#lost-data) | 0 | 75 |
 | [Wrong answers](#wrong-answers) | 2 | 65 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 55 |
-| [The rest](#the-rest) | 0 | 31 |
+| [The rest](#the-rest) | 1 | 32 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
-| [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Open |
-| [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Open |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |
@@ -254,6 +252,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Open |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
@@ -272,6 +271,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
+| [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |

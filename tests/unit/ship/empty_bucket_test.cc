@@ -63,5 +63,37 @@ TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
   }
 }
 
+// Fails in its last line: journal/bug-pack-from-an-empty-store-is-needed.md.
+TEST(EmptyBucket, DISABLED_APackThatItTookAndNoPointNeedsIsNoLoss) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    const std::string leader = co_await site.leader("g");
+    Gate gate;  // This leader stores packs, and commits none.
+    site.hook = gate.before("put timelines/");
+    const auto store_pack = [&](std::string content) -> Task<KnownPoint> {
+      const uint64_t before = bytes_under(store, "packs/");
+      co_await site.write("g", 0, std::move(content));
+      while (bytes_under(store, "packs/") == before) co_await sleep_for(10ms);
+      co_return co_await site.point("g");
+    };
+    const Objects disk = store.objects();
+    const KnownPoint first = co_await store_pack(noise(64 * kKiB, 1));
+    store.objects() = disk;
+    const KnownPoint second = co_await store_pack(noise((60 * kKiB) + 77, 1) + noise(256 * kKiB, 2));
+    co_await sleep_for(1s);
+    site.kill(leader);
+    site.hook = {};
+    co_await sleep_for(3s);
+    site.start(leader);
+    co_await site.ship("g");
+
+    co_await site.expect_exact(first);
+    co_await site.expect_exact(second);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    EXPECT_EQ((co_await site.collect()).problems, std::vector<std::string>());
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig
