@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 75 |
-| [Wrong answers](#wrong-answers) | 2 | 65 |
+| [Lost data](#lost-data) | 0 | 77 |
+| [Wrong answers](#wrong-answers) | 2 | 66 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 55 |
-| [The rest](#the-rest) | 1 | 32 |
+| [Hangs and outages](#hangs-and-outages) | 3 | 55 |
+| [The rest](#the-rest) | 2 | 33 |
 
 ## Lost data
 
@@ -61,6 +61,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | Fixed |
+| [old-nodes-join-a-cluster-that-never-listed-them](bug-old-nodes-join-a-cluster-that-never-listed-them.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -84,6 +85,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
+| [shrink-over-damaged-history-cuts-the-only-copy](bug-shrink-over-damaged-history-cuts-the-only-copy.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
@@ -137,6 +139,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
+| [readers-ignore-a-withheld-moment](bug-readers-ignore-a-withheld-moment.md) | Fixed |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
@@ -191,6 +194,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
+| [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
@@ -253,6 +257,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Open |
+| [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Open |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
@@ -262,6 +267,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
+| [hung-new-volume-shows-protected](bug-hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
 | [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |

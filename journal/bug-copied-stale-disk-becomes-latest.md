@@ -16,6 +16,8 @@ We refused any disk that held an earlier disk's last writes and lacked later one
 
 Content cannot settle it. A restore or a fill would have to tell the cluster which disk it wrote, and every other disk that lacks later writes would need `--supersede`. That would include one restored with `--from-store`, or copied after its restore.
 
+A model tester of the host showed that the rule also missed a copy whose last writes had been trimmed. The log keeps at most three recent writes of a disk, and a trim erases those that it covers.
+
 ## Test
 
 [The case](../tests/known_issues/wrong/copied-stale-disk-becomes-latest.py) is expected to fail.

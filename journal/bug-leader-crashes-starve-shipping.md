@@ -34,6 +34,7 @@ The proof is unchanged. When it runs beside the last commit's confirmation, it c
 ## What is left
 
 A leader commits nothing if it dies before it has reduced and stored one batch. With too little processor time, such as 2 s for 88 MB, leaders that last 2.6 s still fall behind.
+[The case](../tests/known_issues/hangs/leader-crashes-starve-shipping.py) shows it only on a starved machine: the lag reached 55 s with the whole lab on one core, and 4 s with cores to spare.
 
 ## Tests and cost
 
