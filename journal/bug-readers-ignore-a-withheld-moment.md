@@ -12,7 +12,7 @@ Until that bound, only a gap could befall a moment that had been a point, so all
 
 ## Fix
 
-Each of them looks for withheld moments too.
+Each of them looks for withheld moments too, in the newest state that it knows. The first try also went by the catalogue alone, and so refused a moment whose host had just been given up. Unlike a gap, withholding ends.
 
 ## Test
 

@@ -361,7 +361,9 @@ Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp t
     throw Error(ErrorCode::kNotRetained, "{}@{} cannot be read: retention has thinned it away",
                 source.group(), format_time(time));
   }
-  if (time < catalogue.timeline.all_since || is_in_gap_or_withheld(catalogue.state, time))
+  // What a catalogue withholds may have been given up since, so that is for check_no_gap_is_known().
+  const Outage* gap = find_outage(catalogue.state.gaps, time);
+  if (time < catalogue.timeline.all_since || (gap != nullptr && time <= catalogue.state.time))
     co_await check_against(source, catalogue, time, catalogue.state, true);
 }
 
