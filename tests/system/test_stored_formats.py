@@ -17,7 +17,6 @@ FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 
 NEED_NOT_OPEN = {
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
-    "warrants/SLOT",  # It is empty.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
 }
 
