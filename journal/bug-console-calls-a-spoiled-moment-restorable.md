@@ -24,3 +24,9 @@ and then the page's answer and `status` both follow. A check with `--read-data` 
 ## Cost
 
 "Spoiled" means that a moment *may* need the lost object, so the console offers no download of its sound volumes. `restore --volume` and the API's images still give them.
+
+## A needless second question
+
+The picker took the first verdicts that it saw after an answer for a change, and so asked again one refresh after each login. The answer was right either way.
+But `test_picking_stepping_and_downloading` deletes its group at about that time, and then presses a button that the second answer takes away. It failed once, at a load of 160.
+The picker now notes the verdicts from the start. A count of its requests in a browser went from two to one.

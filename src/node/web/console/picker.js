@@ -85,6 +85,7 @@ export function picker(name, session, onPicked) {
   let verdicts = null;
   function follow({ gaps, spoiled, suspect, unproven }) {
     const now = JSON.stringify([gaps, spoiled, suspect, unproven]);
+    verdicts ??= now; // The first are from before any answer.
     if (!shown || (now === verdicts && Date.now() - shown.at < ASK_AGAIN_MS)) return;
     [verdicts, shown.at] = [now, Date.now()];
     ask(shown.point);
