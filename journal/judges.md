@@ -53,6 +53,29 @@ and what was shipped there is really gone. The fault now waits for the first ros
 After that fix, 4 of 1,258 seeds with absent objects failed. Two are what it leaves, and one is [open](bug-pack-from-an-empty-store-is-needed.md). In the fourth a group's only catalogue
 had gone to the empty store. The restore was rightly refused, but in other words than the judge allows, and the judge has not been mended.
 
+## Where the judge is still too strict
+
+Three seeds fail at `9003b281` on what the manual allows. `scripts/simulate --seed N -vv` replays each.
+
+**3428 and 3629** say that a moment "lacks what another wrote". Nobody else wrote. A host of a `gap` group was cut off, wrote alone, and went back with all its disks to just before that.
+A moment of its silence then restored as unproven, [as promised](../docs/hosts.md#when-the-cluster-stalls). `check_meddling_is_shown` takes the old bytes for another program's, and accepts only a refusal or a suspect moment.
+It should accept the mark too, for such a host and from its snapshot on. Both seeds then pass.
+
+**2448** says that a primary "came back without saved writes".
+
+| Second | |
+| --- | --- |
+| 2.17 | Two nodes are wiped, and with them both copies of the group's first records. Its newest epoch survives, and the log goes on |
+| 2.87 | The host has started, and writes are saved on two sound journals |
+| 3.39 | The leader finds the loss, and opens a gap from the first lost record. That drops every later one too |
+| 3.50 | The host loses power, and with it writes that it had not flushed |
+
+The manual promises [a gap from that write, and all that was flushed](../docs/failures.md). `check_saved_writes` allows as much only at the first start after the harm, but here the log was cut after that start.
+With the excuse given to every later start, the seed passes, so nothing flushed was lost. That is too wide to keep: the judge should learn when the log was cut, and excuse the first start after that.
+
+That run also shows a wrong reason. The splitter says that its primary "was changed while no splitter ran", because `Proof::judge` finds changed pages that the log no longer explains. They are its own lost writes.
+Here the log had nothing left to give back. From reading, the same verdict would skip the roll forward where it still has some writes, though the manual promises them. We have not tried that.
+
 ## Do they bite?
 
 We undid fixes one at a time, and ran only the seeds that draw their faults.
