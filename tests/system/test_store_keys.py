@@ -1,5 +1,6 @@
 """Changing the store's keys under a running cluster, and what the recovery kit holds of them."""
 
+import shutil
 import tomllib
 from pathlib import Path
 
@@ -53,7 +54,7 @@ def test_doctor_tests_the_kit_with_its_own_keys(shared_lab, tmp_path):
     assert kit_findings(lab, "--kit", tmp_path / "absent.toml", expect=1) == ["problem"]
 
 
-def test_doctor_passes_no_kit_that_lacks_what_the_cluster_has_shipped(lab, make_lab, bucket_of):
+def test_doctor_passes_no_kit_that_lacks_what_the_cluster_has_shipped(lab, make_lab):
     trial = make_lab()
     for each in lab, trial:
         each.create_group("g")
@@ -66,11 +67,11 @@ def test_doctor_passes_no_kit_that_lacks_what_the_cluster_has_shipped(lab, make_
     (typo := lab.fresh_path("kit")).write_text(lab.kit.read_text().replace('/varve"', '/varve/old"'))
     assert kit_findings(lab, "--kit", typo, expect=1) == ["problem"]
 
+    objects = trial.data_dir("store") / "objects/varve"
+    trial.kill("store")  # The cluster replaces its catalogues at any time.
+    shutil.copytree(objects, trial.fresh_path("copy")).rename(objects / "old")
+    trial.start("store")
     trial.set_store(errors=0, list_delay="0s")
-    bucket = bucket_of(trial)
-    old = {each.key: each.get()["Body"].read() for each in bucket.objects.all()}
-    for key, body in old.items():
-        bucket.put_object(Key=f"old/{key}", Body=body)
     host.client("g/v").pwrite(b"later than the copy", 0)
     trial.wait("g", "shipped")
     typo.write_text(trial.kit.read_text().replace('/varve"', '/varve/old"'))
