@@ -9,7 +9,11 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_L
   message(FATAL_ERROR "Varve needs Clang 19 or GCC 13: older GCC miscompiles coroutines.")
 endif()
 
+# Adds the tests, the simulator and more benchmarks. Off, since the programs need none of them. Turn it on to
+# develop, as the dev preset does. The time saved was not measured, and it has no journal entry.
 option(VARVE_TESTS "Build the tests" OFF)
+# Finds memory errors or races. Off, since it slows the programs, by a factor that we have not recorded. Set
+# it for tests, as the asan and tsan presets do. It has no journal entry.
 set(VARVE_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined")
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)

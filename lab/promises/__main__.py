@@ -119,9 +119,13 @@ def main() -> int:
     here.add_argument("--faults", type=int, help="how many (one of each kind)")
     here.add_argument("--nodes", type=int, default=4, help="how many, at least 4 (4)")
     here.add_argument("--calm", type=float, default=10, help="seconds of load before the first fault (10)")
+    # Reaches what happens when journals fill. Off, since waits cannot be judged then. Use it for a second run
+    # after a change to throttling. journal/the-judge.md has such runs.
     here.add_argument("--overload", action="store_true", help="fill small journals too; waits are not judged")
     here.add_argument("--cache-size", default="16MiB", help="small, so that the disk cache is used (16MiB)")
     here.add_argument("--only", action="append", choices=[kind.name for kind in KINDS], metavar="KIND")
+    # The first saves time while tracing one fault, and the second runs without nftables. Off, since each
+    # leaves promises unchecked. The time saved was not measured, and they have no journal entry.
     here.add_argument("--no-aftermath", action="store_true", help="stop after judging the faults")
     here.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     here.add_argument("--journal-size", default="1GiB", help="enough to ride out a store outage (1GiB)")

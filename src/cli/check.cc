@@ -13,6 +13,8 @@ namespace {
 
 struct Options {
   std::string group;
+  // Finds rot inside packs now, and not when the scrub gets there. Off, since it downloads all that is
+  // stored: 34 s against 12 for 405 groups. Use it after trouble with the store. See journal/healing.md.
   bool read_data = false;
   std::string kit;
 };

@@ -9,7 +9,7 @@ namespace {
 struct Options {
   std::string from;
   std::string to;
-  bool quick = false;
+  bool quick = false;  // See DiffOptions::quick.
   bool summary = false;
   ReadingOptions reading{.uses_uploads = true};
 };

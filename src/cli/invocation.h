@@ -20,7 +20,10 @@ constexpr Duration kPatience = 15s;
 struct GlobalOptions {
   std::filesystem::path config_file;
   Overrides settings;
-  std::optional<Timestamp> as_of;  // Of a kit's bucket.
+  // Reads a kit's bucket as it was then, past later deletes and overwrites. Off, since it hides all newer
+  // history, and costs a listing for each key. Use it after an attack on a bucket that keeps versions. See
+  // journal/object-lock.md, where it restored exactly at eight of eight times.
+  std::optional<Timestamp> as_of;
   bool json = false;
   std::string summary;  // The command's name and first argument, such as "restore shop@-15m".
 };

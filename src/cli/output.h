@@ -40,6 +40,7 @@ bool can_ask();
 
 // Says what will be lost, and returns if `yes` is set or the user agrees. Without a terminal it throws
 // kUsage.
+// `--yes` lets a script run. It is off, so that a slip destroys nothing, and has no journal entry.
 void confirm(const std::string& consequence, bool yes);
 
 // The same, but the command's other tasks run while it waits for the answer.

@@ -13,6 +13,8 @@ constexpr double kUsualDataReduction = 2;
 struct Options {
   Workload workload;
   PolicyChange change_policy;
+  // Plans from real rates and reduction in place of guesses. Off, since it needs a running cluster. Use it
+  // once a typical group is protected. The gain was not measured, and it has no journal entry.
   bool measure = false;
 };
 

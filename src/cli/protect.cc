@@ -19,8 +19,15 @@ struct Options {
   std::string state;
   nbd::ServerOptions server;
   std::vector<std::string> volumes;
+  // Serves disks that lack writes which history has. Off, since a stale disk would silently become `latest`.
+  // Use it after a refusal, if going back is what you want. The gain is no figure: see
+  // journal/bug-touched-stale-disk-becomes-latest.md.
   std::string supersede;
   uint64_t copy_rate = splitter::kDefaultCopyRate;
+  // Keeps clients connected: writes wait 0.04 s with 4 volumes and 0.78 s with 1,024, against 3 to 6 s or an
+  // error in a restart. Off, so that a splitter that is started by mistake does not displace the running one.
+  // Use it to upgrade, or to change volumes or options. See journal/replacing-a-splitter.md, and
+  // docs/performance/failures.md for the figures.
   bool replace = false;
 };
 

@@ -8,15 +8,29 @@
 namespace varve::cli {
 
 struct ReadingOptions {
+  // With a kit it reads the store alone, and needs no cluster. Off, since it cannot see what is unshipped.
+  // Use it when the cluster is lost, or to prove the kit. The gain is no figure: see
+  // journal/bug-store-restore-misses-a-gap.md for what it cannot know.
   std::string kit;
   std::string scratch;
   uint64_t cache = kGiB;
-  bool is_hurried = false;     // The first read matters more than finding out what the store holds.
-  bool uses_uploads = false;   // It asks the nodes for what they have uploaded lately, as a hurried one does.
-  bool reads_all = false;      // As in Moment::open().
+  // The first read matters more than finding out what the store holds: it uses the nodes' uploads, and sends
+  // more spare requests. Off, since that downloads more and can hide a lost pack. It is for serve, mount and
+  // bisect, where someone waits. journal/getting-data-back.md has the figures of each part.
+  bool is_hurried = false;
+  // It asks the nodes for what they have uploaded lately, as a hurried one does. A rollback of scattered
+  // pages downloaded 0.03% of a full restore in place of 102%. Off, since it hides a pack that the store has
+  // lost. It is for commands that prove nothing about the store. See journal/getting-data-back.md.
+  bool uses_uploads = false;
+  // As in Moment::open(). The nodes then read a backlog 1.08 times, and not twice. Off, since it takes
+  // scratch space for all that is unshipped. It is for drills and restores of a whole group. See
+  // journal/linear-recovery.md.
+  bool reads_all = false;
   std::optional<Begun> begun;  // Of the work that the command goes on with, if its point names that.
-  std::vector<std::string> given_up;  // Hosts.
-  std::vector<std::string> volumes;   // The only ones that will be read, if any.
+  // Hosts whose word is not waited for, so that moments after their silence restore. Off, since those may
+  // lack saved writes. Name a host that is gone for good. The gain is no figure: see journal/doubt.md.
+  std::vector<std::string> given_up;
+  std::vector<std::string> volumes;  // The only ones that will be read, if any.
 };
 
 void add_reading_options(CLI::App& command, ReadingOptions& options);

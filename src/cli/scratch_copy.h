@@ -41,6 +41,9 @@ class ScratchCopy {
 
 struct TrialOptions {
   std::vector<std::string> command;
+  // Lets a command that speaks no NBD open the copies as files. Off, since it needs nbdfuse, and a process
+  // for each volume. Use it for such a command. Its speed was not measured: see
+  // journal/bug-files-stop-at-128-volumes.md.
   bool files = false;
 };
 

@@ -17,7 +17,12 @@ constexpr Duration kDrainLimit = 10s;
 struct Options {
   std::string point;
   nbd::ServerOptions server;
+  // Lets an application run on the moment, and warms up as ServedOptions says. Off, since its writes take
+  // scratch and are dropped at the end. Use it to try a database on a past moment. See journal/cold-reads.md.
   bool writable = false;
+  // Keeps the writes, and ends at a local disk's speed: after a minute pgbench ran 2,108 transactions a
+  // second, against 13 on demand. Off, since it overwrites a target of the volume's size. Use it to go back
+  // into service before a restore could end. See journal/cold-reads.md.
   std::vector<std::string> fill;
   std::string state;
   bool yes = false;

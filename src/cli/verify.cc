@@ -9,7 +9,7 @@ namespace {
 
 struct Options {
   std::string target;
-  bool repair = false;
+  bool repair = false;  // See splitter::VerifyOptions::repair.
 };
 
 // A node gathers much at once for only a few large volumes.

@@ -22,7 +22,10 @@ namespace varve {
 struct StoreConfig {
   S3Options s3;
   std::optional<Key> encryption_key;
-  uint64_t uplink = 0;                      // The whole cluster's cap, in bytes a second. Zero for none.
+  // The whole cluster's cap, in bytes a second. Zero for none. A cap leaves room for other traffic, which was
+  // not measured. Off, since it adds lag, and shipping finds the link's rate by itself
+  // (journal/pacing-the-uplink.md). Set it on a link that is shared. The cap has no entry of its own.
+  uint64_t uplink = 0;
   uint64_t background_reads = 200'000'000;  // The same for the reads of its upkeep.
 };
 
@@ -33,6 +36,9 @@ struct NodeConfig {
   Address address;  // Where others reach it.
   Address listen;   // If not `address`.
   std::filesystem::path data_dir = "/var/lib/varve/node";
+  // Copies go to different zones, so that losing one loses no saved write. Off, since only the operator knows
+  // what fails together. Set it when nodes are in several racks or rooms. Its cost in latency was not
+  // measured: see journal/bug-copies-stay-in-one-rack.md.
   std::string zone;
   uint64_t journal_size = 64 * kGiB;
   uint64_t cache_size = 768 * kMiB;    // Recent data that new writes are compared with.
@@ -55,7 +61,10 @@ struct EtcdConfig {
 
 // The console, the HTTP API and the metrics.
 struct WebConfig {
-  Address listen;       // None if it is empty.
+  // None if it is empty. It gives the console, the API and the metrics, but opens a port of the process that
+  // holds the journals. The configs that Varve writes set it; do so in one of your own unless nobody watches
+  // that node. The gain is no figure: see journal/console.md.
+  Address listen;
   KeyPair certificate;  // One that browsers trust, instead of the node's own.
 };
 
@@ -80,7 +89,10 @@ struct Config {
   EtcdConfig etcd;
   WebConfig web;
   Authorities authorities;
-  std::map<std::string, Hooks> hooks;  // By group.
+  // By group. They let a bookmark catch an application at rest. None by default, since only its owner knows
+  // the commands, and a freeze stops it. Set them before using `--freeze`. Neither gain nor wait was
+  // measured: see journal/bug-freeze-ends-after-its-thaw.md.
+  std::map<std::string, Hooks> hooks;
 };
 
 // Values from flags, by the setting's name.

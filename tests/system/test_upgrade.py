@@ -11,6 +11,8 @@ import pytest
 from lab.harness.load import AWKWARD
 from lab.harness.programs import VARVE, Background, run, wait_until
 
+# Tries upgrades from real earlier programs. Off, since those must be built first, as scripts/upgrade does.
+# Set it before a release, or after a change of format. The gain is no figure, and it has no journal entry.
 RELEASES = [Path(each) for each in os.environ.get("VARVE_RELEASED_BIN", "").split(":") if each]
 pytestmark = pytest.mark.skipif(not RELEASES, reason="scripts/upgrade runs it")
 

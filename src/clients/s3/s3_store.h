@@ -17,12 +17,18 @@ struct S3Options {
   std::string access_key;
   std::string secret_key;
   std::string session_token;
-  std::string ca;             // PEM. If empty, the system's authorities.
-  std::string proxy;          // The environment's proxy variables are ignored.
-  bool virtual_host = false;  // Address the bucket as BUCKET.HOST.
-  Duration patience = 20s;    // A call gives up after failing for this long.
-  Duration stall = 10s;       // A request that moves no byte for this long has failed.
-  Duration lock{};            // Each put asks for Object Lock in compliance mode, for this long.
+  std::string ca;     // PEM. If empty, the system's authorities.
+  std::string proxy;  // The environment's proxy variables are ignored.
+  // Address the bucket as BUCKET.HOST. Off, since that needs a name in DNS for each bucket. Set it for a
+  // store that refuses the bucket in the path. It gains nothing else, and has no journal entry.
+  bool virtual_host = false;
+  Duration patience = 20s;  // A call gives up after failing for this long.
+  Duration stall = 10s;     // A request that moves no byte for this long has failed.
+  // Each put asks for Object Lock in compliance mode, for this long, so a stolen key cannot erase history.
+  // Off, since the bucket must allow it, and garbage is billed until its lock ends: one run held 130 MB for
+  // 64 that were visible. Set it against ransomware, unless the bucket's default retention does that already.
+  // See journal/object-lock.md.
+  Duration lock{};
 };
 
 // Since the start, retries included.

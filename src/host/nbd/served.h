@@ -8,8 +8,14 @@
 namespace varve::nbd {
 
 struct ServedOptions {
-  bool warms_up = false;          // Many scattered reads make it fetch the whole moment.
-  bool outlasts_outages = false;  // A read waits for the store and the cluster, for as long as it takes.
+  // Many scattered reads make it fetch the whole moment: after a minute pgbench ran 615 transactions a
+  // second, against 13. Off, since someone who copies a few files does not want that download. It is for a
+  // moment that an application runs on. See journal/cold-reads.md.
+  bool warms_up = false;
+  // A read waits for the store and the cluster, for as long as it takes, so an application gets no I/O error.
+  // Off, since a drill or a search should fail and not hang. It is for `serve`. The gain is no figure: see
+  // journal/bug-store-outage-fails-a-running-fills-reads.md.
+  bool outlasts_outages = false;
 };
 
 class Served {

@@ -24,6 +24,9 @@ struct ServerOptions {
   // Holds ca-cert.pem, server-cert.pem and server-key.pem. Clients must then use TLS, with a certificate
   // from that authority that its ca-crl.pem, if there is one, does not revoke. Without it, only Unix sockets
   // and loopback addresses are allowed.
+  // Off, since it needs certificates, and a replacement cannot hand TLS clients over. Set it for clients on
+  // other machines. Its cost in speed was not measured: see journal/replacing-a-splitter.md and
+  // journal/bug-nbd-ignores-revoked-certificates.md.
   std::optional<std::string> tls_certificates;
 
   // For a client's own part of its handshake. Waiting for an export to start does not count.

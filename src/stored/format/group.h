@@ -21,11 +21,19 @@ struct RetentionTier {
 struct GroupPolicy {
   Duration keep_all = 72h;
   std::vector<RetentionTier> keep = {{1h, 30 * 24h}};
+  // With kGap no write waits much longer than `max_stall`, whatever the cluster does. Off, since the moments
+  // in a gap cannot be restored, and its writes are on the host alone. Choose it where uptime matters more
+  // than history. The gain is that bound: see journal/slowing-hosts.md and
+  // journal/splitter-copies-and-gaps.md.
   OverloadPolicy on_overload = OverloadPolicy::kSlow;
   Duration max_stall = 5s;
   uint32_t copies = 2;
-  Duration bookmark_every{};  // Zero for no scheduled bookmarks.
-  bool bookmark_freezes = false;
+  // Zero for no scheduled bookmarks. They give named points, and with `bookmark_freezes` ones at which the
+  // application was at rest. Off, since any moment restores without them, and a freeze needs hooks and stops
+  // the application. Set both for one that recovers badly from a crash. Neither gain nor cost was measured:
+  // see journal/bug-scheduled-bookmarks-fail-in-silence.md.
+  Duration bookmark_every{};
+  bool bookmark_freezes = false;  // See above, and Config::hooks.
   bool operator==(const GroupPolicy&) const = default;
 };
 

@@ -176,6 +176,7 @@ Task<FrameBody> exchange_frame(Paths& paths, Address to, FrameBody body, std::ve
 }
 
 void simulate(const std::function<Task<>(LogCluster&)>& body, uint64_t seeds, uint64_t journal_capacity) {
+  // Shows the nodes' logs. Off, as they bury the results. Set it to trace a failure. No journal entry.
   spdlog::set_level(std::getenv("VARVE_TEST_LOG") != nullptr ? spdlog::level::info : spdlog::level::off);
   for (uint64_t seed = 1; seed <= seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));

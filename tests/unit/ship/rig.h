@@ -52,6 +52,7 @@ class Site {
 
   Site(sim::World& world, sim::SimStore& store, Key site_key = {1})
       : key(site_key), network(world), kv(world), store_(store) {
+    // Shows the nodes' logs. Off, as they bury the results. Set it to trace a failure. No journal entry.
     spdlog::set_level(std::getenv("VARVE_TEST_LOG") != nullptr ? spdlog::level::info : spdlog::level::off);
     for (const char* name : {"n1", "n2", "n3"}) machines.try_emplace(name, world, name);
     for (const auto& [name, machine] : machines) start(name);

@@ -142,6 +142,8 @@ Task<> TestHost::expect_mirrored() {
 void simulate(const std::function<Task<>(Estate&)>& body, const GroupPolicy& policy, uint64_t seeds) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
+  // More seeds reach rarer orders of events. Off, to keep the suite short. Set it after a change to the
+  // splitter. The gain was not measured, and it has no journal entry.
   if (const char* wanted = std::getenv("VARVE_SEEDS"))
     seeds = std::stoull(wanted);  // NOLINT(concurrency-mt-unsafe)
   for (uint64_t seed = 1; seed <= seeds && !testing::Test::HasFailure(); ++seed) {
