@@ -64,6 +64,13 @@ std::map<GroupId, Needs::History> Needs::unmarked_histories(const Roots& roots) 
   return histories;
 }
 
+std::vector<Timeline> Needs::marked_timelines() const {
+  std::vector<Timeline> timelines;
+  for (const std::string& encoded : marked_)
+    timelines.push_back(decode<std::pair<GroupId, Timeline>>(Bytes(encoded)).second);
+  return timelines;
+}
+
 Task<> Needs::for_each_history(const Roots& roots, bool is_first) {
   known_damage_ = co_await load_damage(parts_.kv);
   const std::map<GroupId, History> histories = unmarked_histories(roots);

@@ -76,6 +76,7 @@ class Needs {
   Task<> trace(Marks named);
   Task<> find_lost_packs(const std::map<PackId, std::string>& unreadable);
   Task<> judge_absent_bases(ObjectSet absent);
+  std::vector<Timeline> marked_timelines() const;
   Task<> accept_losses();
 
   const Collector::Parts& parts_;
@@ -108,7 +109,8 @@ class Needs {
   std::map<PackId, Damage> losses_;  // Until accept_losses().
   ObjectSet lost_;
   ObjectSet unrecorded_;
-  ObjectSet swept_;  // Absent, and proved not to be needed.
+  ObjectSet swept_;             // Absent, and proved not to be needed.
+  ObjectSet unread_by_pieces_;  // Those of them that needed cells lead to.
 };
 
 }  // namespace varve

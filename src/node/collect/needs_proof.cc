@@ -1,5 +1,6 @@
 // How Needs finds the needed parts of the candidates, and what it does about needed objects that are lost.
 #include "node/collect/damage.h"
+#include "node/collect/dispensable.h"
 #include "node/collect/hollow.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
@@ -76,6 +77,7 @@ Task<> Needs::trace(Marks named) {
   others -= traced_whole_;
   traced_whole_ += others;
   named.add_whole(others);
+  named.add_whole(unread_by_pieces_);  // A new piece may share a cell that has been followed.
 
   TraceOptions options{TraceScope{candidates_, std::move(sources)}, std::exchange(followed_, {}),
                        settings_.looks_inside_packs ? kMaxOpenedBytes : 0};
@@ -100,9 +102,8 @@ Task<> Needs::find_lost_packs(const std::map<PackId, std::string>& unreadable) {
   co_await condemned_.refresh();
   ObjectSet absent_bases;
   co_await for_each_object(packs, 64, [&](PackId pack) -> Task<> {
-    const bool may_be_swept =
-        condemned_.objects().contains(pack) && !named_packs_.contains(pack) && !known_damage_.contains(pack);
-    if (may_be_swept && co_await is_pack_absent(parts_.bucket, pack)) {
+    const bool is_known_to_spoil = known_damage_.contains(pack) && !known_damage_.at(pack).spoils.empty();
+    if (!named_packs_.contains(pack) && !is_known_to_spoil && co_await is_pack_absent(parts_.bucket, pack)) {
       absent_bases.add(pack);
       co_return;
     }
@@ -119,9 +120,10 @@ Task<> Needs::find_lost_packs(const std::map<PackId, std::string>& unreadable) {
   if (absent_bases.size() > 0) co_await judge_absent_bases(std::move(absent_bases));
 }
 
-// Directories rightly name bases that were swept, and the trace so far may have counted dead bytes as needed.
-// So it follows every copy that can lead to these, byte by byte, from the retained points. What that does not
-// reach was swept, or may be. The rest is lost.
+// Directories rightly name bases that were swept, or that no commit ever needed, and the trace so far may
+// have counted dead bytes as needed. So it follows every copy that can lead to these, from the retained
+// points. What that does not reach was swept, or may be. The rest is lost, unless every piece reads without
+// it.
 Task<> Needs::judge_absent_bases(ObjectSet absent) {
   TraceScope scope{.bases = absent};
   co_await offload(Pool::kCompute, [&] {
@@ -141,9 +143,22 @@ Task<> Needs::judge_absent_bases(ObjectSet absent) {
       for (const PackId pack : packs->of_writer(writer)) ledger_.table.find(pack)->is_unreadable = true;
     }
   }
+  if (lost.size() > 0 &&
+      co_await are_dispensable(parts_.bucket, parts_.options.read_memory, marked_timelines(), lost)) {
+    unread_by_pieces_ += std::exchange(lost, {});
+  }
   lost_ += lost;
-  unrecorded_ += lost;
   traced_.add_whole(lost);
+  for (const uint64_t writer : lost.writers()) {
+    for (const PackId pack : lost.of_writer(writer)) {
+      if (known_damage_.contains(pack)) continue;
+      if (absent.contains(pack) && !condemned_.objects().contains(pack)) {
+        losses_.emplace(pack, Damage{pack_key(pack), PackError(pack, "it is missing from the store").what()});
+      } else {
+        unrecorded_.add(pack);
+      }
+    }
+  }
   absent -= lost;
   swept_ += absent;
   traced_.take(absent, 0);

@@ -9,8 +9,12 @@ namespace varve {
 
 class Taint {
  public:
-  Taint(FrameSource& frames, std::set<PackId> packs, std::set<PackId> unreadable)
-      : frames_(frames), packs_(std::move(packs)), unreadable_(std::move(unreadable)) {}
+  // What to take a pack for whose directory turns out to be missing or damaged.
+  enum class Unreadable : uint8_t { kClean, kMayTouch };
+
+  Taint(FrameSource& frames, std::set<PackId> packs, std::set<PackId> unreadable,
+        Unreadable verdict = Unreadable::kClean)
+      : frames_(frames), packs_(std::move(packs)), unreadable_(std::move(unreadable)), verdict_(verdict) {}
 
   Task<bool> touches(PackRange range, int depth = 0) {
     if (packs_.contains(range.pack)) co_return true;
@@ -21,7 +25,7 @@ class Taint {
       tail = co_await frames_.tail(range.pack);
       entries = tail->directory.frames_of(range);
     } catch (const PackError&) {
-      co_return false;
+      co_return verdict_ == Unreadable::kMayTouch;
     }
     for (const FrameEntry& entry : entries) {
       const std::pair frame(entry.content, depth);
@@ -43,6 +47,7 @@ class Taint {
   FrameSource& frames_;
   std::set<PackId> packs_;
   std::set<PackId> unreadable_;  // Not worth asking for again.
+  Unreadable verdict_;
   std::map<std::pair<PackRange, int>, bool> known_;
 };
 
