@@ -8,6 +8,7 @@
 #include "stored/catalogue/catalogue.h"
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/layout.h"
+#include "unit/ship/hooks.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -107,6 +108,27 @@ TEST_F(SeriesTest, ReadsTheSharedCopyOfTheFirstRelease) {
       EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kNone);
       store_.objects().erase(series_.key_of(3));
     }
+  });
+}
+
+// Buckets hold that key already, so its name and its content are part of the format.
+TEST_F(SeriesTest, AVersionWhoseCopyMustStayIsMarkedAsOld) {
+  const rig::Interceptor only_new_objects = [](rig::Request request) -> Task<> {
+    if (request.what.ends_with("-copy")) throw Error(ErrorCode::kDenied, "only new objects");
+    co_return;
+  };
+  rig::HookedStore strict(store_.attach(), "node", only_new_objects);
+  const Series series({strict, bucket_.key}, "s/");
+  world_.run([&]() -> Task<> {
+    for (uint64_t sequence = 1; sequence <= 11; ++sequence) co_await publish(sequence);
+    co_await series.supersede(11);
+    const std::string marker = "s/000000000000000a-old";
+    EXPECT_EQ(decode<uint64_t>(unwrap(bucket_.key, marker, store_.objects().at(marker))), 11U);
+    for (const char* key : {"s/000000000000000b", "s/000000000000000b-copy"}) store_.objects().erase(key);
+    EXPECT_EQ(co_await newest(), 10U);
+    EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kPossible);
+    store_.objects().erase(marker);
+    EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kNone);
   });
 }
 
