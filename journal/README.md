@@ -9,7 +9,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Wrong answers](#wrong-answers) | 2 | 66 |
 | [Access](#access) | 0 | 18 |
 | [Hangs and outages](#hangs-and-outages) | 3 | 55 |
-| [The rest](#the-rest) | 2 | 33 |
+| [The rest](#the-rest) | 1 | 34 |
 
 ## Lost data
 
@@ -82,7 +82,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bug-rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
 | [rollback-loses-its-target-at-its-question](bug-rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
-| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
 | [shrink-over-damaged-history-cuts-the-only-copy](bug-shrink-over-damaged-history-cuts-the-only-copy.md) | Fixed |
@@ -256,7 +256,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Open |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Open |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
@@ -275,6 +274,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
+| [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Fixed |

@@ -1,10 +1,12 @@
 #include "node/catalogue/ownership.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
-#include "clients/s3/object_refused.h"
 #include "node/catalogue/continuity.h"
 #include "node/catalogue/foreign_history.h"
+#include "node/catalogue/labels.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
@@ -47,8 +49,8 @@ std::vector<std::string> joined(const std::vector<std::string>& names, const std
   return {all.begin(), all.end()};
 }
 
-// For a bucket with no label that can be read. A new one has no roster and no history, and ours has the one
-// that etcd has.
+// For a bucket with no label that can be read, and that never got a spare one. A new one has no roster and no
+// history, and ours has the one that etcd has.
 Task<bool> roster_shows_it_is_ours(Kv& kv, const Bucket& bucket, const Owner& owner) {
   const Series series = roster_series(bucket);
   const Series::Survey stored = co_await series.survey();
@@ -97,38 +99,53 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
     throw Error(ErrorCode::kFailed,
                 "the bucket is being adopted; if that was cut short, run `varve adopt` again");
   std::array<std::optional<Label>, 2> labels;
+  std::optional<Label> spare;
   std::optional<Error> unreadable;
-  co_await parallel_for(2, 2, [&](size_t later) -> Task<> {
+  co_await parallel_for(3, 3, [&](size_t later) -> Task<> {
+    if (later == 2) {
+      spare = co_await find_label(bucket, spare_label_key(owner.era));
+      co_return;
+    }
     try {
       labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));
     } catch (const Error& error) {
-      const bool is_refused = dynamic_cast<const ObjectRefused*>(&error) != nullptr;
-      if ((error.code() != ErrorCode::kFailed && !is_refused) || later == 1 || !owner.labelled) throw;
+      if (!is_unreadable_label(error) || later == 1 || !owner.labelled) throw;
       unreadable = error;
     }
   });
   auto& [ours, successor] = labels;
-  bool is_ours = !ours && co_await roster_shows_it_is_ours(kv, bucket, owner);
+  bool is_ours = !ours && owner.stamps.empty() && co_await roster_shows_it_is_ours(kv, bucket, owner);
   // On a new bucket, another node may have written the label meanwhile, and then rosters.
   if (!ours && !is_ours && !owner.labelled) ours = co_await read_label(bucket, owner.era);
-  if (ours) is_ours = ours->cluster == owner.cluster;
-  if (!is_ours && (ours || !owner.labelled)) {
+  is_ours = is_ours || proves(ours, owner) || proves(spare, owner);
+  if (ours ? ours->cluster != owner.cluster : !is_ours && !owner.labelled) {
     throw Error(ErrorCode::kFailed,
                 "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
                 "with `varve adopt`");
   }
   if (!is_ours && unreadable && !successor && !owner.is_outdated) throw Error(*unreadable);
   const uint32_t era = owner.era;
+  std::optional<uint64_t> stamp;
   const auto verdict = [&, is_fenced = successor.has_value()](Owner& recorded) {
     if (recorded.era != era) return;
+    if (stamp) add_stamp(recorded, *stamp);
     recorded.is_fenced = is_fenced;
     recorded.is_emptied = !is_ours;
     recorded.labelled = recorded.labelled || !trouble_of(recorded);
   };
   const Bytes before = encode(owner);
+  const bool was_labelled = owner.labelled;
   verdict(owner);
-  if (!ours && !trouble_of(owner)) co_await write_label(bucket, era, {owner.cluster});
-  if (encode(owner) != before) co_await record_verdict(kv, verdict);
+  if (!trouble_of(owner)) {
+    if (!ours && !proves(spare, owner)) co_await write_label(bucket, era, ours.emplace(owner.cluster));
+    try {
+      stamp = co_await mend_labels(bucket, owner, ours, spare);
+    } catch (const Error& error) {
+      if (!was_labelled) throw;
+      spdlog::debug("the bucket goes on with one label: {}", error.what());
+    }
+  }
+  if (stamp || encode(owner) != before) co_await record_verdict(kv, verdict);
   if (const auto trouble = trouble_of(owner)) throw Error(ErrorCode::kFailed, "{}", trouble->what);
   co_return era;
 }
@@ -153,8 +170,8 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
     const auto [roster, revision] = co_await load<Roster>(kv, std::string(kRosterKey));
     co_await require_current(kv, stored, roster.sequence, "list of groups");
     if (roster.sequence > 0 && !stored.has(roster.sequence)) {
-      // The bucket may have been emptied since it was confirmed, and a roster would make that pass for ours.
-      // Only a start over on an empty bucket labels it last.
+      // The bucket may have been emptied since it was confirmed. Only a start over on an empty bucket labels
+      // it last.
       if (!co_await has_object(bucket, label_key(era)) && !(co_await load_owner(kv)).value.is_starting_over)
         throw Error(ErrorCode::kUnavailable, "the bucket has just lost this cluster's label");
       co_await series.publish(roster.sequence, encode(roster));

@@ -19,6 +19,7 @@ struct Owner {
   Timestamp refused_since;         // When the first of those three was seen.
   bool is_starting_over = false;   // What it is `adopting` is its own bucket, emptied.
   std::optional<Timestamp> as_of;  // Of the bucket that it is `adopting`, if that is put back first.
+  std::vector<uint64_t> stamps;    // Of the last labels that are known to have reached the bucket.
 };
 
 // Why this cluster can ship nothing, whatever the store's health.
@@ -42,8 +43,7 @@ constexpr std::string_view kRosterKey = "bucket/roster";
 Task<Versioned<Owner>> load_owner(Kv& kv);
 
 // Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's, has
-// been adopted by one or emptied, or is ahead of etcd. A lost label is replaced if the roster is this
-// cluster's.
+// been adopted by one or emptied, or is ahead of etcd. A lost label is replaced: see labels.h.
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
 
 // A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it

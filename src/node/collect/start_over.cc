@@ -2,6 +2,7 @@
 
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/continuity.h"
+#include "node/catalogue/labels.h"
 #include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/damage.h"
@@ -26,13 +27,19 @@ constexpr Duration kPatience = 30s;
 // A cluster goes on committing to an emptied bucket until it notices, so objects this young prove nothing.
 constexpr Duration kCommittedUnawares = 60s;
 
-Task<bool> is_unlabelled(Bucket bucket, const Owner& owner) {
+// An emptied bucket may have got a label or a roster that was on its way.
+Task<bool> is_unlabelled(Kv& kv, Bucket bucket, const Owner& owner) {
   if (!owner.labelled || owner.is_outdated || owner.adopting) co_return false;
-  for (const uint32_t era : {0U, owner.era, owner.era + 1}) {
-    if (co_await read_label(bucket, era)) co_return false;
-  }
-  const Series roster = roster_series(bucket);
-  co_return !(co_await roster.survey()).readable;
+  if (co_await read_label(bucket, owner.era + 1)) co_return false;
+  const std::optional<Label> label = co_await read_label(bucket, owner.era);
+  if (label && (label->cluster != owner.cluster || proves(label, owner))) co_return false;
+  const Series series = roster_series(bucket);
+  const auto stored = (co_await series.survey()).readable;
+  if (!stored) co_return owner.era == 0 || !co_await read_label(bucket, 0);
+  if (owner.stamps.empty() || proves(co_await find_label(bucket, spare_label_key(owner.era)), owner))
+    co_return false;
+  const Roster ours = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
+  co_return stored->sequence + 1 == ours.sequence || encode(decode<Roster>(stored->content)) == encode(ours);
 }
 
 // What a timeline still has in the bucket.
@@ -210,7 +217,7 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const
   Kv& kv = parts.kv;
   const Bucket bucket = parts.bucket;
   Owner owner = (co_await load_owner(kv)).value;
-  if (!owner.is_starting_over && !co_await is_unlabelled(bucket, owner)) co_return std::nullopt;
+  if (!owner.is_starting_over && !co_await is_unlabelled(kv, bucket, owner)) co_return std::nullopt;
   std::vector<Catalogue> catalogues = (co_await load_roots(kv)).catalogues;
   const bool keeps = !owner.is_starting_over && co_await history_remains(bucket, catalogues);
   AdoptReport report{.found = keeps ? AdoptReport::Found::kUnlabelled : AdoptReport::Found::kEmpty};

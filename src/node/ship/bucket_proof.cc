@@ -39,6 +39,14 @@ Task<bool> BucketProof::do_others_have(std::string key, bool is_new) {
   co_return true;
 }
 
+// Anyone may publish a catalogue again, so it may have landed in an empty bucket.
+Task<bool> BucketProof::has_beside_label(std::string key) {
+  bool has_it = false;
+  co_await side_by_side({[&] { return tenancy_.require_label(); },
+                         [&]() -> Task<> { has_it = co_await has_object(bucket_, key); }});
+  co_return has_it;
+}
+
 // An object that is seen before the last catalogue may be in a bucket that has been swapped since.
 Task<bool> BucketProof::has_beside(Promise<bool> has_last, std::string key) {
   if (!co_await has_object(bucket_, key)) co_return false;
@@ -67,7 +75,7 @@ Task<> BucketProof::find_missing_bases(const std::set<PackId>& bases, Promise<bo
       } catch (const Error& error) {
         spdlog::debug("a base that cannot be read is left to a check: {}", error.what());
       }
-      seen_bases_.insert(unseen[index]);
+      if (co_await has_last.get()) seen_bases_.insert(unseen[index]);
     });
   };
   bool is_stale = seen_bases_.size() > kMostSeenBases;
@@ -94,7 +102,7 @@ Task<> BucketProof::examine(const Catalogue& last, const Referents& referents) {
     const auto has = std::bind_front(&BucketProof::has_beside, this, has_last);
     for (const auto& [id, key] : co_await find_missing(stored, has)) missing.add(id);
   };
-  co_await side_by_side({[&] { return deliver(has_object(bucket_, last_key), has_last); }, ask_others,
+  co_await side_by_side({[&] { return deliver(has_beside_label(last_key), has_last); }, ask_others,
                          find_missing_objects,
                          [&] { return find_missing_bases(referents.bases, has_last, missing); }});
   if (!co_await has_last.get()) {

@@ -45,6 +45,7 @@ class BucketProof {
   void doubt() { agreed_until_ = {}; }
 
  private:
+  Task<bool> has_beside_label(std::string key);
   Task<bool> has_beside(Promise<bool> has_last, std::string key);
   Task<> find_missing_bases(const std::set<PackId>& bases, Promise<bool> has_last, ObjectSet& missing);
   Task<bool> do_others_have(std::string key, bool is_new);

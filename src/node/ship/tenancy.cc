@@ -1,5 +1,7 @@
 #include "node/ship/tenancy.h"
 
+#include "node/catalogue/labels.h"
+
 namespace varve {
 namespace {
 
@@ -53,6 +55,10 @@ Task<> Tenancy::vouch_for(const Catalogue& catalogue) {
 
 Task<uint32_t> Tenancy::confirm_now() { return confirm_since(now()); }
 
+Task<> Tenancy::require_label() {
+  if (!co_await has_proven_label(kv_, bucket_, era_)) co_await confirm_now();
+}
+
 Task<> Tenancy::refuse_if_superseded() {
   try {
     co_await with_timeout(kStorePatience, "asking the store", confirm_since(now()));
@@ -71,7 +77,7 @@ Task<> Tenancy::check_roster() {
 
 // One version of the roster takes all the names that have waited for it.
 Task<> Tenancy::enrol(std::string group) {
-  const uint32_t era = co_await confirm_now();  // A roster would make an empty bucket pass for ours.
+  const uint32_t era = co_await confirm_now();
   to_enrol_.push_back(group);
   const auto alone = co_await enrolling_.acquire();
   if (std::ranges::count(to_enrol_, group) == 0 && std::ranges::binary_search(enrolled_, group)) co_return;

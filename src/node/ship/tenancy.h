@@ -19,6 +19,9 @@ class Tenancy {
   // For an answer that someone will act on: as confirm(), from what the bucket says after the call.
   Task<uint32_t> confirm_now();
 
+  // Throws if the bucket is empty at this moment. As a rule that takes one GET.
+  Task<> require_label();
+
   // Throws kFailed if the bucket has been adopted or is ahead of etcd. A store that is down is no obstacle.
   Task<> refuse_if_superseded();
 

@@ -9,6 +9,8 @@ namespace varve {
 
 std::string label_key(uint32_t era) { return fmt::format("owners/{}", era); }
 
+std::string spare_label_key(uint32_t era) { return fmt::format("{}roster/owner-{}", kCataloguesFolder, era); }
+
 Series catalogue_series(const Bucket& bucket, std::string_view group) {
   const Key tag = derive_key(bucket.key, fmt::format("catalogue of {}", group));
   return {bucket, fmt::format("{}{:02x}/", kCataloguesFolder, fmt::join(std::span(tag).first(12), ""))};
@@ -23,7 +25,14 @@ Task<Roster> read_roster(const Bucket& bucket) {
 }
 
 Task<std::optional<Label>> read_label(const Bucket& bucket, uint32_t era) {
-  const std::string key = label_key(era);
+  return read_label_at(bucket, label_key(era));
+}
+
+Task<> write_label(const Bucket& bucket, uint32_t era, Label label) {
+  return write_label_at(bucket, label_key(era), label);
+}
+
+Task<std::optional<Label>> read_label_at(const Bucket& bucket, std::string key) {
   const auto stored = co_await bucket.store.get(key, Urgency::kMetadata);
   if (!stored) co_return std::nullopt;
   try {
@@ -37,8 +46,7 @@ Task<std::optional<Label>> read_label(const Bucket& bucket, uint32_t era) {
   }
 }
 
-Task<> write_label(const Bucket& bucket, uint32_t era, Label label) {
-  const std::string key = label_key(era);
+Task<> write_label_at(const Bucket& bucket, std::string key, Label label) {
   co_await bucket.store.put(key, {wrap(bucket.key, key, encode(label))}, Urgency::kMetadata);
 }
 

@@ -8,6 +8,7 @@ namespace varve {
 // Names a cluster that owns the bucket, for one era. That of era 0 also shows that the key is right.
 struct Label {
   uint64_t cluster = 0;
+  uint64_t stamp = 0;  // Random, unless it is the label that began the era. See node/catalogue/labels.h.
 };
 
 struct Roster {
@@ -27,9 +28,13 @@ Series roster_series(const Bucket& bucket);
 Task<Roster> read_roster(const Bucket& bucket);
 
 std::string label_key(uint32_t era);
+// Only the cluster that owns the bucket reads this one.
+std::string spare_label_key(uint32_t era);
 
 // Throws kFailed, with advice, if the label does not open.
 Task<std::optional<Label>> read_label(const Bucket& bucket, uint32_t era);
 Task<> write_label(const Bucket& bucket, uint32_t era, Label label);
+Task<std::optional<Label>> read_label_at(const Bucket& bucket, std::string key);
+Task<> write_label_at(const Bucket& bucket, std::string key, Label label);
 
 }  // namespace varve

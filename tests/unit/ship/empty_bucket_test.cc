@@ -20,7 +20,7 @@ TEST(EmptyBucket, IsNotTakenForOursByANewGroup) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     Gate gate;
     site.hook = gate.hook([](const Request& request) {
-      return request.is_done && request.what.starts_with("put catalogues/roster");
+      return request.is_done && request.what.starts_with("put catalogues/roster/0");
     });
     co_await site.create("g");
     co_await gate.reached();
@@ -63,8 +63,73 @@ TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
   }
 }
 
-// Fails in its last line: journal/bug-pack-from-an-empty-store-is-needed.md.
-TEST(EmptyBucket, DISABLED_APackThatItTookAndNoPointNeedsIsNoLoss) {
+// The store loses its disk while an upload that begins with `key` is on its way.
+Task<Objects> empty_under(Site& site, sim::SimStore& store, std::string key, Task<> cause) {
+  Gate gate;
+  site.hook = gate.before("put " + key);
+  Objects disk;
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+    if (part == 0) co_return co_await std::move(cause);
+    co_await gate.reached();
+    disk = std::exchange(store.objects(), {});
+    gate.open();
+  });
+  co_await sleep_for(1s);
+  site.hook = {};
+  EXPECT_GT(bytes_under(store, key), 0U);
+  co_return disk;
+}
+
+TEST(EmptyBucket, DoesNotPassForOursWithARosterThatWasOnItsWay) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    Objects disk = co_await empty_under(site, store, "catalogues/roster/0", site.create("g"));
+    co_await expect_first_write_to_wait(site, store, std::move(disk));
+  });
+}
+
+TEST(EmptyBucket, DoesNotPassForOursWithALabelThatWasOnItsWay) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    store.objects().erase("owners/0");
+    Objects disk = co_await empty_under(site, store, "owners/0", sleep_for(0s));
+    co_await expect_first_write_to_wait(site, store, std::move(disk));
+  });
+}
+
+// Anyone may publish them again, so any of them may be on its way.
+TEST(EmptyBucket, DoesNotPassForOursWithEveryCatalogueAndRosterAndCanBeStartedOver) {
+  for (const bool does_disk_return : {true, false}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await (does_disk_return ? site.ship("g") : site.fill("g", 2));
+      Objects disk = store.objects();
+      std::erase_if(store.objects(), [](const auto& object) {
+        return !object.first.starts_with("catalogues/") || object.first == "catalogues/roster/owner-0";
+      });
+      if (does_disk_return) co_return co_await expect_first_write_to_wait(site, store, std::move(disk));
+      const AdoptRequest adopt{.accepted_losses = {"g"}};
+      EXPECT_EQ((co_await await_job(site.admin, adopt, kPatience)).found, AdoptReport::Found::kEmpty);
+      EXPECT_EQ(store.objects().count("owners/1"), 1U);
+    });
+  }
+}
+
+TEST(EmptyBucket, IsNotSuspectedHoweverOftenOneLabelIsLost) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    for (uint64_t round = 0; round < 4; ++round) {
+      const std::string key = round % 2 == 0 ? "owners/0" : "catalogues/roster/owner-0";
+      EXPECT_EQ(store.objects().erase(key), 1U);
+      const KnownPoint point = co_await site.fill("g", round);
+      co_await site.expect_exact(point);
+      co_await sleep_for(30s);
+    }
+  });
+}
+
+TEST(EmptyBucket, APackThatItTookAndNoPointNeedsIsNoLoss) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
     co_await site.ship("g");
