@@ -113,7 +113,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
 | [fill-serves-what-its-target-dropped](bug-fill-serves-what-its-target-dropped.md) | Fixed |
-| [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed |
 | [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |

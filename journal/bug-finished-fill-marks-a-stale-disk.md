@@ -16,10 +16,13 @@ A file was filled, handed over and written, and the volume later went on with an
 | --- | --- |
 | Mark only in the run that ends the copy | Opening a target renews its time, so a restart before the handover would end the mark |
 | Leave a file's time alone when it is opened | Restores share that code, and an old time gets a file refused |
-| **Mark what this run has written, and keep a mark that held when it began** | Built |
+| Mark what this run has written, and keep a mark that held when it began | The first fix. One write by a client of the second run still marked the stale file |
+| **Mark what this run has copied, and keep up a mark that held when it began** | Built |
 
-## What is left, and the test
+We had thought that such a second run cannot be told from a fill that was restarted before its handover. That was so only while [a kill could lose the mark](bug-killed-fill-is-rolled-forward-over.md). Now a finished target without it has been written or touched by something else.
 
-If a client writes through such a second run, the file is marked. That cannot be told from a fill that was restarted before its handover, which must not be refused.
+## Cost and test
+
+A finished target that was touched between two runs stays unmarked. If it is also an earlier primary of the volume, it may need `--supersede`.
 
 `test_a_fill_marks_only_what_it_has_written_and_does_so_at_once`.

@@ -15,10 +15,13 @@ A fill marked its files only when it exited with 0.
 | Option | |
 | --- | --- |
 | Mark also when the copy ends | A client's next write would end the mark |
-| **Mark when the copy ends, after each later write, and at any stop after that** | Built. It adds a `stat` and a `setxattr` to each write after the copy, which is synced anyway. We did not measure that |
+| Mark when the copy ends, and after each later write is durable | The first fix. A kill during the sync, which is most of a write's time, left no mark, and nor did a zeroing |
+| Give the file a token that each note records | Needs no times, but changes the note, and says nothing to the check of lineage |
+| Say only "a change is under way" during one | After a kill that would hold for ever, and no later crash of a splitter would be rolled forward |
+| **Mark in the same step as each change, and before it extend the mark to a time within 0.5 s** | Built |
 
-## What is left, and the test
+## Cost and tests
 
-A fill that is killed in the middle of a client's write, or whose last change was a zeroing, leaves its file without the mark. The splitter then judges it as it does any file that another program has written.
+Two `stat` and two `setxattr` calls for each change after the copy, beside its syncs. The mark is lost only if a change takes over 0.5 s to set the file's time, and the fill is killed within that very call.
 
-`test_a_fill_marks_only_what_it_has_written_and_does_so_at_once`. See also [when a fill must not mark](bug-finished-fill-marks-a-stale-disk.md).
+`test_a_fill_marks_only_what_it_has_written_and_does_so_at_once` fails without the fix. `OverlayLog.AMarkOutlastsAKillInAChangeButNoLaterWrite` covers the extension. See also [when a fill must not mark](bug-finished-fill-marks-a-stale-disk.md).

@@ -14,6 +14,7 @@ namespace {
 constexpr SealedKind kPlanKind{"varve fill", 1};
 constexpr size_t kSampleLength = 4 * kKiB;
 constexpr size_t kMostSamples = 256;
+constexpr uint64_t kPagesAgainstAWipe = 4096;  // The application waits while they are read.
 
 }  // namespace
 
@@ -37,24 +38,27 @@ Bytes seal_plan(const FillPlan& plan) { return kPlanKind.seal(encode(plan)); }
 
 FillPlan open_plan(const Bytes& sealed) { return decode<FillPlan>(kPlanKind.open(sealed)); }
 
-Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, bool has_changes,
-                      bool has_ended) {
+Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, PageSums& sums,
+                      bool has_changes, bool has_ended) {
   const Descriptor file(path, O_RDONLY);
   const auto is_there = [&](const ContentSample& sample) { return sample.is_in(file); };
   const auto is_blank = [&](const ContentSample& sample) {
     return is_all_zero(file.read(sample.range.offset, sample.range.length).view());
   };
-  const bool lacks_a_write = std::ranges::any_of(
-      target.written, [&](const ContentSample& sample) { return sample.is_sure && !is_there(sample); });
+  const auto is_missing = [&](const ContentSample& sample) { return sample.is_sure && !is_there(sample); };
+  const auto lacks_a_write = [&](uint64_t enough) {
+    return std::ranges::any_of(target.written, is_missing) || !sums.are_in(file, enough);
+  };
   if (!target.identity.empty() && identity_of(path) == target.identity) {
     const bool was_wiped = has_ended && !target.copied.empty() &&
                            std::ranges::all_of(target.copied, is_blank) &&
                            std::ranges::all_of(target.written, is_blank);
     // Once it has ended, it may have been handed over and written.
-    return was_wiped || (lacks_a_write && !has_ended) ? Recognition::kOther : Recognition::kSame;
+    return was_wiped || (!has_ended && lacks_a_write(kPagesAgainstAWipe)) ? Recognition::kOther
+                                                                          : Recognition::kSame;
   }
   if (!has_changes) return Recognition::kUnknown;
-  if (lacks_a_write) return Recognition::kOther;
+  if (lacks_a_write(UINT64_MAX)) return Recognition::kOther;
   // The volume's old disk has the moment's bytes too, so those prove nothing once clients have written.
   const bool has_samples_of_clients = !target.written.empty();
   return std::ranges::any_of(has_samples_of_clients ? target.written : target.copied, is_there)

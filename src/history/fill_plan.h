@@ -10,6 +10,7 @@
 #include "base/util/ids.h"
 #include "base/util/range.h"
 #include "base/util/time.h"
+#include "history/page_sums.h"
 
 namespace varve {
 
@@ -17,7 +18,7 @@ namespace varve {
 struct ContentSample {
   Range range;
   uint64_t checksum = 0;
-  bool is_sure = false;  // Its write is durable, and no other change has begun there.
+  bool is_sure = false;  // The target must have it. Only plans from before PageSums say so.
 
   // Of the start of `content`. Nothing if that is zeros, which any blank disk has.
   static std::optional<ContentSample> of(uint64_t offset, const Bytes& content);
@@ -54,7 +55,7 @@ enum class Recognition : uint8_t {
 };
 
 // Blocks. `has_changes` says that the fill would leave some ranges of it as they are.
-Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, bool has_changes,
-                      bool has_ended);
+Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, PageSums& sums,
+                      bool has_changes, bool has_ended);
 
 }  // namespace varve

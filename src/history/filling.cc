@@ -60,10 +60,11 @@ Task<> Filling::open(Questions ask) {
   for (const auto& [name, path] : paths_) {
     FilledTarget& target = plan_.targets[name];
     target.identity = identity_of(path);
-    // A person may have overruled one that is missing.
+    std::deque<ContentSample>& intact = sampling_[name].intact;
     for (ContentSample& sample : target.written) {
-      sample.is_sure = sample.is_sure && sample.is_in(Descriptor(path, O_RDONLY));
-      if (sample.is_sure) sampling_[name].intact.push_back(sample);
+      sample.is_sure = false;
+      if (sample.is_in(Descriptor(path, O_RDONLY))) intact.push_back(sample);
+      if (intact.size() > kSamplesFollowed) intact.pop_front();
     }
   }
   co_await save_plan();
@@ -76,6 +77,7 @@ Task<> Filling::begin(const Paths& paths, const Questions& ask) {
   for (const auto& [name, path] : paths) {
     Image(path, size_of(name)).file().sync();
     Descriptor(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
+    co_await state_.save(PageSums::beside(log_name(name)), {});
     co_await state_.save(log_name(name), {});
   }
 }
@@ -87,6 +89,7 @@ Task<> Filling::go_on(const Questions& ask) {
       throw Error(ErrorCode::kNotFound, "a file of the fill of {} is gone: begin again with another folder",
                   name);
     const bool has_changes = fs::file_size(folder_ / log_name(name)) > 0;
+    PageSums sums(PageSums::beside(folder_ / log_name(name)));
     if (fs::is_regular_file(path) && fs::file_size(path) != size_of(name)) {
       if (has_changes) {
         throw Error(ErrorCode::kExists,
@@ -98,9 +101,14 @@ Task<> Filling::go_on(const Questions& ask) {
     } else if (!plan_.targets.contains(name)) {
       if (!has_changes) unknown[name] = path;  // Nothing tells 0.2.0's target from any other disk.
     } else {
-      const Recognition found = recognise(path, co_await telling_samples(name), has_changes, plan_.has_ended);
+      const FilledTarget target = co_await telling_samples(name);
+      const Recognition found = co_await offload(
+          Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
       if (found == Recognition::kUnknown) unknown[name] = path;
       if (found == Recognition::kOther) ask.is_the_same_target(path);
+      co_await offload(Pool::kBlocking, [&] {
+        sums.forget_missing(Descriptor(path, O_RDONLY), found == Recognition::kOther);
+      });
     }
   }
   if (!unknown.empty()) co_await begin(unknown, ask);
@@ -116,11 +124,10 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   const fs::path& path = paths_.at(volume.name);
   const bool was_marked = is_as_restored(Descriptor(path, O_RDONLY));
   auto overlay = std::make_unique<Overlay>(path, volume.size, folder_ / log_name(volume.name));
-  if (was_marked) mark_as_restored(path);  // Opening has renewed its time.
-  if (!plan_.has_ended || !gaps_between(overlay->held(0, volume.size), {0, volume.size}).empty())
-    written_.insert(volume.name);
+  const bool is_copied = gaps_between(overlay->held(0, volume.size), {0, volume.size}).empty();
+  if (was_marked && is_copied) overlay->keep_marked();  // Opening has renewed its time.
+  if (!plan_.has_ended || !is_copied) unfinished_.insert(volume.name);
   overlay->before_change = std::bind_front(&Filling::note_change, this, volume.name);
-  overlay->after_write = std::bind_front(&Filling::note_written, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
     if (shape.name == volume.name) overlays_[id] = overlay.get();
   }
@@ -128,39 +135,17 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
 }
 
 // A write that covers a sample is sampled too. That is saved first, so the target has the one or the other.
-// Only samples that are still followed can stay sure.
 Task<> Filling::note_change(std::string volume, Range range, Bytes content) {
-  written_.insert(volume);
   Sampling& sampling = sampling_[volume];
-  FilledTarget& target = plan_.targets.at(volume);
   const size_t covered = std::erase_if(
       sampling.intact, [&](const ContentSample& sample) { return !sample.range.within(range).empty(); });
   if (covered == 0 && !sampling.intact.empty() && now() < sampling.next) co_return;
-  if (const auto sample = ContentSample::of(range.offset, content)) {
-    sampling.next = now() + kSampleEvery;
-    sampling.intact.push_back(*sample);
-    if (sampling.intact.size() > kSamplesFollowed) sampling.intact.pop_front();
-    target.add_written(*sample);
-  } else if (covered == 0) {
-    co_return;
-  }
-  for (ContentSample& sample : target.written)
-    sample.is_sure = sample.is_sure && std::ranges::count(sampling.intact, sample) > 0;
-  co_await save_plan();
-}
-
-Task<> Filling::note_written(std::string volume, uint64_t offset, Bytes content) {
-  if (is_copied_) mark_as_restored(paths_.at(volume));
-  const auto is_awaited = [&](const ContentSample& sample) {
-    return !sample.is_sure && sample.range.offset == offset && ContentSample::of(offset, content) == sample;
-  };
-  std::deque<ContentSample>& intact = sampling_[volume].intact;
-  const auto followed = std::ranges::find_if(intact, is_awaited);
-  if (followed == intact.end()) co_return;
-  for (ContentSample& sample : plan_.targets.at(volume).written) {
-    if (sample == *followed) sample.is_sure = true;
-  }
-  followed->is_sure = true;
+  const auto sample = ContentSample::of(range.offset, content);
+  if (!sample) co_return;
+  sampling.next = now() + kSampleEvery;
+  sampling.intact.push_back(*sample);
+  if (sampling.intact.size() > kSamplesFollowed) sampling.intact.pop_front();
+  plan_.targets.at(volume).add_written(*sample);
   co_await save_plan();
 }
 
@@ -179,10 +164,13 @@ Task<FilledTarget> Filling::telling_samples(std::string volume) {
   co_return target;
 }
 
-// A target that an earlier run has finished may have been handed over since, and left behind.
-void Filling::mark_targets() const {
-  if (!is_copied_) return;
-  for (const std::string& volume : written_) mark_as_restored(paths_.at(volume));
+// A target that an earlier run has finished, and that has lost its mark, has been handed over. It may have
+// been left behind since, whatever a client writes to it now.
+Task<> Filling::mark_targets() {
+  for (const std::string& volume : unfinished_) {
+    Overlay& overlay = *overlays_.at(id_of(volume));
+    co_await offload(Pool::kBlocking, [&] { overlay.keep_marked(); });
+  }
 }
 
 Task<> Filling::note_end() {
@@ -246,8 +234,7 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
     std::optional<Error> failure;
     try {
       co_await fill_overlays(moment_, overlays_, *extents, progress);
-      is_copied_ = true;
-      mark_targets();
+      co_await mark_targets();
       if (!plan_.has_ended) co_await note_end();
       co_await source.look_once_more();
       break;
@@ -272,7 +259,6 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
 
 Task<> Filling::flush() {
   for (const auto& [volume, overlay] : overlays_) co_await overlay->flush();
-  mark_targets();
 }
 
 }  // namespace varve

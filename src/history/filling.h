@@ -49,9 +49,8 @@ class Filling {
   Task<> begin(const Paths& paths, const Questions& ask);
   Task<> go_on(const Questions& ask);
   Task<> note_change(std::string volume, Range range, Bytes content);
-  Task<> note_written(std::string volume, uint64_t offset, Bytes content);
   Task<FilledTarget> telling_samples(std::string volume);
-  void mark_targets() const;
+  Task<> mark_targets();
   Task<> note_end();
   Task<> save_plan();
   Task<> pin();
@@ -67,8 +66,7 @@ class Filling {
   Semaphore saving_{1};
   std::map<std::string, Sampling> sampling_;
   std::map<VolumeId, Overlay*> overlays_;
-  std::set<std::string> written_;  // The volumes whose targets this run writes.
-  bool is_copied_ = false;
+  std::set<std::string> unfinished_;  // The volumes whose targets this run copies the moment to.
 };
 
 }  // namespace varve

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "base/io/restore_mark.h"
 #include "base/runtime/offload.h"
 
 namespace varve {
@@ -32,6 +33,7 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
       image_(image, std::min(size, part_size_)),
       size_(size) {
   if (!log) return;
+  sums_.emplace(PageSums::beside(*log));
   log_.emplace(*log, O_RDWR | O_CREAT);
   log_->sync();  // A flush counts on what is read here, which a kill may have left unsynced.
   bool is_torn = false;
@@ -77,7 +79,6 @@ Task<> Overlay::write(uint64_t offset, Bytes content) {
   co_await change({offset, content.size()}, content, [&](Image& image, Range part, uint64_t at) {
     image.file().write(at, {content.slice(part.offset - offset, part.length)});
   });
-  if (after_write) co_await after_write(offset, content);
 }
 
 Task<> Overlay::zero(uint64_t offset, uint64_t length) {
@@ -86,30 +87,48 @@ Task<> Overlay::zero(uint64_t offset, uint64_t length) {
 }
 
 Task<> Overlay::change(Range range, Bytes content, UsePart make) {
+  PageSums::Change sums;
+  if (sums_) {
+    const auto turn = co_await announcing_.acquire();
+    sums = co_await offload(Pool::kBlocking, [&] { return sums_->expect(range, content); });
+  }
   {
     const auto turn = co_await changing_.acquire();
     if (before_change) co_await before_change(range, std::move(content));
     co_await offload(Pool::kBlocking, [&] {
+      if (sums_) sums_->permit(sums);
       const std::lock_guard lock(writing_);
+      if (is_kept_marked_) extend_restore_mark(path());
       for_each_part(range, make);
+      if (is_kept_marked_) mark_as_restored(path());
       claim(range);
+      if (const std::lock_guard listing(ranges_); sums_) unsettled_.push_back(std::move(sums));
     });
   }
   co_await flush();
 }
 
-// The data first, so that the log never names a range that lacks it. Callers that wait together share one.
+void Overlay::keep_marked() {
+  const std::lock_guard lock(writing_);
+  is_kept_marked_ = true;
+  mark_as_restored(path());
+}
+
+// The data first, so that the log never names a range that lacks it. The sums last, since the copy overwrites
+// what the log does not name. Callers that wait together share one.
 Task<> Overlay::flush() {
   if (!log_) co_return;
   const uint64_t begun_before = flushes_begun_;
   const auto turn = co_await flushing_.acquire();
   if (last_flush_ended_ > begun_before) co_return;
   ++flushes_begun_;
-  co_await offload(Pool::kBlocking, [this, &log = *log_] {
+  co_await offload(Pool::kBlocking, [this] {
     std::vector<Range> logging;
+    std::vector<PageSums::Change> settling;
     {
       const std::lock_guard lock(ranges_);
       logging = unlogged_.parts_in({0, size_});
+      settling.swap(unsettled_);
     }
     try {
       image_.file().sync();
@@ -117,18 +136,23 @@ Task<> Overlay::flush() {
       has_sync_failed_ = true;
       throw;
     }
-    if (logging.empty()) return;
-    Chain entries;
-    for (const Range& range : logging) entries.push_back(make_entry(range.offset, range.length));
-    log.write(log_size_, entries);
-    log.sync();
-    log_size_ += size_of(entries);
-    log.write(log_size_, {make_entry(0, 0)});
-    log_size_ += kEntrySize;
-    const std::lock_guard lock(ranges_);
-    for (const Range& range : logging) unlogged_.remove(range);
+    if (!logging.empty()) append_to_log(logging);
+    sums_->settle(settling);
   });
   last_flush_ended_ = flushes_begun_;
+}
+
+void Overlay::append_to_log(const std::vector<Range>& ranges) {
+  Descriptor& log = log_.value();
+  Chain entries;
+  for (const Range& range : ranges) entries.push_back(make_entry(range.offset, range.length));
+  log.write(log_size_, entries);
+  log.sync();
+  log_size_ += size_of(entries);
+  log.write(log_size_, {make_entry(0, 0)});
+  log_size_ += kEntrySize;
+  const std::lock_guard lock(ranges_);
+  for (const Range& range : ranges) unlogged_.remove(range);
 }
 
 Task<> Overlay::fill(std::vector<Filled> parts) {

@@ -6,6 +6,7 @@
 
 #include "base/util/range_set.h"
 #include "history/image.h"
+#include "history/page_sums.h"
 
 namespace varve {
 
@@ -13,6 +14,7 @@ class Overlay {
  public:
   // With a `log`, a change is durable, and its range is in the log, before it is acknowledged: a client that
   // reconnects is never told that the server has restarted. The ranges that the log has are taken up again.
+  // So is its checksum, in a file beside the log.
   Overlay(const std::filesystem::path& image, uint64_t size, const std::optional<std::filesystem::path>& log);
 
   const std::filesystem::path& path() const { return image_.path(); }
@@ -30,10 +32,11 @@ class Overlay {
   Task<> fill(std::vector<Filled> parts);
   Task<> fill_zeros(Extents holes);
 
-  // If set, the first is awaited before each change begins, and the second once a write is durable. Zeroing
-  // has no content.
+  // If set, it is awaited before each change begins. Zeroing has no content.
   std::function<Task<>(Range range, Bytes content)> before_change;
-  std::function<Task<>(uint64_t offset, Bytes content)> after_write;
+
+  // Marks the image as restored, and does so again with each later change. It blocks.
+  void keep_marked();
 
   // The moment has been copied, so the image holds everything.
   Task<> finish_filling();
@@ -46,6 +49,7 @@ class Overlay {
   // Calls `use` for each part of `range`, with the image that holds it and its offset there.
   void for_each_part(Range range, const UsePart& use);
   void claim(Range range);
+  void append_to_log(const std::vector<Range>& ranges);
   std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
 
   uint64_t part_size_;  // Changes that need not last lie in several files, since a file system limits each.
@@ -55,15 +59,19 @@ class Overlay {
   uint64_t size_;
   std::optional<Descriptor> log_;
   uint64_t log_size_ = 0;
+  std::optional<PageSums> sums_;
+  Semaphore announcing_{1};
   Semaphore changing_{1};  // Changes land in the order in which they were begun.
   Semaphore flushing_{1};
   std::atomic<bool> has_sync_failed_ = false;
   uint64_t flushes_begun_ = 0;
   uint64_t last_flush_ended_ = 0;  // Its number among those that have begun.
   std::mutex writing_;             // Keeps a fill from landing on a change.
+  bool is_kept_marked_ = false;    // Guarded by that.
   mutable std::mutex ranges_;
   RangeSet changed_;
   RangeSet unlogged_;
+  std::vector<PageSums::Change> unsettled_;
 };
 
 }  // namespace varve

@@ -84,6 +84,9 @@ def test_a_fill_marks_only_what_it_has_written_and_does_so_at_once(make_lab):
     assert is_marked(disk)
     server.client("g/v").pwrite(b"mine", 5000)
     assert is_marked(disk)
+    time.sleep(0.05)  # So that the file's time moves.
+    server.client("g/v").zero(4096, MiB)
+    assert is_marked(disk)
     server.kill()
     assert fill().stop() == 0
     assert is_marked(disk)
@@ -95,6 +98,10 @@ def test_a_fill_marks_only_what_it_has_written_and_does_so_at_once(make_lab):
     newest = disk.rename(disk.with_name("newest"))
     old.rename(disk)
     assert fill().stop() == 0
+    assert not is_marked(disk)
+    server = fill()
+    server.client("g/v").pwrite(b"late", 5000)
+    assert server.stop() == 0
     assert not is_marked(disk)
     assert_is_stale(lab, disk)
     assert_latest_is(lab, newest)

@@ -135,6 +135,27 @@ def test_an_unfinished_fill_needs_every_sampled_write(lab, folder):
     assert fill.finish() == 0
 
 
+def test_a_disk_that_lacks_one_write_amid_a_log_replay_is_refused(lab, folder):
+    fill = Fill(lab, folder)
+    fill.time = lab.json("bookmark", "create", "g", "b")["time"]
+    server = lab.serve(f"g@{fill.time}", *fill.options)
+    wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
+    client = server.client("g/v")
+    for page in range(40):
+        client.pwrite(os.urandom(4096), page * 4096)
+    server.kill()
+    fill.content = fill.target.read_bytes()
+
+    fill.target.rename(folder / "moved")
+    for page in (1, 20, 39):  # The old disk got all the others too.
+        fill.target.write_bytes(
+            fill.content[: page * 4096] + b"old!" * 1024 + fill.content[(page + 1) * 4096 :]
+        )
+        assert "does not look like the target" in fill.refusal()
+    fill.target.write_bytes(fill.content)
+    assert fill.finish() == 0
+
+
 def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_lab, folder):
     lab, step = uncached_lab, folder / "step"
     step.write_bytes(struct.pack("q", 600))

@@ -8,6 +8,9 @@ namespace varve {
 // Call it after the last write. It does nothing for a device, or where a file system has no attributes.
 void mark_as_restored(const std::filesystem::path& path);
 
+// Lets the mark outlast one change that begins at once, in case the caller is killed before it marks again.
+void extend_restore_mark(const std::filesystem::path& path);
+
 // Whether it has that mark, and has been neither written nor touched since.
 bool is_as_restored(const Descriptor& file);
 

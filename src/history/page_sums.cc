@@ -1,0 +1,159 @@
+#include "history/page_sums.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/endian/conversion.hpp>
+#include <optional>
+
+#include "base/io/zeroing.h"
+#include "base/util/error.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kPage = 4096;
+constexpr uint64_t kSlotSize = 16;
+constexpr uint64_t kSlotsPerBlock = kPage / kSlotSize;
+
+// A write is no longer than this. A zeroing may cover the whole volume, and only its start gets sums.
+constexpr uint64_t kLongestSummed = 32 * kMiB;
+
+// From the lowest bit: 12 for the part's place in its page, 12 for its length less one, 39 of its checksum,
+// and one that is always set.
+uint64_t sum_of(uint64_t offset, const Bytes& part) {
+  return (uint64_t{1} << 63) | (checksum(part) << 24) | ((part.size() - 1) << 12) | (offset % kPage);
+}
+
+// The part of the page that `sum` speaks of, if the target has it.
+std::optional<Bytes> find(const Descriptor& target, uint64_t page, uint64_t sum) {
+  if (sum == 0) return std::nullopt;
+  const uint64_t offset = (page * kPage) + (sum % kPage);
+  const Bytes part = target.read(offset, ((sum >> 12) % kPage) + 1);
+  return !part.empty() && sum_of(offset, part) == sum ? std::optional(part) : std::nullopt;
+}
+
+}  // namespace
+
+PageSums::PageSums(const std::filesystem::path& path) : file_(path, O_RDWR | O_CREAT) {
+  file_.sync();  // A kill may have left a notice unsynced.
+}
+
+PageSums::Change PageSums::expect(Range range, const Bytes& content) {
+  static const Bytes kZeros(std::string(kPage, '\0'));
+  Change change{.first_page = range.offset / kPage};
+  uint64_t at = range.offset;
+  while (at < std::min(range.end(), range.offset + kLongestSummed)) {
+    const uint64_t length = std::min(range.end() - at, kPage - (at % kPage));
+    change.sums.push_back(
+        sum_of(at, content.empty() ? kZeros.slice(0, length) : content.slice(at - range.offset, length)));
+    at += length;
+  }
+  const std::lock_guard lock(editing_);
+  std::vector<Slot> slots = read(change.first_page, change.sums.size());
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (slots[i].settled != 0) ++notices_;
+    // With two changes under way, a page may have any of three versions.
+    slots[i] = {slots[i].expected == 0 ? slots[i].settled : 0, change.sums[i]};
+  }
+  write(change.first_page, slots);
+  const uint64_t rest = at / kPage * kSlotSize;
+  const uint64_t rest_end = std::min((range.end() + kPage - 1) / kPage * kSlotSize, file_.size());
+  if (at < range.end() && rest < rest_end) {
+    zero_range(file_, {rest, rest_end - rest}, false);
+    ++notices_;
+  }
+  change.notice = notices_;
+  return change;
+}
+
+// One sync serves all the changes that are queued.
+void PageSums::permit(const Change& change) {
+  std::unique_lock lock(editing_);
+  if (durable_notices_ >= change.notice) return;
+  const uint64_t notices = notices_;
+  lock.unlock();
+  file_.sync();
+  lock.lock();
+  durable_notices_ = std::max(durable_notices_, notices);
+}
+
+void PageSums::settle(const std::vector<Change>& changes) {
+  for (const Change& change : changes) {
+    const std::lock_guard lock(editing_);
+    std::vector<Slot> slots = read(change.first_page, change.sums.size());
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (slots[i].expected == change.sums[i]) slots[i] = {change.sums[i], 0};
+    }
+    write(change.first_page, slots);
+  }
+  if (!changes.empty()) file_.sync();
+}
+
+bool PageSums::are_in(const Descriptor& target, uint64_t enough) {
+  const std::lock_guard lock(editing_);
+  bool has_all = true;
+  visit_while([&](uint64_t page, Slot slot) {
+    if (slot.settled == 0) return true;
+    std::optional<Bytes> part = find(target, page, slot.settled);
+    if (!part) part = find(target, page, slot.expected);
+    has_all = part.has_value();
+    return part && (is_all_zero(part->view()) || --enough > 0);
+  });
+  return has_all;
+}
+
+// An interrupted change was never acknowledged, so the copy may yet overwrite it.
+void PageSums::forget_missing(const Descriptor& target, bool looks_at_all) {
+  const std::lock_guard lock(editing_);
+  visit_while([&](uint64_t page, Slot slot) {
+    if (slot.expected == 0 && !looks_at_all) return true;
+    const bool is_there = find(target, page, slot.settled).has_value();
+    if (!is_there || slot.expected != 0) write(page, {{is_there ? slot.settled : 0, 0}});
+    return true;
+  });
+  file_.sync();
+}
+
+std::vector<PageSums::Slot> PageSums::read(uint64_t first_page, size_t count) const {
+  const Bytes stored = file_.read(first_page * kSlotSize, count * kSlotSize);
+  std::vector<Slot> slots(count);
+  for (size_t i = 0; i < stored.size() / kSlotSize; ++i) {
+    const uint8_t* slot = stored.data() + (i * kSlotSize);
+    slots[i] = {boost::endian::load_little_u64(slot), boost::endian::load_little_u64(slot + 8)};
+  }
+  return slots;
+}
+
+// The sums must not be what fills the disk of the log, and so fails the clients' writes.
+void PageSums::write(uint64_t first_page, const std::vector<Slot>& slots) {
+  Buffer stored(slots.size() * kSlotSize);
+  for (size_t i = 0; i < slots.size(); ++i) {
+    boost::endian::store_little_u64(stored.data() + (i * kSlotSize), slots[i].settled);
+    boost::endian::store_little_u64(stored.data() + (i * kSlotSize) + 8, slots[i].expected);
+  }
+  try {
+    file_.write(first_page * kSlotSize, {stored.share()});
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNoSpace) throw;
+    spdlog::warn("{}: only later writes will tell the target from another disk", error.what());
+    file_.truncate(0);
+    ++notices_;
+  }
+}
+
+void PageSums::visit_while(const std::function<bool(uint64_t page, Slot slot)>& goes_on) const {
+  for (uint64_t page = 0;;) {
+    const off_t data = ::lseek(file_.number(), static_cast<off_t>(page * kSlotSize), SEEK_DATA);
+    if (data < 0 && errno == ENXIO) return;
+    if (data < 0) throw_errno("cannot read " + file_.path().string());
+    page = data / kSlotSize;
+    for (const Slot& slot : read(page, kSlotsPerBlock)) {
+      if ((slot.settled != 0 || slot.expected != 0) && !goes_on(page, slot)) return;
+      ++page;
+    }
+  }
+}
+
+}  // namespace varve
