@@ -50,18 +50,19 @@ With the narrower demand, 3 seeds of 10,000 failed. In one the primary could not
 The first form emptied the bucket before the cluster had used it. Three seeds then stopped shipping, and asked for `adopt` or `check`. That is right: nothing tells a new bucket from a store without its disk,
 and what was shipped there is really gone. The fault now waits for the first roster. Seven later seeds were [a bug](bug-roster-makes-an-empty-bucket-pass-for-ours.md).
 
-After that fix, 4 of 1,258 seeds with absent objects failed. Two are what it leaves, and one is [open](bug-pack-from-an-empty-store-is-needed.md). In the fourth a group's only catalogue
-had gone to the empty store. The restore was rightly refused, but in other words than the judge allows, and the judge has not been mended.
+After that fix, 4 of 1,258 seeds with absent objects failed. Two were what it had left, one was [another bug](bug-pack-from-an-empty-store-is-needed.md), and the fourth is 8664, below.
 
-## Where the judge is still too strict
+## Where the judge was too strict
 
-Three seeds fail at `9003b281` on what the manual allows. `scripts/simulate --seed N -vv` replays each.
+Four seeds failed at `2f0e5a74` on what the manual allows. Later changes have shifted them.
 
-**3428 and 3629** say that a moment "lacks what another wrote". Nobody else wrote. A host of a `gap` group was cut off, wrote alone, and went back with all its disks to just before that.
-A moment of its silence then restored as unproven, [as promised](../docs/hosts.md#when-the-cluster-stalls). `check_meddling_is_shown` takes the old bytes for another program's, and accepts only a refusal or a suspect moment.
-It should accept the mark too, for such a host and from its snapshot on. Both seeds then pass.
+**3428 and 3629** said that a moment "lacks what another wrote". Nobody else wrote. A host of a `gap` group was cut off, wrote alone, and went back with all its disks to just before that.
+A moment of its silence then restored as unproven, [as promised](../docs/hosts.md#when-the-cluster-stalls). `check_meddling_is_shown` took the old bytes for another program's.
+It now accepts the mark, for such a host, from its snapshot until it serves again. A first form had no such end, and so excused every later unproven moment too.
 
-**2448** says that a primary "came back without saved writes".
+**8664** was refused because a group's only catalogue had gone to an empty store. That is right, and the judge knew only the words for a lost *newest* one.
+
+**2448** said that a primary "came back without saved writes".
 
 | Second | |
 | --- | --- |
@@ -70,11 +71,32 @@ It should accept the mark too, for such a host and from its snapshot on. Both se
 | 3.39 | The leader finds the loss, and opens a gap from the first lost record. That drops every later one too |
 | 3.50 | The host loses power, and with it writes that it had not flushed |
 
-The manual promises [a gap from that write, and all that was flushed](../docs/failures.md). `check_saved_writes` allows as much only at the first start after the harm, but here the log was cut after that start.
-With the excuse given to every later start, the seed passes, so nothing flushed was lost. That is too wide to keep: the judge should learn when the log was cut, and excuse the first start after that.
+The manual promises [a gap from that write, and all that was flushed](../docs/failures.md). The judge allowed as much only at the first start after the harm, but here the log was cut after that start.
 
-That run also shows a wrong reason. The splitter says that its primary "was changed while no splitter ran", because `Proof::judge` finds changed pages that the log no longer explains. They are its own lost writes.
-Here the log had nothing left to give back. From reading, the same verdict would skip the roll forward where it still has some writes, though the manual promises them. We have not tried that.
+| Option | |
+| --- | --- |
+| Excuse every later start | Nothing would notice a missing roll forward in a fifth of the seeds |
+| Excuse a start that copies the volume | A splitter that wrongly distrusts its primary does just that |
+| Look at the gaps when the run ends | Expiry has forgotten them by then |
+| **Ask the leader soon after such a start** | The last saved write must have been sent while the volume was protected, and now lie in a gap that begins by the harm. Only a run that would have failed asks, so no other seed shifts |
+
+The log of that run also gave a wrong reason for the copy, which led to [a bug](bug-lost-write-on-a-known-page-stops-the-roll-forward.md).
+
+## Excuses that were wider than their faults
+
+| It was | It is now |
+| --- | --- |
+| Once the store had run empty, any group's newest catalogue could be missing for the rest of the run | Only that of a group whose catalogue went to the empty store, and only until both objects of a later one have landed |
+| Once the bucket had gone back, every key could be written twice, differently. So could any object that was hidden | Only a pack that was really away |
+| A write without a trace first synced the older edits under it, and all before those. That moved a device's count, and saved unrelated edits from a power cut | It waits in the same queue, so that no older edit undoes it. No power cut takes it, and nothing counts it |
+
+All 452 seeds with absent objects among the first 3,000 passed with these.
+
+## Two seeds that failed once
+
+168 and 1078 had each failed once, and nobody had kept the message or the commit. At `2f0e5a74` each gave one trace in 16 runs, with freed memory overwritten and the allocator tuned differently.
+So did those 452 seeds, in two runs. The nonces of the cipher are the only real randomness in a run. Of the containers that are keyed by an address, one is ordered within a single array, and the others are never walked.
+Both seeds draw absent objects, whose first form failed three seeds wrongly, so that is the likely cause. It is not proven.
 
 ## Do they bite?
 

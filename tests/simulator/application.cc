@@ -128,6 +128,7 @@ void Application::after_start() {
   if (may_lapse_at_start()) estate_.excuses.lapses[group.name].push_back({down_since_.value(), time});
   down_since_.reset();
   first_served_ = std::min(first_served_, time);
+  if (meddling) meddling->served_again = std::min(meddling->served_again, time);
   const Image found = primary_content();
   if (must_be_kept_) {
     require(found == *std::exchange(must_be_kept_, {}),
@@ -168,8 +169,12 @@ void Application::check_saved_writes(const Image& found) const {
   const bool may_lack_replay = estate_.excuses.lost_until >= last_started_ ||
                                (meddling && meddling->at >= last_started_) ||
                                (supersedes_ && (is_confused() || meddling));
-  const bool has_enough = lost_power_ && may_lack_replay ? truth.has_bytes_since_flushed(found)
-                                                         : truth.has_bytes_since_saved(found);
+  const bool may_be_dropped = estate_.excuses.lost_until && !was_copying_;
+  const bool has_all = truth.has_bytes_since_saved(found);
+  const bool has_enough =
+      has_all || (lost_power_ && (may_lack_replay || may_be_dropped) && truth.has_bytes_since_flushed(found));
+  if (!has_all && !may_lack_replay)
+    estate_.excuses.dropped_writes[group.name].push_back(last_saved_was_sent_);
   // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
   // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
   std::vector<Range> torn;

@@ -11,7 +11,8 @@ namespace varve::sim {
 // What someone did to a volume's primary, or to its host's state directory, behind the splitter's back.
 struct Meddling {
   Timestamp at;
-  std::optional<Timestamp> next_start;    // Of a host that was down.
+  std::optional<Timestamp> next_start;  // Of a host that was down.
+  Timestamp served_again = Timestamp::max();
   Timestamp safe_until;                   // No gap may take back an earlier point,
   Timestamp found_by = Timestamp::max();  // or a later one than this.
 

@@ -6,6 +6,7 @@
 
 #include "protocol/orders.h"
 #include "protocol/ship_messages.h"
+#include "stored/catalogue/layout.h"
 
 namespace varve::sim {
 namespace {
@@ -17,12 +18,6 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
 }
 
 bool is_harmed_beyond(const Estate& estate) { return estate.excuses.lost_until.has_value(); }
-
-// Of a restore that began at `began`. A catalogue that the store has lost is stored again at the next commit.
-bool is_the_stores_fault(const Excuses& excuses, Timestamp began, const Error& error) {
-  return excuses.lacked_objects_since(began) ||
-         (excuses.has_lost_uploads && std::string_view(error.what()).starts_with("the newest catalogue of"));
-}
 
 bool is_rechecking(const GroupState& state) {
   return std::ranges::any_of(state.volumes,
@@ -120,6 +115,16 @@ bool Auditor::may_have_expired(const Target& target) const {
          target.window.from <= world_.true_time() - group_.policy.keep_all;
 }
 
+// Of a restore that began at `began`.
+bool Auditor::is_the_stores_fault(Timestamp began, const Error& error) const {
+  if (estate_.excuses.lacked_objects_since(began)) return true;
+  const std::string_view what = error.what();
+  const auto store = estate_.store.attach();
+  const std::string folder = catalogue_series({*store, estate_.key}, group_.name).folder();
+  return estate_.excuses.lacked_a_catalogue_since(folder, began) &&
+         (what.starts_with("the newest catalogue of") || what.starts_with("the catalogues of"));
+}
+
 // What the status calls shipped, the store alone must restore.
 Task<> Auditor::check_reported_lag() {
   const auto status =
@@ -128,7 +133,7 @@ Task<> Auditor::check_reported_lag() {
   const Target target = at(*status->shipped_until);
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
-  if (error && is_the_stores_fault(estate_.excuses, began, *error)) co_return;
+  if (error && is_the_stores_fault(began, *error)) co_return;
   const bool is_mistimed = estate_.plan.wild_clocks && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
@@ -136,6 +141,22 @@ Task<> Auditor::check_reported_lag() {
               ((error->code() == ErrorCode::kInGap || error->code() == ErrorCode::kNotRetained) &&
                (may_lack_writes(target.window) || may_be_taken_back(*status->shipped_until))),
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
+}
+
+// It asks soon, since expiry forgets gaps.
+Task<> Auditor::check_dropped_writes() {
+  const std::vector<Timestamp> asked_for = estate_.excuses.dropped_writes[group_.name];
+  if (asked_for.empty()) co_return;
+  const auto status =
+      co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
+  if (!status) co_return;
+  for (const Timestamp sent : asked_for) {
+    const Outage* gap = find_outage(status->state.gaps, sent);
+    require(gap != nullptr && gap->from <= estate_.excuses.lost_until,
+            "a primary of {} came back without saved writes, though the log has that of {}", group_.name,
+            clock_text(sent));
+    std::erase(estate_.excuses.dropped_writes[group_.name], sent);
+  }
 }
 
 Task<> Auditor::verify() {
@@ -179,6 +200,7 @@ bool Auditor::may_lack_writes(Window moment) const {
 }
 
 Task<> Auditor::probe() {
+  co_await check_dropped_writes();
   if (world_.chance(0.02)) co_return co_await give_up_a_host();
   if (world_.chance(0.04)) co_return co_await verify();
   const bool from_store = world_.chance(0.5);
@@ -206,7 +228,7 @@ Task<> Auditor::probe() {
   const bool was_shipped = shipped_ != Timestamp::min();
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, from_store);
-  if (!error || is_the_stores_fault(estate_.excuses, began, *error)) co_return;
+  if (!error || is_the_stores_fault(began, *error)) co_return;
   const ErrorCode code = error->code();
   require(code == ErrorCode::kUnavailable || code == ErrorCode::kInGap || code == ErrorCode::kNotRetained ||
               (!from_store && code == ErrorCode::kFailed && estate_.excuses.is_adopted) ||
@@ -262,6 +284,7 @@ void Auditor::check_outages() const {
 Task<> Auditor::audit_cluster() {
   if (is_meddled_with()) co_await wait_until_meddling_is_found();
   for (const Instant deadline = now() + kLongestRecovery;; co_await sleep_for(300ms)) {
+    co_await check_dropped_writes();
     const auto status =
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
     const bool is_well = status && status->state.is_protected() && !status->degraded &&
@@ -280,6 +303,9 @@ Task<> Auditor::audit_cluster() {
             : status->degraded ? "on all its copies"
                                : "protected");
   }
+  co_await check_dropped_writes();
+  require(estate_.excuses.dropped_writes[group_.name].empty(), "with no fault left, {} is not led",
+          group_.name);
   check_outages();
   check_meddling_is_shown();
   co_await restore_or_excuse(latest(false), false);
@@ -294,6 +320,7 @@ Task<> Auditor::audit_store(bool is_damaged) {
 }
 
 Task<> Auditor::ship_before_adoption() {
+  co_await check_dropped_writes();
   const auto status =
       co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
   has_shipped_a_point_ = co_await wait_until_shipped(20s) && status && status->state.first_point;

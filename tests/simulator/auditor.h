@@ -56,7 +56,9 @@ class Auditor {
   Task<> verify_again(GroupState state);
   Task<> give_up_a_host();
   bool may_lack_writes(Window moment) const;
+  bool is_the_stores_fault(Timestamp began, const Error& error) const;
   Task<> check_reported_lag();
+  Task<> check_dropped_writes();
   bool may_have_expired(const Target& target) const;
   void check_outages() const;
   bool may_lack_writes_of(const Application& volume) const;

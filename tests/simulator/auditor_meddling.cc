@@ -11,6 +11,13 @@ namespace {
 
 constexpr Duration kLongestSearch = 3min;
 
+// What the host wrote alone then went back with its disks. The manual promises only the mark on such a
+// moment.
+bool is_in_forgotten_silence(const Meddling& meddling, Timestamp label) {
+  return meddling.forgets_lapse && meddling.went_back && meddling.state_of <= label &&
+         label <= meddling.served_again;
+}
+
 }  // namespace
 
 bool Auditor::is_meddled_with() const {
@@ -102,6 +109,7 @@ void Auditor::check_meddling_is_shown() const {
                .empty()) {
         continue;
       }
+      if (restored.is_unproven && is_in_forgotten_silence(*volume->meddling, restored.label)) continue;
       require(is_refused(restored.label) || find_outage(final_.suspect, restored.label) != nullptr,
               "{}@{} lacks what another wrote to {}, and is neither refused nor suspect", group_.name,
               clock_text(restored.label), volume->plan.name);

@@ -2,6 +2,7 @@
 // touched its group at its time.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -26,6 +27,24 @@ struct Excuses {
   bool lacked_objects_since(Timestamp time) const { return !intersect(objects_away, {{time}}).empty(); }
   bool was_bucket_old(Window during) const { return !intersect(old_buckets, {during}).empty(); }
 
+  void note_away(const std::string& key) {
+    if (key.starts_with("packs/")) may_be_rebuilt.insert(key);
+  }
+
+  // The store has both of its objects.
+  void note_catalogue(const std::string& key, Timestamp time) {
+    for (LostCatalogue& lost : lost_catalogues) {
+      const bool is_later = key > lost.key && key.starts_with(lost.key.substr(0, lost.key.rfind('/')));
+      if (is_later) lost.replaced = std::min(lost.replaced, time);
+    }
+  }
+
+  bool lacked_a_catalogue_since(const std::string& folder, Timestamp time) const {
+    return std::ranges::any_of(lost_catalogues, [&](const LostCatalogue& lost) {
+      return lost.key.starts_with(folder) && lost.replaced >= time;
+    });
+  }
+
   static bool meets(const std::map<std::string, Windows>& by_group, const std::string& group, Window window) {
     const auto found = by_group.find(group);
     return found != by_group.end() && !intersect(found->second, {window}).empty();
@@ -34,6 +53,11 @@ struct Excuses {
   std::set<std::string> harmed_nodes;   // They may have lost what they had synced.
   std::set<std::string> stopped_nodes;  // At any time.
   std::optional<Timestamp> lost_until;  // Every copy of a write from before this may be gone.
+
+  // By group: when writes were sent that a primary has lost. The log must have dropped them too, as it does
+  // all that follow a lost one, however late it finds that. An auditor takes each out once it has seen the
+  // gap.
+  std::map<std::string, std::vector<Timestamp>> dropped_writes;
 
   // From here on, every disk forgot what it was given. Writes may be gone that nothing remembers.
   std::optional<Timestamp> forgotten_since;
@@ -51,9 +75,14 @@ struct Excuses {
 
   Windows objects_away;  // A reader may then fail, but never be wrong.
   Windows old_buckets;   // A reader with only the bucket then has no way to know of later moments.
-  std::set<std::string> may_be_rebuilt;  // The keys of those objects.
+  std::set<std::string> may_be_rebuilt;  // The keys of the packs that were away.
 
-  bool has_lost_uploads = false;  // The store has taken some while it ran without its disk.
+  // The store took it while it ran without its disk. It is missed until a later one of its group is whole.
+  struct LostCatalogue {
+    std::string key;
+    Timestamp replaced = Timestamp::max();
+  };
+  std::vector<LostCatalogue> lost_catalogues;
 
   Windows failing_reads;  // Of a disk or of the store.
 

@@ -45,7 +45,7 @@ Task<> Nemesis::hide_objects() {
     away.insert(object);
   }
   for (const auto& [key, content] : away) {
-    estate_.excuses.may_be_rebuilt.insert(key);
+    estate_.excuses.note_away(key);
     are_refused ? void(estate_.store.faults().archived.insert(key))
                 : void(estate_.store.objects().erase(key));
   }
@@ -62,14 +62,19 @@ Task<> Nemesis::turn_bucket_back() {
   Objects& objects = estate_.store.objects();
   // Until the cluster has used the bucket, an empty one is as good, and what is shipped to it would be lost.
   const bool is_used = std::ranges::any_of(
-      objects, [](const auto& object) { return object.first.starts_with("catalogues/roster/"); });
+      objects, [](const auto& object) { return object.first.starts_with("catalogues/roster/0"); });
   const bool is_empty = is_used && world_.chance(0.3);
   spdlog::info("FAULT: the bucket {}", is_empty ? "is empty" : "goes back");
   Objects whole = std::exchange(objects, is_empty ? Objects{} : pick(world_, old_buckets_));
-  for (const auto& [key, content] : whole) estate_.excuses.may_be_rebuilt.insert(key);
-  if (is_empty) estate_.excuses.has_lost_uploads = true;
+  for (const auto& [key, content] : whole) {
+    if (!objects.contains(key)) estate_.excuses.note_away(key);
+  }
   estate_.excuses.old_buckets.push_back({world_.true_time()});
   co_await linger();
+  for (const auto& [key, content] : objects) {
+    if (is_empty && key.starts_with("catalogues/") && !whole.contains(key))
+      estate_.excuses.lost_catalogues.push_back({key.substr(0, key.find('-'))});
+  }
   is_empty ? void(objects = std::move(whole)) : objects.merge(whole);
   estate_.excuses.old_buckets.back().to = world_.true_time();
   end_absence();

@@ -220,11 +220,17 @@ class Run {
 
 // No key of a pack or a timeline is used twice, so a late put or remove can never hit one that is in use
 // again.
-void forbid_reused_keys(SimStore& store, const Excuses& excuses) {
-  store.observe([&excuses, seen = std::map<std::string, uint64_t>()](
-                    const std::string& key, const std::optional<Bytes>& content) mutable {
+void watch_the_store(Estate& estate) {
+  estate.store.observe([&estate, seen = std::map<std::string, uint64_t>()](
+                           const std::string& key, const std::optional<Bytes>& content) mutable {
     if (content) spdlog::debug("the store gets {}", key);
     if (!content) spdlog::debug("the store drops {}", key);
+    Excuses& excuses = estate.excuses;
+    if (content && key.starts_with("catalogues/")) {
+      const std::string main = key.substr(0, key.find('-'));
+      if (estate.store.objects().contains(key == main ? main + "-copy" : main))
+        excuses.note_catalogue(main, estate.world.true_time());
+    }
     if (!content || !(key.starts_with("timelines/") || key.starts_with("packs/"))) return;
     const uint64_t digest = checksum(*content);
     require(seen.try_emplace(key, digest).first->second == digest || excuses.may_be_rebuilt.contains(key),
@@ -238,7 +244,7 @@ Tally run_seed(uint64_t seed) {
   Estate estate(seed);
   spdlog::default_logger()->sinks() = {std::make_shared<SimulatedLog>(estate.world)};
   spdlog::info("{}", estate.plan.describe());
-  forbid_reused_keys(estate.store, estate.excuses);
+  watch_the_store(estate);
   const Instant began = estate.world.now();
   Run run(estate);
   try {

@@ -14,12 +14,6 @@ Record part_of(const Record& record, Range range) {
              : make_write(range.offset, record.payload.slice(range.offset - record.offset, range.length));
 }
 
-// Returns what a device counts for it.
-uint64_t put_on_disk(const Record& record, SimPrimary::Content& disk) {
-  disk.change(record);
-  return 1 + (record.length / kSector);
-}
-
 }  // namespace
 
 void SimPrimary::Content::change(const Record& record) {
@@ -56,16 +50,8 @@ Bytes SimPrimary::peek(Range range) const {
 void SimPrimary::tamper(const Record& change, Trace trace) {
   cached_.change(change);
   if (!splitter::changed_by(change).within(bad_sector).empty()) bad_sector = {};
-  if (trace == Trace::kNone) {
-    // Older edits of these bytes reach the disk first, or a later sync would undo the change there alone.
-    const auto is_under_it = [&](const Record& edit) {
-      return !splitter::changed_by(edit).within(splitter::changed_by(change)).empty();
-    };
-    for (; std::ranges::any_of(unsynced_, is_under_it); ++synced_, unsynced_.pop_front())
-      sectors_written_ += put_on_disk(unsynced_.front(), durable_);
-    return durable_.change(change);
-  }
-  unsynced_.push_back(change);
+  unsynced_.push_back({change, trace == Trace::kNone});
+  if (trace == Trace::kNone) return;
   cached_.modified = cached_.changed = runtime().wall_time();
   if (trace == Trace::kAlarm) ++alarms_;
 }
@@ -143,8 +129,11 @@ Task<> SimPrimary::sync(bool with_times) {
   const auto times = std::pair(cached_.modified, cached_.changed);
   co_await delay();
   if (failing_syncs) throw Error(ErrorCode::kFailed, "the primary cannot be synced");
-  for (; synced_ < covered; ++synced_, unsynced_.pop_front())
-    sectors_written_ += put_on_disk(unsynced_.front(), durable_);
+  for (; synced_ < covered; ++synced_, unsynced_.pop_front()) {
+    const auto& [record, is_on_disk] = unsynced_.front();
+    durable_.change(record);
+    if (!is_on_disk) sectors_written_ += 1 + (record.length / kSector);
+  }
   if (with_times) std::tie(durable_.modified, durable_.changed) = times;
 }
 
@@ -155,7 +144,11 @@ Task<Range> SimPrimary::prepare_resize(uint64_t /*size*/) {
 
 void SimPrimary::power_cut() {
   bool resizes_last = true;  // A file system keeps resizes in order.
-  for (const Record& record : unsynced_) {
+  for (const auto& [record, is_on_disk] : unsynced_) {
+    if (is_on_disk) {
+      durable_.change(record);
+      continue;
+    }
     if (record.kind == RecordKind::kResize) {
       resizes_last = resizes_last && world_.chance(0.5);
       if (resizes_last) durable_.change(record);

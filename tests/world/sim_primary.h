@@ -73,6 +73,13 @@ class SimPrimary : public splitter::Primary {
   uint64_t bytes_read = 0;
 
  private:
+  // A change without a trace went straight to the disk, so no power cut takes it and no device counts it. It
+  // has a place among the others only so that no older one undoes it.
+  struct Change {
+    Record record;
+    bool is_on_disk = false;
+  };
+
   Task<> delay() { return sleep_for(world_.between(0us, slowest)); }
 
   World& world_;
@@ -85,7 +92,7 @@ class SimPrimary : public splitter::Primary {
   uint64_t boots_ = 0;
   Content cached_;
   Content durable_;
-  std::deque<Record> unsynced_;
+  std::deque<Change> unsynced_;
   uint64_t synced_ = 0;  // How many changes came before those.
 };
 
