@@ -1,4 +1,6 @@
 // varve enrol, token, and credentials list, renew and revoke.
+#include <spdlog/spdlog.h>
+
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "clients/net/role.h"
@@ -66,17 +68,29 @@ Task<> enrol_one(Invocation& invocation, const Options& options) {
                                      : "Its holder names it in VARVE_CONFIG.");
 }
 
+// A node also lists its own when it starts, so a cluster whose certificates have all expired can renew them.
+Task<> list_renewed_node(Invocation& invocation, const Config& config) {
+  const RecordCertificateRequest listing{.certificate = config.credentials.certificate,
+                                         .for_etcd = config.etcd.credentials.certificate};
+  try {
+    co_await invocation.cluster().call_any(listing, kPatience);
+  } catch (const Error& error) {
+    spdlog::warn("a revocation will not shut this config out of etcd until its node has started on it: {}",
+                 error.what());
+  }
+}
+
 Task<> renew(Invocation& invocation, const Options& options) {
   const Config old = load_config_file(options.file);
   const Config config = renew_certificates(invocation.config(), old, options.valid);
   const bool is_etcd = config.credentials.certificate.empty();
   const std::string& certificate = (is_etcd ? config.etcd.credentials : config.credentials).certificate;
-  // A node lists its own when it starts, so a cluster whose certificates have all expired can still renew
-  // them.
   const bool is_server = !config.etcd.credentials.certificate.empty();
   if (!is_server) {
     co_await invocation.cluster().call_any(RecordCertificateRequest{certificate, old.credentials.certificate},
                                            kPatience);
+  } else if (!is_etcd) {
+    co_await list_renewed_node(invocation, config);
   }
   save_config(options.file, config, "Renewed by `varve credentials renew`. Keep it secret.");
   print_file(invocation, options.file, certificate,

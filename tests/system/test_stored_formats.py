@@ -97,8 +97,10 @@ class OldEstate:
 
     def read_the_configs(self):
         configs = self.folder / "configs"
+        ours = f"--set=cluster.nodes={self.lab.process('node1')['address']}"
         for name in ("node1", "etcd1"):
-            self.lab.varve("credentials", "renew", configs / f"{name}.toml", config=configs / "cluster.toml")
+            renew = ("credentials", "renew", configs / f"{name}.toml", ours)
+            self.lab.varve(*renew, config=configs / "cluster.toml")
         for name in ("admin", "hooks"):
             renew = ("credentials", "renew", configs / f"{name}.toml")
             refusal = self.lab.varve(*renew, config=self.lab.root / "cluster.toml", expect=2).stderr
