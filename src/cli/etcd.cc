@@ -1,11 +1,14 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
 
+#include "base/io/descriptor.h"
 #include "base/runtime/child.h"
 #include "cli/command.h"
 #include "node/etcd/member.h"
@@ -30,6 +33,24 @@ std::vector<std::string> companion_command() {
   return words;
 }
 
+// Returns a pipe whose other end only the companion holds.
+std::shared_ptr<Descriptor> start_companion(std::optional<Child>& companion) {
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0) throw_errno("cannot make a pipe");
+  std::shared_ptr<Descriptor> ours = Descriptor::adopt(ends[0], {});
+  const std::shared_ptr<Descriptor> theirs = Descriptor::adopt(ends[1], {});
+  companion.emplace(companion_command(), ChildOptions{.input = theirs->number()});
+  return ours;
+}
+
+// Alone, etcd would admit nodes that are revoked later. So it gets SIGTERM when the pipe's other end closes.
+void stop_with(const Descriptor& pipe) {
+  if (::fcntl(pipe.number(), F_SETOWN, getpid()) != 0 || ::fcntl(pipe.number(), F_SETSIG, SIGTERM) != 0 ||
+      ::fcntl(pipe.number(), F_SETFL, O_ASYNC) != 0) {
+    throw_errno("cannot watch a pipe");
+  }
+}
+
 Task<> accompany(const EtcdConfig& config, pid_t member) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   spdlog::set_level(spdlog::level::err);  // The member says itself when etcd has no quorum.
@@ -41,14 +62,18 @@ Task<> run(Invocation& invocation, const Options& options) {
   const EtcdConfig& config = invocation.config().etcd;
   if (options.beside != 0) co_return co_await accompany(config, options.beside);
   const std::vector<std::string> refusing = prepare_revocation_list(config);
+  std::optional<Child> companion;
   // It starts first, so that a member that rejoins knows what was revoked while it was away.
-  const Child companion(companion_command());
+  const std::shared_ptr<Descriptor> lifeline = start_companion(companion);
   std::vector<std::string> command = co_await prepare_etcd_member(config);
   command.insert(command.end(), refusing.begin(), refusing.end());
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   // Each heartbeat wakes Go's idle threads, which then spin. Two carry what Varve asks of a member.
   setenv("GOMAXPROCS", "2", 0);  // NOLINT(concurrency-mt-unsafe)
+  stop_with(*lifeline);
+  if (companion->poll())
+    throw Error(ErrorCode::kFailed, "the process that keeps out revoked nodes has ended");
   execvp(arguments[0], arguments.data());
   throw_errno("cannot run etcd, which Debian's package etcd-server has");
 }

@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import ssl
+import struct
 import time
 import tomllib
 from contextlib import closing
@@ -13,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from lab.harness.programs import MiB, wait_until
+from lab.harness.programs import BIN, VARVE, MiB, run, wait_until
 from lab.harness.web import authority, get
 
 
@@ -159,6 +160,38 @@ def test_etcd_refuses_a_revoked_node_also_on_a_new_disk(lab):
     wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
 
 
+def test_etcd_refuses_a_renewed_config_that_its_node_has_not_started_on(lab):
+    lab.stopped.add("node3")
+    as_founder(lab, "credentials", "renew", lab.process("node3")["config"])
+    wait_until(lambda: ports_that_admit(lab, "node3") == 6, "every member to answer")
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: ports_that_admit(lab, "node3") == 0, "etcd to refuse it")
+
+
+def test_a_node_is_trusted_again_though_its_renewal_seems_older_than_its_revocation(lab, folder):
+    lab.stopped.add("node3")
+    wait_until(lambda: "node3" in {each["name"] for each in lab.json("credentials", "list")}, "its listing")
+    lab.varve("credentials", "revoke", "node3", "--yes")
+    wait_until(lambda: not lab.process("node3")["pid"], "it to stop")
+    (step := folder / "step").write_bytes(struct.pack("q", -600))
+    behind = lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
+    renew = ("credentials", "renew", lab.process("node3")["config"])
+    run(VARVE, "--config", lab.root / "cluster.toml", *renew, env=behind)
+    lab.start("node3")
+    lab.create_group("g", copies=3)
+    wait_until(lambda: "node3" in lab.group("g")["journal_nodes"], "it to hold a copy")
+
+
+def test_an_etcd_member_does_not_outlive_the_process_that_keeps_the_revoked_out(lab):
+    lab.stopped.add("etcd1")
+    wait_until(lambda: ports_that_admit(lab, "node1") == 6, "every member to answer")
+    (companion,) = psutil.Process(lab.process("etcd1")["pid"]).children()
+    companion.kill()
+    wait_until(lambda: not lab.process("etcd1")["pid"], "the member to stop")
+    lab.start("etcd1")
+    wait_until(lambda: ports_that_admit(lab, "node1") == 6, "every member to answer")
+
+
 def test_a_revoked_node_stops_and_says_why_until_it_is_renewed(lab):
     lab.stopped.add("node3")
     wait_until(lambda: "node3" in {each["name"] for each in lab.json("credentials", "list")}, "its listing")
@@ -169,7 +202,6 @@ def test_a_revoked_node_stops_and_says_why_until_it_is_renewed(lab):
     assert [node["name"] for node in status["nodes"] if node["state"] != "up"] == ["node3"]
     assert "node-down" in [entry["cause"] for entry in status["attention"]]
 
-    time.sleep(1)  # A certificate's time of issue is in whole seconds.
     as_founder(lab, "credentials", "renew", lab.process("node3")["config"])
     lab.start("node3")
     lab.create_group("g", copies=3)
