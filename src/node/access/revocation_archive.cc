@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "clients/s3/object_refused.h"
 #include "node/access/credential_list.h"
 #include "stored/catalogue/envelope.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kLookEvery = 1min;
 
 // The node that revokes writes at once. The others leave it that long, so that they seldom write too.
 constexpr Duration kLongestDeference = 10s;
+
+constexpr size_t kListsRead = 8;
 
 void merge_one(Credential& into, const Credential& other) {
   into.revoked = into.revoked || other.revoked;
@@ -51,9 +54,13 @@ RevocationArchive::RevocationArchive(Kv& kv, Mirror<Credential>& known, Bucket b
   tasks_.spawn(repeat("keeping the revocations in the bucket", 1s, [this] { return keep_exchanging(); }));
 }
 
-std::string RevocationArchive::key_of(uint64_t number) const {
+std::string RevocationArchive::folder() const {
   constexpr std::string_view kPrefix = "revocations/";
-  return fmt::format("{}{}/{:016x}", kPrefix, authority_, number);
+  return fmt::format("{}{}/", kPrefix, authority_);
+}
+
+std::string RevocationArchive::key_of(uint64_t number) const {
+  return fmt::format("{}{:016x}", folder(), number);
 }
 
 Task<> RevocationArchive::keep_exchanging() {
@@ -80,7 +87,7 @@ Task<> RevocationArchive::exchange() {
   bool has_news = false;
   for (const Credential& each : worth_keeping({values.begin(), values.end()}))
     has_news = merge(wanted, each) || has_news;
-  if (!has_news) co_return;
+  if (!has_news && (wanted.empty() || !unreadable_.contains(newest_))) co_return;
   const std::string key = key_of(newest_ + 1);
   co_await bucket_.store.put(
       key, {wrap(bucket_.key, key, encode(std::map<std::string, Credential>(wanted.begin(), wanted.end())))},
@@ -93,12 +100,14 @@ Task<Credentials> RevocationArchive::read_all() {
   co_return kept_;
 }
 
-// It needs no listing: the step doubles while objects are there, and halves where they are not.
+// A listing may be late, so the search goes on from it: the step doubles while objects are there, and halves
+// where they are not.
 Task<> RevocationArchive::read_newest() {
   if (newest_ > 0 && !co_await read(newest_)) {
     newest_ = 0;
     kept_.clear();
   }
+  if (newest_ == 0) co_await read_listed();
   for (uint64_t step = 1; step > 0;) {
     const bool is_there = co_await read(newest_ + step);
     if (is_there) newest_ += step;
@@ -106,17 +115,34 @@ Task<> RevocationArchive::read_newest() {
   }
 }
 
+// Several, since any may be lost or damaged.
+Task<> RevocationArchive::read_listed() {
+  std::vector<uint64_t> numbers;
+  for (const ListedObject& each : co_await bucket_.store.list(folder())) {
+    const uint64_t number = std::strtoull(each.key.substr(folder().size()).c_str(), nullptr, 16);
+    if (each.key == key_of(number)) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers, std::greater());
+  uint64_t newest = 0;
+  co_await parallel_for(std::min(numbers.size(), kListsRead), kListsRead, [&](size_t index) -> Task<> {
+    if (co_await read(numbers[index])) newest = std::max(newest, numbers[index]);
+  });
+  newest_ = newest;
+}
+
 Task<bool> RevocationArchive::read(uint64_t number) {
   const std::string key = key_of(number);
-  const std::optional<Bytes> stored = co_await bucket_.store.get(key, Urgency::kMetadata);
-  if (!stored) co_return false;
+  unreadable_.erase(number);
   try {
+    const std::optional<Bytes> stored = co_await bucket_.store.get(key, Urgency::kMetadata);
+    if (!stored) co_return false;
     for (const auto& [id, credential] :
          decode<std::map<std::string, Credential>>(unwrap(bucket_.key, key, *stored)))
       merge(kept_, credential);
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kDamaged) throw;
-    spdlog::error("{} is damaged, so check `varve credentials list` if etcd has been recovered: {}", key,
+    if (error.code() != ErrorCode::kDamaged && dynamic_cast<const ObjectRefused*>(&error) == nullptr) throw;
+    unreadable_.insert(number);
+    spdlog::error("{} cannot be read, so check `varve credentials list` if etcd has been recovered: {}", key,
                   error.what());
   }
   co_return true;

@@ -5,6 +5,8 @@
 // them.
 #pragma once
 
+#include <set>
+
 #include "clients/etcd/table.h"
 #include "protocol/access_messages.h"
 #include "stored/format/bucket.h"
@@ -34,8 +36,10 @@ class RevocationArchive {
  private:
   Task<> keep_exchanging();
   Task<> read_newest();
+  Task<> read_listed();
   Task<bool> read(uint64_t number);
   Task<> give_to_etcd(Credential credential);
+  std::string folder() const;
   std::string key_of(uint64_t number) const;
 
   Kv& kv_;
@@ -44,6 +48,7 @@ class RevocationArchive {
   std::string authority_;
   uint64_t newest_ = 0;
   Credentials kept_;  // By the objects up to that one.
+  std::set<uint64_t> unreadable_;
   Promise<> was_read_;
   Semaphore turn_{1};
   Scope tasks_;
