@@ -4,6 +4,7 @@
 #include "clients/s3/past_store.h"
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/foreign_history.h"
+#include "node/catalogue/labels.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
 #include "node/collect/inheritance.h"
@@ -39,7 +40,7 @@ Task<LastOwner> find_last_owner(Bucket bucket) {
     try {
       label = co_await read_label(bucket, era);
     } catch (const Error& error) {
-      if (error.code() != ErrorCode::kFailed || !is_known) throw;
+      if (!is_unreadable_label(error) || !is_known) throw;
     }
     if (label) last = {era, *label};
     if (!label && !is_known) break;

@@ -210,6 +210,19 @@ TEST(Ownership, ALostLabelStopsNeitherItsClusterNorAnAdoptionAndLetsNoStrangerIn
   }
 }
 
+TEST(Adoption, DoesWithoutALabelThatTheStoreRefuses) {
+  simulate([](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await old.create("g");
+    const KnownPoint point = co_await old.fill("g", 1);
+    power_off(old);
+    co_await sleep_for(1s);
+    store.faults().archived.insert("owners/0");
+    Site site(world, store);
+    EXPECT_EQ((co_await adopt(site)).groups.size(), 1U);
+    co_await site.expect_exact(point);
+  });
+}
+
 TEST(Adoption, KeepsAllHistoryFencesTheOldClusterAndUploadsLittle) {
   simulate([](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
     co_await old.create("g");
