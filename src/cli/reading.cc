@@ -136,7 +136,12 @@ VolumePaths parse_volume_paths(const std::vector<std::string>& arguments, std::s
     const fs::path path = argument.substr(equals + 1);
     if (fs::exists(path) && !fs::is_block_file(path) && !fs::is_regular_file(path))
       throw Error(ErrorCode::kUsage, "{} is not a block device or a file", path.string());
-    if (!taken.insert(fs::weakly_canonical(fs::absolute(path))).second ||
+    const auto is_same_file = [&](const fs::path& other) {
+      std::error_code absent;
+      return fs::equivalent(path, other, absent);
+    };
+    if (std::ranges::any_of(taken, is_same_file) ||
+        !taken.insert(fs::weakly_canonical(fs::absolute(path))).second ||
         !paths.emplace(argument.substr(0, equals), path).second)
       throw Error(ErrorCode::kUsage, "{} {} repeats a volume or a path", option, argument);
   }

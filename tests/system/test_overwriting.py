@@ -84,3 +84,14 @@ def test_a_rollback_does_not_overwrite_what_the_store_has_lost(make_lab):
         lambda: lab.varve("rollback", point, "--no-undo-check", expect=None).returncode == 0, "a rollback"
     )
     assert lab.primary("g/v").read_bytes() == good
+
+
+def test_two_names_of_one_file_are_refused_before_it_is_changed(lab, folder):
+    lab.create_group("g")
+    lab.protect("g/a", "g/b", size=MiB)
+    (folder / "one").write_bytes(content := os.urandom(2 * MiB))
+    os.link(folder / "one", folder / "other")
+    onto = ("--onto", f"a={folder}/one", "--onto", f"b={folder}/other", "--yes")
+    refusal = lab.varve("restore", "g@latest", *onto, expect=None)
+    assert (folder / "one").read_bytes() == content
+    assert refusal.returncode == 2 and "repeats a volume or a path" in refusal.stderr
