@@ -1,6 +1,7 @@
 """What the benchmarks share: a scratch lab, and measuring it while it runs."""
 
 import argparse
+import itertools
 import shutil
 import tempfile
 import threading
@@ -88,11 +89,11 @@ class Sampler(Generic[T]):
         self._thread = threading.Thread(target=self._run, args=(take, period))
 
     def _run(self, take: Callable[[], T], period: float) -> None:
-        while True:
+        for turn in itertools.count():
             asked = time.time_ns()
             with suppress(AssertionError):  # a command failed: the sample is missing
                 self.samples.append((asked, take()))
-            if self._stop.wait(period - (time.time_ns() - asked) / 1e9):
+            if self._stop.wait(period - (time.time_ns() - asked) / 1e9) and turn > 0:  # a rate needs two
                 return
 
     def __enter__(self) -> "Sampler[T]":

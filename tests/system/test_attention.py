@@ -80,6 +80,7 @@ def test_a_killed_stopped_or_revoked_splitter(lab, surfaces):
         surfaces.show_nothing()
         began = time.time()
         end(host)
+        wait_until(lambda: lab.group("h")["state"] == "no-splitter", "the other group's leader to notice")
         line = surfaces.show(cause, "no-splitter", began)
         assert (line["subjects"], line["groups"]) == (["db7"], ["g", "h"])
         assert lab.group("g")["volumes"][0]["splitter"] == cause.removeprefix("splitter-")
