@@ -25,3 +25,5 @@ punched, and its zeros are written.
 ## Test and cost
 
 `test_a_partial_image_is_checked_before_it_is_trusted`. A resumed restore reads what it had written, fetches partly overwritten pieces again, and may be less sparse.
+
+The second case, `resume-mixes-two-histories`, can no longer be set up. It needs a moment that has been read to name fewer writes later, and [such a moment is now refused](bug-point-served-without-etcd-changes-later.md).
