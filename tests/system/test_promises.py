@@ -12,7 +12,7 @@ from lab.promises.editor import PAGE, digest_of, wrong_state
 from lab.promises.events import ClockReading, Edit
 from lab.promises.faults import KINDS
 
-SHARES = 3
+SHARES = 4
 
 
 @pytest.mark.long(first=True)
