@@ -38,14 +38,14 @@ Task<> serve(Invocation& invocation) {
   LocalDisk journal_disk(config.node.data_dir / "journal");
   LocalDisk index_files(config.node.data_dir / "index");
   PacedDisk index_disk(index_files);
-  Etcd etcd(etcd_options(config.etcd));
+  TlsNetwork to_etcd(config.etcd.credentials);
+  WitnessedEtcd etcd(etcd_options(config.etcd), journal_disk, to_etcd);
   Scope upkeep;
   upkeep.spawn(repeat("watching etcd's quota", 30s, [&]() -> Task<> {
     co_await sleep_for(30s);
     co_await etcd.get("quorum");
     if (co_await etcd.reclaim_space()) spdlog::warn("etcd had run out of space, and has been shrunk");
   }));
-  upkeep.spawn(keep_witnessing_etcd(etcd, config.etcd, journal_disk));
   S3Store& store = invocation.configured_store();
   const Bucket bucket{store, *config.store.encryption_key};
   const uint64_t batch_bytes =

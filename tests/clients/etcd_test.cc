@@ -4,13 +4,16 @@
 
 #include <csignal>
 
+#include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
 #include "clients/etcd/table.h"
 #include "clients/firewall.h"
 #include "clients/net/http.h"
+#include "clients/net/tls_network.h"
 #include "clients/servers.h"
 #include "config/pki.h"
+#include "node/etcd/witness.h"
 
 namespace varve {
 namespace {
@@ -222,6 +225,28 @@ TEST_F(EtcdTest, GoesOnWithoutAnyOneMember) {
 }
 
 // Whichever leads is paused in its turn, as is the member that the client uses.
+TEST_F(EtcdTest, WithoutOneMemberACommitIsNotedOnTheNodesDiskBeforeItReturns) {
+  start(3);
+  members_[2].reset();
+  loop_.run([&]() -> Task<> {
+    LocalDisk disk(folder_ / "node");
+    TlsNetwork network({authority_.certificate, node_.certificate, node_.key});
+    WitnessedEtcd witnessed(options(), disk, network, 1min);
+    while (!witnessed.lacks_member()) co_await sleep_for(10ms);
+    for (int commits = 0; commits < 5;) {
+      try {
+        const uint64_t before = co_await etcd_->committed_index();
+        co_await witnessed.commit({.changes = {{"key", text("value")}}});
+        const std::optional<Bytes> note = co_await disk.load(SeenOfEtcd::kFile);
+        EXPECT_GT(note ? decode<SeenOfEtcd>(*note).committed_index : 0, before);
+        ++commits;
+      } catch (const Error& error) {  // An election is under way.
+        if (error.code() != ErrorCode::kUnavailable) throw;
+      }
+    }
+  });
+}
+
 TEST_F(EtcdTest, AChangeThatASilentMemberStrandsIsGivenUpWithoutATimeout) {
   start(3);
   loop_.run([&]() -> Task<> {

@@ -2,36 +2,89 @@
 
 #include <spdlog/spdlog.h>
 
-#include "clients/net/tls_network.h"
-
 namespace varve {
 namespace {
 
-constexpr auto kFile = "etcd.seen";
 constexpr Duration kEvery = 1s;
-constexpr Duration kBetweenFirstLooks = 20ms;
-
-struct SeenOfEtcd {
-  uint64_t committed_index = 0;
-  std::set<Address> peers;
-  bool operator==(const SeenOfEtcd&) const = default;
-};
+constexpr Duration kBetweenFailedLooks = 20ms;
 
 Task<SeenOfEtcd> load_seen(Disk& disk) {
   try {
-    if (const auto stored = co_await disk.load(kFile)) co_return decode<SeenOfEtcd>(*stored);
+    if (const auto stored = co_await disk.load(SeenOfEtcd::kFile)) co_return decode<SeenOfEtcd>(*stored);
   } catch (const Error& error) {
     spdlog::warn("cannot read how far etcd had come: {}", error.what());
   }
   co_return SeenOfEtcd{};
 }
 
-// The index may fall, as when etcd has been started empty. A member is off the list while it rejoins.
-Task<std::optional<SeenOfEtcd>> look(Etcd& etcd, SeenOfEtcd seen, size_t members) {
+}  // namespace
+
+WitnessedEtcd::WitnessedEtcd(const EtcdOptions& options, Disk& disk, Network& to_members,
+                             Duration disk_patience)
+    : Etcd(options),
+      disk_(disk),
+      network_(to_members),
+      member_count_(options.endpoints.size()),
+      disk_patience_(disk_patience) {
+  tasks_.spawn(run());
+  tasks_.spawn(repeat("counting etcd's members", kEvery,
+                      [this]() -> Task<> { lacks_member_ = !(co_await silent_members()).empty(); }));
+}
+
+Task<std::optional<Revision>> WitnessedEtcd::commit(KvTransaction transaction) {
+  const std::optional<Revision> revision = co_await Etcd::commit(std::move(transaction));
+  if (revision && lacks_member_) co_await wait_for_note();
+  co_return revision;
+}
+
+// A note that has begun may have looked before the commit.
+Task<> WitnessedEtcd::wait_for_note() {
+  const Instant deadline = saving_since_.value_or(now()) + disk_patience_;
+  for (const uint64_t next = looks_ + 1; noted_ < next && now() < deadline;) {
+    is_wanted_ = true;
+    wanted_.notify();
+    co_await looked_.wait_for(deadline - now());
+  }
+}
+
+Task<> WitnessedEtcd::run() {
+  seen_ = co_await load_seen(disk_);
+  while (true) {
+    is_wanted_ = false;
+    ++looks_;
+    if (std::optional<SeenOfEtcd> found = co_await look()) {
+      co_await save(*std::move(found));
+      noted_ = looks_;
+    } else {
+      co_await tell();
+      co_await sleep_for(kBetweenFailedLooks);
+    }
+    looked_.notify();
+    // A new node is to be a witness by the time that it is ready.
+    if (!is_wanted_ && !seen_.peers.empty()) co_await wanted_.wait_for(kEvery);
+  }
+}
+
+Task<> WitnessedEtcd::save(SeenOfEtcd found) {
+  if (std::exchange(seen_, found) == found) co_return;
+  saving_since_ = now();
   try {
-    seen.committed_index = co_await etcd.committed_index();
-    if (seen.peers.size() >= members) co_return seen;
-    for (const EtcdMember& member : co_await etcd.members()) {
+    co_await disk_.save(SeenOfEtcd::kFile, encode(found));
+    has_complained_ = false;
+  } catch (const Error& error) {
+    if (!std::exchange(has_complained_, true))
+      spdlog::warn("cannot note how far etcd has come: {}", error.what());
+  }
+  saving_since_.reset();
+}
+
+// The index may fall, as when etcd has been started empty. A member is off the list while it rejoins.
+Task<std::optional<SeenOfEtcd>> WitnessedEtcd::look() {
+  SeenOfEtcd seen = seen_;
+  try {
+    seen.committed_index = co_await committed_index();
+    if (seen.peers.size() >= member_count_) co_return seen;
+    for (const EtcdMember& member : co_await members()) {
       for (const std::string& url : member.peer_urls) seen.peers.insert(url.substr(url.rfind('/') + 1));
     }
     co_return seen;
@@ -40,29 +93,14 @@ Task<std::optional<SeenOfEtcd>> look(Etcd& etcd, SeenOfEtcd seen, size_t members
   }
 }
 
-Task<> tell(Network& network, const SeenOfEtcd& seen) {
-  const std::vector peers(seen.peers.begin(), seen.peers.end());
-  RpcClient rpc(network);
+Task<> WitnessedEtcd::tell() {
+  const std::vector peers(seen_.peers.begin(), seen_.peers.end());
+  RpcClient rpc(network_);
   co_await parallel_for(peers.size(), peers.size(), [&](size_t index) -> Task<> {
     try {
-      co_await rpc.call(peers[index], EtcdSeenRequest{seen.committed_index}, kEvery);
+      co_await rpc.call(peers[index], EtcdSeenRequest{seen_.committed_index}, kEvery);
     } catch (const Error&) {  // It is down, or runs already.
     }
-  });
-}
-
-}  // namespace
-
-Task<> keep_witnessing_etcd(Etcd& etcd, const EtcdConfig& config, Disk& disk) {
-  TlsNetwork network(config.credentials);
-  SeenOfEtcd seen = co_await load_seen(disk);
-  co_await repeat("noting how far etcd has come", kEvery, [&]() -> Task<> {
-    std::optional<SeenOfEtcd> found;
-    // A new node is to be a witness by the time that it is ready.
-    while (!(found = co_await look(etcd, seen, config.endpoints.size())) && seen.peers.empty())
-      co_await sleep_for(kBetweenFirstLooks);
-    if (!found) co_return co_await tell(network, seen);
-    if (std::exchange(seen, *found) != *found) co_await disk.save(kFile, encode(seen));
   });
 }
 

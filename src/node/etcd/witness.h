@@ -2,10 +2,12 @@
 // node remembers how far it has seen etcd's log, and tells the members that wait to start.
 #pragma once
 
+#include <set>
+
 #include "base/io/disk.h"
+#include "base/runtime/scope.h"
 #include "clients/etcd/etcd.h"
 #include "clients/net/rpc.h"
-#include "config/config.h"
 
 namespace varve {
 
@@ -16,7 +18,45 @@ struct EtcdSeenRequest {
   uint64_t committed_index = 0;
 };
 
-// Runs for ever.
-Task<> keep_witnessing_etcd(Etcd& etcd, const EtcdConfig& config, Disk& disk);
+struct SeenOfEtcd {
+  static constexpr auto kFile = "etcd.seen";
+  uint64_t committed_index = 0;
+  std::set<Address> peers;
+  bool operator==(const SeenOfEtcd&) const = default;
+};
+
+// A node's client of etcd. It notes how far etcd has come once a second. While a member is missing, one old
+// disk is enough to hide a commit from the other two, so then a commit also waits for its note.
+class WitnessedEtcd : public Etcd {
+ public:
+  // A disk that takes longer than `disk_patience` for a note holds up no commit.
+  WitnessedEtcd(const EtcdOptions& options, Disk& disk, Network& to_members, Duration disk_patience = 1s);
+
+  Task<std::optional<Revision>> commit(KvTransaction transaction) override;
+
+  bool lacks_member() const { return lacks_member_; }
+
+ private:
+  Task<> run();
+  Task<> save(SeenOfEtcd found);
+  Task<std::optional<SeenOfEtcd>> look();
+  Task<> tell();
+  Task<> wait_for_note();
+
+  Disk& disk_;
+  Network& network_;
+  size_t member_count_;
+  Duration disk_patience_;
+  SeenOfEtcd seen_;
+  bool lacks_member_ = false;
+  bool has_complained_ = false;
+  bool is_wanted_ = false;
+  uint64_t looks_ = 0;  // Begun.
+  uint64_t noted_ = 0;  // The last of them that reached etcd.
+  std::optional<Instant> saving_since_;
+  Signal wanted_;
+  Signal looked_;
+  Scope tasks_;
+};
 
 }  // namespace varve

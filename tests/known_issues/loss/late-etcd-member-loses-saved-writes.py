@@ -1,6 +1,7 @@
-"""One member of etcd is down while the other two commit a key, and the site loses power at once, so that no
-node has noted the commit. One of the two comes back on an old disk, and the other boots 15 s late. The key is
-gone. It is a race with the nodes' notes, so the case tries up to five times.
+"""One member of etcd is down while the other two commit a key, and the site loses power at once. The key is
+put directly, as by a node whose own disk does not come back, and no other node has noted it yet. One of the
+two members comes back on an old disk, and the other boots 15 s late. The key is gone. It is a race with the
+nodes' notes, so the case tries up to five times.
 
 Right: what etcd has committed stays. CONTROL=1 leaves 3 s before the power cut.
 """
