@@ -30,13 +30,25 @@ its two positions can only be of lost records. Until the leader has looked, read
 The gap covers only the restart. Opening one up to the present, as a loss that etcd knows of does, was rejected: the store may answer hours later, and all saved writes of those hours would go.
 Later moments are judged as after any restart, by the splitter's word and its comparison. If the clocks are behind the note, the log's time is moved past it, and the gap reaches that far.
 
+## A note that lands late
+
+At first each note replaced the last, under one key. A write that had timed out could land over a newer note, and hide a loss between the two. A bucket that refuses overwrites took only the first note, and every later restore without etcd was refused.
+
+| Option | Verdict |
+| --- | --- |
+| Read the note back | The older one can land after that |
+| A new key for each note, found by listing | Listings may be late |
+| Numbered keys for the group, found by probing | A dead leader's write can land on the number that its successor has taken |
+| Numbered keys for each epoch | Built |
+
+An epoch has one leader, so its notes have one writer. That repeats a failed note, with the same content, before it begins the next, so the numbers have no hole, and what lands late changes nothing. A restart lists the epochs
+whose records it may have lost, and the last note of each is found by doubling and halving. The one key of earlier releases is still read.
+
 ## Tests
 
 `WithoutEtcd.*`.
 
 ## Cost
 
-One read of the store and one write to etcd for each group after a restart of all its copies. While etcd is down, one small write to the store for each restore, and the object `served/ID`, which stays.
-The placement has a new field.
-
-A write to the store that timed out can land late, over a newer note. The older note then still shows the loss, unless the disks go back to just between the two.
+A few reads of the store and one write to etcd for each group after a restart of all its copies. While etcd is down, each look of a reader at the unshipped log leaves an object of about 100 bytes. These stay: a deletion could land late too.
+The placement has two new fields.

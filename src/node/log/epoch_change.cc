@@ -201,7 +201,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.abandoned.clear();
     if (end.from_disks && context.bucket) {
       const GroupState kept = state_at_end(end.tail);
-      next.placement.unchecked.push_back({kept.position, snapshot.position, {kept.time, snapshot.time}});
+      Restart restart{kept.position, snapshot.position, {kept.time, snapshot.time}, {change.from}};
+      for (const LogSpan& span : old.value.closed) {
+        if (span.last > kept.position) restart.epochs.insert(span.epoch);
+      }
+      next.placement.unchecked.push_back(std::move(restart));
     }
     next.placement.closed = close_spans(old.value, end.tail, open.holders, wanted_after(released.value),
                                         change.loss, is_out_of_room);

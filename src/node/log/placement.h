@@ -36,6 +36,7 @@ struct Restart {
   Position last;
   Position resumed;
   Outage when;
+  std::set<Epoch> epochs;  // Those that may have had records after `last`.
 };
 
 struct Placement {
@@ -99,8 +100,9 @@ struct Served {
   std::optional<GroupState> refusals;  // At the last gap or step of the clock that was not shipped at once.
 };
 
-// In etcd, and in the bucket for what was given while etcd was down.
-inline std::string served_key(GroupId group) { return "served/" + id_text(group); }
+// In etcd. For what was given while etcd was down, see store_witness.h.
+constexpr std::string_view kServedPrefix = "served/";
+inline std::string served_key(GroupId group) { return std::string(kServedPrefix) + id_text(group); }
 
 // The time of the last record in the store. It joins the transaction that commits it, which comes before the
 // release.

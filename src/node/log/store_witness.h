@@ -3,6 +3,9 @@
 // Writes must not wait for the store, so a recovery from disks does not ask it. It lists its restart in the
 // placement instead. Readers wait for the moments of that restart until the store has been asked, and those
 // become a gap if a reader was given more of them than the disks had kept.
+//
+// A write to the store may land much later, so no note replaces another. Those of an epoch are numbered from
+// zero, and none is begun until the one before it is stored.
 #pragma once
 
 #include "node/log/leader.h"
@@ -25,12 +28,19 @@ class StoreWitness {
 
  private:
   const Bucket& bucket() const;
-  Task<Served> load_note();
-  Task<> compare_with_note();
+  Task<std::optional<Bytes>> get(std::string key);
+  Task<> store_pending();
+  Task<Served> load_note(std::string key);
+  Task<Served> load_last_note(Epoch epoch);
+  Task<Served> load_notes_before(Restart restart);
+  Task<> compare_with_notes();
 
   LogContext& context_;
   std::shared_ptr<Leader> leader_;
   Position checked_;  // The `resumed` of the last restart that has been compared.
+  Epoch epoch_;
+  uint64_t stored_ = 0;            // Notes of that epoch.
+  std::optional<Served> pending_;  // The next one, which may have been stored, or may yet be.
   Timestamp noted_until_;
   Semaphore turn_{1};
 };
