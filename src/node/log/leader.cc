@@ -237,11 +237,15 @@ void Leader::require_unreleased(Position position) const {
   }
 }
 
-// A release whose answer was lost explains a missing record too, so ask before calling it lost.
-Task<> Leader::confirm_unreleased(Position position) {
+// The answer to a release may have been lost.
+Task<> Leader::reload_released() {
   const auto recorded = co_await load<GroupState>(context_.kv, released_key(group_.id));
   if (recorded.value.position > released_.position) released_ = recorded.value;
-  require_unreleased(position);
+}
+
+bool Leader::lacks_unreleased_span(const Placement& stored) const {
+  const LogSpan* needed = span_reaching(placement_.closed, released_.position + 1);
+  return needed != nullptr && (stored.closed.empty() || stored.closed.front().first > needed->first);
 }
 
 Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
@@ -249,12 +253,12 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   const std::vector<LogSpan> spans = committed_spans();
   const LogSpan* span = span_reaching(spans, from);
   if (span == nullptr) co_return std::vector<Record>{};
-  if (from < span->first) co_await confirm_unreleased(from);
   from = std::max(from, span->first);
   std::vector<Record> records = co_await reader_.read(*span, from, max_bytes);
   if (!records.empty()) co_return records;
 
-  co_await confirm_unreleased(from);
+  co_await reload_released();  // A release explains a missing record too.
+  require_unreleased(from);
   const std::vector<LogSpan> spans_now = committed_spans();
   if (span_reaching(spans_now, from)->nodes() == span->nodes()) co_await note_loss(from);
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
@@ -301,6 +305,7 @@ Task<> Leader::update_placement(std::function<bool(Placement&)> edit, KvTransact
   const Instant deadline = now() + kTickPatience;
   while (true) {
     auto stored = co_await load<Placement>(context_.kv, key);
+    if (lacks_unreleased_span(stored.value)) co_await reload_released();
     require_leading();
     const Epoch epoch = placement_.open.epoch;
     if (!stored.value.deleted && stored.value.open.epoch == epoch) {
@@ -393,7 +398,10 @@ Task<> Leader::note_served(Timestamp time) {
 }
 
 bool Leader::has_unnoted_refusals() const {
-  const GroupState& known = noted_ && noted_->position > released_.position ? *noted_ : released_;
+  return has_refusals_since(noted_ && noted_->position > released_.position ? *noted_ : released_);
+}
+
+bool Leader::has_refusals_since(const GroupState& known) const {
   return known.last_news < committed_.last_news &&
          (known.gaps != committed_.gaps || known.withheld != committed_.withheld ||
           known.mistimed != committed_.mistimed);

@@ -57,8 +57,10 @@ class Leader : public GroupLog {
   // No later record has an earlier time.
   Task<> skip_to(Timestamp time);
 
-  // Whether it knows of gaps or mistimed stretches that neither the store nor etcd has yet, and notes them in
-  // etcd.
+  // Whether its gaps, or its withheld or mistimed stretches, have changed since that state.
+  bool has_refusals_since(const GroupState& known) const;
+
+  // Whether it knows of some that neither the store nor etcd has yet, and notes them in etcd.
   bool has_unnoted_refusals() const;
   Task<> note_refusals();
 
@@ -99,7 +101,8 @@ class Leader : public GroupLog {
   void note_progress();
   void require_leading() const;
   void require_unreleased(Position position) const;
-  Task<> confirm_unreleased(Position position);
+  Task<> reload_released();
+  bool lacks_unreleased_span(const Placement& stored) const;
   std::vector<LogSpan> committed_spans() const;
   Task<> note_loss(Position first);
   bool has_unreleased_spans() const;
@@ -108,7 +111,7 @@ class Leader : public GroupLog {
   LogContext& context_;
   GroupInfo group_;
   Epoch term_;
-  Placement placement_;
+  Placement placement_;  // Its spans have every record after `released_`, so a hole in them is a jump.
   GroupState head_;
   GroupState committed_;
   GroupState released_;

@@ -1,3 +1,5 @@
+#include "node/log/placement.h"
+#include "stored/catalogue/envelope.h"
 #include "unit/history/reader.h"
 
 namespace varve {
@@ -10,13 +12,18 @@ struct Given {
 };
 
 // A write is saved and restored while etcd is down. Then all stop, and with `forgets` go back to before it.
-Task<Given> serve_and_restart(Estate& estate, TestHost& host, bool forgets, bool is_store_down) {
+// What `earlier_readers` made the nodes write to the store lands once more at the end.
+Task<Given> serve_and_restart(Estate& estate, TestHost& host, bool forgets, bool is_store_down,
+                              int earlier_readers = 0) {
   co_await host.protect();
   co_await estate.ship();
   co_await sleep_for(1s);
   estate.etcd.faults().down = true;
   Given served{.before = co_await Estate::moment()};
   co_await sleep_for(2s);
+  for (int reader = 0; reader < earlier_readers; ++reader)
+    co_await estate.admin.call_leader("g", LogStatusRequest{.to_read = true}, 15s);
+  const std::map<std::string, Bytes> earlier = estate.store.objects();
   co_await estate.state();
   std::map<NodeName, sim::SimDisk::Image> journals;
   for (auto& [name, machine] : estate.machines) journals[name] = machine.journal.take_copy();
@@ -26,6 +33,9 @@ Task<Given> serve_and_restart(Estate& estate, TestHost& host, bool forgets, bool
   served.time = co_await Estate::moment();
   served.content = co_await estate.restore(served.time);
   EXPECT_TRUE(served.content == host.primary->content());
+  for (const auto& [key, content] : earlier) {
+    if (key.starts_with("served/")) estate.store.objects()[key] = content;
+  }
 
   host.kill();
   for (auto& [name, machine] : estate.machines) machine.node.reset();
@@ -52,6 +62,56 @@ TEST(WithoutEtcd, AMomentThatWasServedIsAGapOnceEveryDiskHasForgottenIt) {
     co_await estate.ship();
     TestReader from_store(estate, false);
     EXPECT_EQ(co_await failure_of(from_store.open(served.time)), ErrorCode::kInGap);
+  });
+}
+
+TEST(WithoutEtcd, AnOlderNoteThatLandsLateHidesNothing) {
+  for (const int earlier_readers : {1, 4}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      const Given served = co_await serve_and_restart(estate, host, true, false, earlier_readers);
+      EXPECT_EQ(co_await failure_of(estate.restore(served.time)), ErrorCode::kInGap);
+    });
+  }
+}
+
+TEST(WithoutEtcd, NotesHaveNoHolesAndNoneIsWrittenWithTwoContents) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    estate.etcd.faults().down = true;
+    estate.store.faults().errors = 0.4;
+    std::map<std::string, Timestamp> notes;
+    estate.store.observe([&](const std::string& key, const std::optional<Bytes>& content) {
+      if (!key.starts_with("served/")) return;
+      const Timestamp time = decode<Served>(unwrap({}, key, content.value())).time;
+      EXPECT_EQ(notes.try_emplace(key, time).first->second, time);
+      EXPECT_THAT(notes.rbegin()->first, testing::EndsWith(fmt::format("-{:08x}", notes.size() - 1)));
+    });
+    for (int reader = 0; reader < 12; ++reader) {
+      const LogStatus given = co_await estate.admin.call_leader("g", LogStatusRequest{.to_read = true}, 5min);
+      EXPECT_GE(notes.rbegin()->second, given.state.time);
+    }
+    estate.store.observe({});
+  });
+}
+
+TEST(WithoutEtcd, AMomentAfterARestartThatIsNotShippedIsRestored) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    co_await host.scribble(3);
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await host.scribble(3);
+    co_await estate.wait_until_protected();
+    estate.etcd.faults().down = true;
+    estate.store.faults().down = false;
+    co_await host.scribble(3);
+    EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == host.primary->content());
   });
 }
 
