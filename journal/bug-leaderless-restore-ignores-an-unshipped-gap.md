@@ -20,11 +20,29 @@ Only the leader and the journals knew of the gap.
 
 The note is the whole state, so it is judged as a leader's answer is, and covers steps of the clock too.
 
+That left a reader blind if etcd was down too. Asking the copies' memories covered the loss of one of them. With both gone, a third node that had been running all along still knew nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Replay the journals without a leader | Useless: a node serves nothing until it has reached etcd, so one that has restarted has had etcd's note within reach |
+| Every node mirrors the notes in etcd | Misses a gap that is found while etcd is down, and sends each node an event for each restore |
+| Refuse, without a leader, what a finding could still reach | That is the last minute before the outage, and all that follows a stopped splitter: the moments that are wanted. They have every saved write, and were served a second earlier |
+| The leader tells every node | Built (`refusals.h`) |
+
+It tells them within 50 ms, and again every 5 s until the gap has shipped. A node that starts reads etcd's notes. A reader without a leader asks every node that it knows of, since any one may have been cut off.
+The first version asked one, and a test with a partition showed that it could pick just that node. A node also used to give etcd only 200 ms once any copy had answered, though that copy might be stale. etcd now gets half of the reader's patience.
+
+## What no reader can know
+
+Suppose that the store was down from the finding on, that etcd is down now, and that no node which answers has heard from the leader or from etcd since. Then all that the reader can reach is, byte for byte, as it would be had
+no gap been found. So it is for a reader with only the recovery kit. A rule that refused then would refuse every recent moment in every such outage. The moment is served, with every saved write in it, and a command
+that no leader has answered says in its warnings that a gap may be unknown.
+
 ## Tests
 
-`Leaderless.AShippedMomentInAGapThatIsNotShippedIsRefused`.
+`Leaderless.*`. Each source of the news has a test in which it is the only one.
 
 ## Cost
 
-One write to etcd for each change of the gaps, in a new field of `served/ID`. A gap stays unknown if the store, etcd and the group's nodes all fail before either has it, and to a reader with only the recovery kit.
-While those nodes are down, no evidence is within a reader's reach: the store is as it would be without the gap. Once they have restarted without etcd, their journals have it, but nothing replays a log without a leader. We have not built that.
+One write to etcd for each change of the gaps, in a new field of `served/ID`. One message to each node then, and every 5 s while the store is down. Each node keeps one state for each group that has had a gap.
+Without a leader, a look for gaps may wait 1.5 s for etcd or for a silent node.

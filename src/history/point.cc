@@ -234,8 +234,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   std::optional<Timestamp> time = fixed_time(point, *catalogue);
   // What is shipped and settled needs no leader, but one that answers may know of a gap that is not shipped.
   if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
-    if (!co_await source.ask_leader_for_gaps(kWaitForLeader))
-      spdlog::warn("{} has no leader that answers, so only its shipped gaps are known", source.group());
+    co_await source.ask_leader_for_gaps(kWaitForLeader);
     co_await source.wait_until_checked(*time);
     co_await check_no_gap_is_known(source, *time);
     check_clock(source.group(), point, *time, source.newest_state());
@@ -338,6 +337,12 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
                     "splitter's back at some "
                     "time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
+  }
+  if (source.may_lack_gaps()) {
+    caveats.warnings.push_back(
+        fmt::format("{0} has no leader that answers, so a gap that was found lately may be unknown. "
+                    "Once it has one, `varve group show {0}` tells whether {1} is in one",
+                    source.group(), format_time(time)));
   }
   return caveats;
 }

@@ -124,6 +124,7 @@ void Source::note(GroupState& state) {
 
 void Source::note(LogStatus& status) {
   unchecked_ = status.unchecked;
+  has_heard_leader_ = true;
   note(status.state);
 }
 
@@ -151,11 +152,19 @@ Task<bool> Source::ask_leader_for_gaps(Duration patience) {
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable) throw;
   }
-  try {
-    if (auto noted = co_await cluster_->call_any(NotedRefusalsRequest{id_}, patience)) note(*noted);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) throw;
-  }
+  // Any one node may have been cut off when a gap was found.
+  const std::vector<Address> nodes = cluster_->nodes();
+  co_await parallel_for(nodes.size() + 1, nodes.size() + 1, [&](size_t index) -> Task<> {
+    Task<std::optional<GroupState>> asking =
+        index < nodes.size() ? cluster_->rpc().call(nodes[index], RecallRequest{id_}, patience / 2)
+                             : cluster_->call_any(NotedRefusalsRequest{id_, patience / 2}, patience);
+    try {
+      if (auto noted = co_await std::move(asking)) note(*noted);
+    } catch (const Error& error) {
+      if (index == nodes.size() && error.code() != ErrorCode::kUnavailable) throw;
+    }
+  });
+  has_missed_leader_ = true;
   co_return false;
 }
 

@@ -59,6 +59,9 @@ class Source {
   // The same, but it waits for an answer that is from after the call: for the end of a command.
   Task<> look_once_more();
 
+  // No leader has answered any look for gaps, so whoever knows of the newest may not have answered either.
+  bool may_lack_gaps() const { return has_missed_leader_ && !has_heard_leader_; }
+
   // Waits while the leader's last answer has `moment` as unchecked. Throws kUnavailable if that takes long.
   Task<> wait_until_checked(Timestamp moment);
 
@@ -92,6 +95,8 @@ class Source {
   std::vector<std::string> only_;  // Empty for all.
   bool outlasts_gaps_ = false;
   std::optional<GroupState> live_;
+  bool has_heard_leader_ = false;
+  bool has_missed_leader_ = false;
   std::vector<Outage> unchecked_;
   Timestamp present_;
   Instant next_look_;

@@ -9,6 +9,7 @@
 #include "node/log/read_span.h"
 #include "node/log/refusals.h"
 #include "node/log/witness.h"
+#include "protocol/deleted_groups.h"
 #include "protocol/node_need.h"
 #include "protocol/noted_refusals.h"
 
@@ -52,8 +53,6 @@ class RunningLogService : public LogService {
   Timestamp cluster_time() const override { return context_.clock.time(); }
 
   void watch_store(StoreAccess& store) override { context_.store = &store; }
-
-  Task<> create_group(GroupInfo group) override { return continue_group(std::move(group), {}, 0, {}); }
 
   Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
     check_name("group", group.name);
@@ -120,10 +119,11 @@ class RunningLogService : public LogService {
       supervisor_.expect_epoch(stream);
       co_return reply;
     });
-    server.handle<RecallRequest>({Role::kNode},
-                                 [this](Identity, RecallRequest request) -> Task<std::optional<GroupState>> {
-                                   co_return recall(context_, supervisor_, request.group);
-                                 });
+    server.handle<TellRefusalsRequest>({Role::kNode},
+                                       [this](Identity, TellRefusalsRequest news) -> Task<Done> {
+                                         refusals_.hear(std::move(news));
+                                         co_return Done{};
+                                       });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
@@ -139,8 +139,16 @@ class RunningLogService : public LogService {
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
     server.handle<NotedRefusalsRequest>(kViewersAndUp, [this](const Identity&, NotedRefusalsRequest request) {
-      return gather_refusals(context_, supervisor_, request.group);
+      return refusals_.gather(request);
     });
+    server.handle<RecallRequest>(kViewersAndUp,
+                                 [this](Identity, RecallRequest request) -> Task<std::optional<GroupState>> {
+                                   co_return refusals_.recall(request.group);
+                                 });
+    server.handle<DeletedGroupsRequest>(
+        kViewersAndUp, [this](Identity, DeletedGroupsRequest) -> Task<DeletedGroupsRequest::Reply> {
+          co_return supervisor_.deleted_groups();
+        });
     server.handle<NodeNeedRequest>({Role::kAdmin}, std::bind_front(&RunningLogService::need_of, this));
     server.handle<ReadLogRequest>(kOperatorsAndUp, std::bind_front(&RunningLogService::read, this));
     server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));
@@ -329,6 +337,7 @@ class RunningLogService : public LogService {
   LogContext context_;
   Supervisor supervisor_{context_};
   FrameServer frames_{context_.copies, supervisor_};
+  Refusals refusals_{context_, supervisor_};
   Scope tasks_;
 };
 

@@ -30,12 +30,9 @@ class LogService : public LedLogs {
   // Without it, the node never hands its logs over for lack of the store. It must last while the loop runs.
   virtual void watch_store(StoreAccess& store) = 0;
 
-  // Lists the group and places its log, in one transaction. Throws kExists if the name is taken by a group
-  // with another id, so it is safe to repeat. A policy is changed by writing group_key().
-  virtual Task<> create_group(GroupInfo group) = 0;
-
-  // The same for a group whose history up to `shipped` is in the store already, from before `era`. `also`
-  // joins the transaction.
+  // Lists the group and places its log, in one transaction with `also`. Its history up to `shipped`, if it
+  // has any, is in the store already, from before `era`. Throws kExists if the name is taken by a group with
+  // another id, so it is safe to repeat. A policy is changed by writing group_key().
   virtual Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) = 0;
 
   // Unlists the group and drops its log, in one transaction with `also`.

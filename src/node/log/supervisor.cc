@@ -75,6 +75,14 @@ size_t Supervisor::groups_followed() const {
   return std::ranges::count_if(concerns_, [&](GroupId id) { return !groups_.at(id).led.leader; });
 }
 
+std::map<GroupId, std::string> Supervisor::deleted_groups() const {
+  std::map<GroupId, std::string> deleted;
+  for (const auto& [key, placement] : placements_.all()) {
+    if (placement.deleted) deleted.emplace(id_from(key), placement.group);
+  }
+  return deleted;
+}
+
 void Supervisor::hear(GroupId group, const std::string& host, const Testimony& testimony) {
   auto& heard = groups_[group].testimonies[host];
   if (heard.size() < kMaxVolumesInGroup || heard.contains(testimony.volume))

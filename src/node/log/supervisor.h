@@ -32,6 +32,7 @@ class Supervisor {
 
   // From a mirror, or null.
   const Placement* placement(GroupId group) const { return placements_.find(id_text(group)); }
+  std::map<GroupId, std::string> deleted_groups() const;
 
   void hear(GroupId group, const std::string& host, const Testimony& testimony);
 

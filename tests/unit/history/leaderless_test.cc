@@ -3,8 +3,33 @@
 namespace varve {
 namespace {
 
-// A gap opens around a shipped moment. Then `fail` gets the group's copies, the leader first.
-void expect_gap_is_known_after(const std::function<void(Estate&, const std::vector<NodeName>&)>& fail) {
+// It gets the nodes: the leader, the other copy, and the third.
+using Fault = std::function<Task<>(Estate&, std::vector<NodeName>)>;
+
+Task<> no_fault(Estate& /*estate*/, std::vector<NodeName> /*nodes*/) { co_return; }
+
+Task<> stop_etcd(Estate& estate, std::vector<NodeName> /*nodes*/) {
+  estate.etcd.faults().down = true;
+  co_return;
+}
+
+Task<> stop_copies(Estate& estate, std::vector<NodeName> nodes) {
+  for (const size_t copy : {0, 1}) estate.machines.at(nodes[copy]).node.reset();
+  co_return;
+}
+
+Task<> stop_etcd_and_copies(Estate& estate, std::vector<NodeName> nodes) {
+  co_await stop_etcd(estate, nodes);
+  co_await stop_copies(estate, nodes);
+}
+
+Task<> cut_third_off(Estate& estate, std::vector<NodeName> nodes) {
+  for (const size_t copy : {0, 1}) estate.network.cut(nodes[copy], nodes[2]);
+  co_return;
+}
+
+// A gap opens around a shipped moment, between two faults.
+void expect_gap_is_known(const Fault& earlier, const Fault& later, bool is_known = true) {
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
@@ -15,33 +40,65 @@ void expect_gap_is_known_after(const std::function<void(Estate&, const std::vect
     co_await sleep_for(5s);
     const Timestamp inside = co_await Estate::moment();
     co_await estate.ship();
-    const std::vector<NodeName> copies =
-        (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).copies;
+    std::vector<NodeName> nodes = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).copies;
+    for (const auto& [node, machine] : estate.machines) {
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+    }
     estate.store.faults().down = true;
+    co_await earlier(estate, nodes);
     co_await host.protect();
     EXPECT_NE(find_outage((co_await estate.state()).gaps, inside), nullptr);
     co_await sleep_for(200ms);
-    fail(estate, copies);
+    co_await later(estate, nodes);
     estate.store.faults().down = false;
     TestReader reader(estate);
-    EXPECT_EQ(co_await failure_of(reader.open(inside)), ErrorCode::kInGap);
+    EXPECT_EQ(co_await failure_of(reader.open(inside)),
+              is_known ? std::optional(ErrorCode::kInGap) : std::nullopt);
+    if (!is_known) {
+      EXPECT_THAT(caveats_of(reader.source, inside, inside).warnings,
+                  testing::Contains(testing::HasSubstr("a gap that was found lately may be unknown")));
+    }
     EXPECT_EQ(co_await failure_of(reader.open(before)), std::nullopt);
   });
 }
 
 TEST(Leaderless, AShippedMomentInAGapThatIsNotShippedIsRefused) {
-  expect_gap_is_known_after([](Estate& estate, const std::vector<NodeName>& copies) {
-    for (const NodeName& node : copies) estate.machines.at(node).node.reset();
-  });
+  expect_gap_is_known(cut_third_off, stop_copies);
 }
 
 TEST(Leaderless, WithoutEtcdEitherCopyKnowsThatGap) {
   for (const size_t lost : {0, 1}) {
-    expect_gap_is_known_after([&](Estate& estate, const std::vector<NodeName>& copies) {
-      estate.etcd.faults().down = true;
-      estate.machines.at(copies[lost]).node.reset();
+    expect_gap_is_known(cut_third_off, [&](Estate& estate, std::vector<NodeName> nodes) {
+      estate.machines.at(nodes[lost]).node.reset();
+      return stop_etcd(estate, nodes);
     });
   }
+}
+
+TEST(Leaderless, WithoutEtcdAndTheCopiesAnyOtherNodeKnowsThatGap) {
+  expect_gap_is_known(no_fault, stop_etcd_and_copies);
+}
+
+TEST(Leaderless, ANodeThatWasCutOffIsToldLater) {
+  expect_gap_is_known(cut_third_off, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
+    co_await sleep_for(6s);
+    estate.network.heal();
+    co_await sleep_for(12s);
+    co_await stop_etcd_and_copies(estate, nodes);
+  });
+}
+
+TEST(Leaderless, ANodeThatRestartsHasItFromEtcd) {
+  expect_gap_is_known(no_fault, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    co_await estate.start_node(nodes[2]);
+    co_await sleep_for(100ms);
+    co_await stop_etcd(estate, nodes);
+  });
+}
+
+TEST(Leaderless, AReaderWarnsIfAllThatCouldKnowOfAGapAreDown) {
+  expect_gap_is_known(cut_third_off, stop_etcd_and_copies, false);
 }
 
 TEST(Leaderless, AnOpenMomentLearnsOfAGapJustAfterAFailover) {

@@ -16,7 +16,8 @@ Task<> LogCluster::begin(size_t count, GroupPolicy policy) {
 }
 
 Task<> LogCluster::add_group(std::string name, GroupPolicy policy) {
-  co_await machine("n1").running->logs->create_group({{world.random()}, std::move(name), std::move(policy)});
+  co_await machine("n1").running->logs->continue_group({{world.random()}, std::move(name), std::move(policy)},
+                                                       {}, 0, {});
 }
 
 Task<> LogCluster::start(NodeName name) {
