@@ -13,7 +13,7 @@ A node without etcd gives its inventory from memory, and says so. The command ig
 ## Fix
 
 Both take the inventory as `status` [now does](bug-status-blames-etcd-for-one-nodes-link.md), from a node that reaches etcd. If none does, `restore --all` takes what all nodes remember, and adds the bucket's list only if one of them is silent.
-The first fix always added that list. A tester showed that it then waited for a deleted group, and exited with 3: the bucket learns of a deletion only at the next collection. With a silent node that doubt is real, and stays.
+The first fix always added that list. A tester showed that it then waited for a deleted group, and exited with 3: the bucket learns of a deletion only at the next collection. With a silent node that [needed a fix of its own](bug-restore-all-without-etcd-fails-on-a-deleted-group.md).
 Refusing without etcd was simpler, but that is just when a restore of everything is likely.
 
 ## Test

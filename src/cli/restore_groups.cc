@@ -1,6 +1,7 @@
 #include "cli/restore_groups.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -8,6 +9,7 @@
 #include "history/image_target.h"
 #include "history/restore_many.h"
 #include "node/admin/report.h"
+#include "protocol/deleted_groups.h"
 
 namespace varve::cli {
 namespace {
@@ -28,33 +30,71 @@ std::vector<GroupRestore> parse_named(const GroupChoice& choice) {
   return groups;
 }
 
-// Without etcd, each group is in the memory of its own nodes at least. Returns whether all nodes answered.
-Task<bool> add_remembered_groups(ClusterClient& cluster, std::vector<NodeInfo> nodes,
-                                 std::set<std::string>& names) {
+// Without etcd, each group is in the memory of its own nodes at least.
+struct Remembered {
+  std::map<GroupId, std::string> listed;
+  std::map<GroupId, std::string> deleted;
+  bool is_whole = true;  // All nodes have answered.
+};
+
+Task<Remembered> ask_all_nodes(ClusterClient& cluster, const Inventory& first) {
   constexpr Duration kMemoryPatience = 10s;
-  bool is_whole = true;
-  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+  Remembered all;
+  for (const GroupInfo& group : first.groups) all.listed[group.id] = group.name;
+  co_await parallel_for(first.nodes.size(), first.nodes.size(), [&](size_t i) -> Task<> {
+    const Address& node = first.nodes[i].address;
     try {
-      const Inventory known =
-          co_await cluster.rpc().call(nodes[i].address, InventoryRequest{}, kMemoryPatience);
-      for (const GroupInfo& group : known.groups) names.insert(group.name);
+      const Inventory known = co_await cluster.rpc().call(node, InventoryRequest{}, kMemoryPatience);
+      for (const GroupInfo& group : known.groups) all.listed[group.id] = group.name;
+      all.deleted.merge(co_await cluster.rpc().call(node, DeletedGroupsRequest{}, kMemoryPatience));
     } catch (const Error&) {
-      is_whole = false;
+      all.is_whole = false;
     }
   });
-  co_return is_whole;
+  co_return all;
+}
+
+// The bucket learns of a deletion only at the next collection. The name may have been used again since.
+Task<bool> is_deleted(const Bucket& bucket, std::string name, const Remembered& known) {
+  try {
+    if (const std::optional<Catalogue> newest = co_await find_any_catalogue(bucket, name))
+      co_return newest->deleted || known.deleted.contains(newest->group.id);
+  } catch (const Error&) {
+    co_return false;  // Its restore will say what is wrong.
+  }
+  co_return std::ranges::any_of(known.deleted, [&](const auto& entry) { return entry.second == name; });
 }
 
 // The store's list is the last resort, since it also has those that were deleted.
+Task<std::set<std::string>> list_without_etcd(const Bucket& bucket, Remembered known) {
+  constexpr size_t kAskedAtOnce = 32;
+  std::set<std::string> names;
+  for (const auto& [id, name] : known.listed) {
+    if (!known.deleted.contains(id)) names.insert(name);
+  }
+  if (known.is_whole) co_return names;
+  const std::vector<std::string> stored = co_await find_group_names(bucket);
+  co_await parallel_for(stored.size(), kAskedAtOnce, [&](size_t i) -> Task<> {
+    if (names.contains(stored[i])) co_return;
+    if (co_await is_deleted(bucket, stored[i], known)) {
+      spdlog::warn("{} is left out: it has been deleted", stored[i]);
+    } else {
+      names.insert(stored[i]);
+    }
+  });
+  co_return names;
+}
+
 Task<std::set<std::string>> list_groups(const Archive& archive, ClusterClient* cluster) {
   std::set<std::string> names;
-  if (cluster != nullptr) {
-    const Inventory inventory = co_await take_inventory(*cluster, {.patience = kPatience});
-    for (const GroupInfo& group : inventory.groups) names.insert(group.name);
-    if (inventory.etcd_answered || co_await add_remembered_groups(*cluster, inventory.nodes, names))
-      co_return names;
+  if (cluster == nullptr) {
+    for (std::string& name : co_await find_group_names(archive.bucket)) names.insert(std::move(name));
+    co_return names;
   }
-  for (std::string& name : co_await find_group_names(archive.bucket)) names.insert(std::move(name));
+  const Inventory inventory = co_await take_inventory(*cluster, {.patience = kPatience});
+  if (!inventory.etcd_answered)
+    co_return co_await list_without_etcd(archive.bucket, co_await ask_all_nodes(*cluster, inventory));
+  for (const GroupInfo& group : inventory.groups) names.insert(group.name);
   co_return names;
 }
 

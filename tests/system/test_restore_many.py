@@ -87,6 +87,16 @@ def test_all_has_the_groups_that_a_node_without_etcd_has_not_heard_of(lab):
         assert_equal_to_primaries(lab, to, ["new", "old"])
 
 
+def test_all_leaves_out_a_deleted_group_while_etcd_and_a_node_are_down(lab):
+    lab.varve("node", "drain", "node1")
+    fill(lab, ["gone"], MiB).stop()
+    lab.varve("group", "delete", "gone", "--yes")
+    fill(lab, ["kept"], MiB)  # Its leader has heard of the deletion, which came first.
+    lab.kill("node1", *lab.names("etcd"))
+    lab.varve("restore", "--all", "--at", "latest", "--to", to := lab.fresh_path("many"))
+    assert_equal_to_primaries(lab, to, ["kept"])
+
+
 def test_a_group_that_is_refused_stops_no_other_and_is_tried_again_alone(shared_lab):
     lab, groups = shared_lab, ["first", "odd", "last"]
     fill(lab, groups, 2 * MiB)
