@@ -8,8 +8,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 1 | 77 |
 | [Wrong answers](#wrong-answers) | 2 | 66 |
 | [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 3 | 55 |
-| [The rest](#the-rest) | 1 | 34 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 56 |
+| [The rest](#the-rest) | 1 | 35 |
 
 ## Lost data
 
@@ -51,7 +51,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
-| [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
 | [longer-keep-all-drops-thinned-points](bug-longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bug-lost-state-directory-drops-saved-writes.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bug-maintenance-page-is-taken-for-an-upload.md) | Fixed |
@@ -127,7 +127,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
-| [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
 | [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [lost-rollback-goes-to-another-moment](bug-lost-rollback-goes-to-another-moment.md) | Fixed |
@@ -195,7 +195,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
-| [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
@@ -226,6 +225,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed |
+| [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
 | [one-node-without-store-stops-all](bug-one-node-without-store-stops-all.md) | Fixed |
@@ -284,6 +284,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
 | [report-misses-an-outage-across-two-minutes](bug-report-misses-an-outage-across-two-minutes.md) | Fixed |
 | [report-says-met-without-protection](bug-report-says-met-without-protection.md) | Fixed |
+| [restore-all-without-etcd-fails-on-a-deleted-group](bug-restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |

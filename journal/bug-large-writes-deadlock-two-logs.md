@@ -35,7 +35,7 @@ Only a backlog of over 4 MiB that has been on its way for 500 ms counts. Otherwi
 
 ## Tests
 
-`LargeWrites.TwoLogsDoNotTakeEachOthersRoom` and `test_a_write_that_crawls_is_not_begun_again_for_ever`. The other two of `LargeWrites` pass without the fix, and show that three rivals for room do not block each other.
+`LargeWrites.TwoLogsDoNotTakeEachOthersRoom`, `test_a_write_that_crawls_is_not_begun_again_for_ever` and `test_six_large_writes_do_not_crowd_each_other_out_of_slow_links`. The next two of `LargeWrites` pass without the fix, and show that three rivals for room do not block each other.
 
 ## Cost
 

@@ -4,12 +4,12 @@
 namespace varve {
 namespace {
 
-// Each node leads a group, and all of them get a write of `size` at once.
-Task<> write_on_every_node(LogCluster& cluster, size_t nodes, uint32_t copies, size_t size) {
+// Each node leads `each` groups, and all of them get a write of `size` at once.
+Task<> write_on_every_node(LogCluster& cluster, size_t nodes, uint32_t copies, size_t size, size_t each = 1) {
   co_await cluster.begin(nodes, {.copies = copies});
   std::vector<std::string> groups;
   std::list<TestHost> hosts;
-  for (size_t first = 0; first < nodes; ++first) {
+  for (size_t first = 0; first < nodes * each; ++first) {
     const std::string group = groups.emplace_back(fmt::format("g{}", first));
     co_await cluster.add_group(group, {.copies = copies});
     MoveLogRequest move;
@@ -31,8 +31,9 @@ Task<> write_on_every_node(LogCluster& cluster, size_t nodes, uint32_t copies, s
       ++answered;
     });
   }
-  for (const Instant deadline = now() + 60s; answered < nodes && now() < deadline;) co_await sleep_for(100ms);
-  EXPECT_EQ(answered, nodes);
+  for (const Instant deadline = now() + 60s; answered < hosts.size() && now() < deadline;)
+    co_await sleep_for(100ms);
+  EXPECT_EQ(answered, hosts.size());
 }
 
 TEST(LargeWrites, TwoLogsDoNotTakeEachOthersRoom) {
@@ -45,6 +46,12 @@ TEST(LargeWrites, NorDoThreeInARing) {
 
 TEST(LargeWrites, NorThreeWithThreeCopies) {
   simulate([](LogCluster& cluster) { return write_on_every_node(cluster, 3, 3, 24 * kMiB); }, 1);
+}
+
+// The known issue large-writes-deadlock-two-logs: writes of this size reserve no room.
+TEST(LargeWrites, DISABLED_NorDozensWithSmallerWrites) {
+  simulate([](LogCluster& cluster) { return write_on_every_node(cluster, 2, 2, 2 * kMiB - 4 * kKiB, 24); }, 3,
+           Journal::kMinCapacity);
 }
 
 }  // namespace

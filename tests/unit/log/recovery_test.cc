@@ -308,8 +308,8 @@ TEST(Recovery, APlacementFromThePastIsAGap) {
   });
 }
 
-TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
-  simulate([](LogCluster& cluster) -> Task<> {
+void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
+  simulate([era](LogCluster& cluster) -> Task<> {
     const auto move = [&](NodeName leader, NodeName follower) {
       return cluster.admin.call_leader("g", MoveLogRequest{.copies = {leader, follower}}, 5s);
     };
@@ -327,7 +327,7 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
     for (const NodeName node : {"n1", "n2"}) cluster.machine(node).disk.wipe();
     for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
     co_await sleep_for(1s);
-    co_await cluster.machine("n1").running->logs->continue_group(group, {}, 1, {});
+    co_await cluster.machine("n1").running->logs->continue_group(group, {}, era, {});
     co_await cluster.start("n3");
     co_await sleep_for(1s);
     co_await move("n1", "n3");
@@ -337,6 +337,15 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
     EXPECT_EQ(co_await failure_of(host.write()), std::nullopt);
     EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
   });
+}
+
+TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
+  fail_over_to_a_disk_from_before_an_adoption(1);
+}
+
+// The known issue old-journal-opens-a-false-gap-after-adopt: earlier releases gave a placement no era.
+TEST(Recovery, DISABLED_NorDoesItIfAnEarlierReleaseAdoptedTheGroup) {
+  fail_over_to_a_disk_from_before_an_adoption(0);
 }
 
 TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
