@@ -18,6 +18,7 @@ struct CollectOptions {
   size_t read_memory = 192 * kMiB;
   size_t packs_in_share = kPacksInShare;
   VersionedStore* versions = nullptr;  // Of the same bucket, for Object Lock.
+  uint64_t rebuild_memory = 512 * kMiB;
 };
 
 class Collector {

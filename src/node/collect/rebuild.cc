@@ -18,7 +18,6 @@ constexpr size_t kPacksAtOnce = 128;
 // Each pack with holes costs a walk of all timelines. So many are always tried, and more while there is time.
 constexpr size_t kLeastPacks = 32;
 constexpr Duration kPatience = 30min;
-constexpr uint64_t kMostBytesOfOthers = 512 * kMiB;
 
 std::vector<Timeline> timelines_of(const Roots& roots) {
   std::map<std::string, Timeline> distinct;
@@ -46,20 +45,40 @@ class Rebuild {
         frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground) {}
 
   Task<ObjectSet> run(PackId lost) {
-    ObjectSet stored;
-    if (!co_await plan(lost)) co_return stored;
-    for (const auto& [pack, object] : ready_) {
-      if (!co_await store(pack, object)) break;
-      stored.add(pack);
-    }
-    co_return stored;
+    if (co_await plan(lost)) co_await store_ready();
+    co_return stored_;
   }
 
  private:
+  struct Ready {
+    PackId pack;
+    Chain object;
+    uint64_t bytes = 0;
+  };
+
+  // Returns whether it has stored them all.
+  Task<bool> store_ready() {
+    for (const Ready& ready : std::exchange(ready_, {})) {
+      if (!co_await store(ready.pack, ready.object)) co_return false;
+      stored_.add(ready.pack);
+      bytes_ -= ready.bytes;
+    }
+    co_return true;
+  }
+
+  // Those that are ready serve every point even if the rest cannot be made, unless one counts on the rest.
+  Task<bool> make_room() {
+    if (bytes_ > parts_.options.rebuild_memory && !has_cycle_ && !co_await store_ready()) co_return false;
+    co_return bytes_ <= parts_.options.rebuild_memory;
+  }
+
   // Makes the pack, after all that copy from its holes. Returns whether the journals have what that takes.
   Task<bool> plan(PackId id) {
-    if (!planned_.add(id)) co_return true;
-    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || bytes_ > kMostBytesOfOthers)
+    if (!planned_.add(id)) {
+      has_cycle_ = has_cycle_ || !made_.contains(id);
+      co_return true;
+    }
+    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || !co_await make_room())
       co_return false;
     if (co_await parts_.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
@@ -67,7 +86,8 @@ class Rebuild {
     SalvagedPack pack(parts_, id);
     co_await pack.gather(roots.catalogues);
     if (pack.bytes() == 0) co_return false;
-    bytes_ += pack.bytes();
+    const uint64_t bytes = pack.bytes();
+    bytes_ += bytes;
     std::set<PackId> leaning;
     const bool is_whole = co_await keep_own_frames(pack) && !pack.has_holes();
     if (!is_whole && !co_await survey(pack, roots, leaning)) co_return false;
@@ -76,7 +96,8 @@ class Rebuild {
     }
     std::optional<Chain> object = co_await offload(Pool::kCompute, [&] { return pack.assemble(); });
     if (!object) co_return false;
-    ready_.emplace_back(id, *std::move(object));
+    ready_.push_back({id, *std::move(object), bytes});
+    made_.add(id);
     co_return true;
   }
 
@@ -177,9 +198,12 @@ class Rebuild {
   FrameSource frames_;
   Instant began_ = now();
   ObjectSet planned_;
-  ObjectSet measured_;  // Those whose directories were read.
+  ObjectSet made_;
+  ObjectSet stored_;
+  bool has_cycle_ = false;  // Unreadable packs may each be taken to lean on the other.
+  ObjectSet measured_;      // Those whose directories were read.
   uint64_t bytes_ = 0;
-  std::vector<std::pair<PackId, Chain>> ready_;  // Each after those that lean on its holes.
+  std::vector<Ready> ready_;  // Each after those that lean on its holes.
 };
 
 }  // namespace

@@ -8,7 +8,7 @@
 
 namespace varve {
 
-// Returns the packs that it has stored. It stores none unless it can prove that those serve every point.
+// Returns the packs that it has stored. It stores only those that it can prove to serve every point.
 // `long_lost` are timeline objects that an earlier check has found lost, and that are not waited for.
 Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost);
 

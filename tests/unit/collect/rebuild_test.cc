@@ -58,6 +58,7 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
 
 TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    site.rebuild_memory = 10 * compressed_log(0).size();  // They do not fit at once.
     co_await site.resize_journals(512 * kMiB);
     co_await site.create("g");
     co_await site.write("g", 0, compressed_log(0));

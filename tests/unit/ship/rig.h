@@ -161,6 +161,7 @@ class Site {
 
   Key key;
   Interceptor hook;
+  uint64_t rebuild_memory = 512 * kMiB;  // Of each node, from its next start.
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -187,7 +188,10 @@ class Site {
          .journal_size = journal_size_,
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
-         .collect = {.automatic = collects_by_itself_, .mark_memory = kMiB, .read_memory = 8 * kMiB},
+         .collect = {.automatic = collects_by_itself_,
+                     .mark_memory = kMiB,
+                     .read_memory = 8 * kMiB,
+                     .rebuild_memory = rebuild_memory},
          .trend_period = trend_period_});
     machine.node = node.get();
     co_await node->wait_until_removed();
