@@ -235,6 +235,13 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
   }
   std::set<PackId> suspects = dispatcher_.damaged();
+  if (stock_.has_listed_all()) {
+    // So that a loss is known, and the present healed, long before thinning chooses among the points.
+    ObjectSet expected = needed;
+    expected -= needs_.unread();
+    for (const auto& [object, what] : damage) expected.remove(object);
+    suspects.merge(co_await stock_.find_missing(std::move(expected)));
+  }
   for (const uint64_t writer : needs_.unrecorded().writers()) {
     for (const PackId pack : needs_.unrecorded().of_writer(writer)) suspects.insert(pack);
   }

@@ -1,5 +1,8 @@
 #include "node/collect/stocktake.h"
 
+#include <ranges>
+
+#include "node/catalogue/continuity.h"
 #include "node/collect/hollow.h"
 #include "node/collect/mark.h"
 #include "node/collect/refusals.h"
@@ -20,6 +23,9 @@ constexpr size_t kBlocksAtOnce = 32;
 // What is past these is left for the next collection, which comes at once.
 constexpr size_t kMaxGarbage = 1'000'000;
 constexpr size_t kMaxProbes = 5'000;
+
+// One is enough to call for a check, which finds them all.
+constexpr size_t kMaxProbesForLosses = 64;
 
 std::optional<StoredObject> parse_object(const ListedObject& listed) {
   const std::string_view key = listed.key;
@@ -139,6 +145,23 @@ Task<std::vector<StoredObject>> Stocktake::find(const ObjectSet& ids, const Obje
     if (const auto object = co_await probe(id)) found.push_back(*object);
   });
   co_return found;
+}
+
+// A listing is late for each writer's newest objects, so the oldest are asked about.
+Task<std::set<PackId>> Stocktake::find_missing(ObjectSet needed) const {
+  needed -= listed_;
+  const std::vector<uint64_t> writers = needed.writers();
+  ObjectSet asked;
+  for (const uint64_t writer : writers | std::views::take(kMaxProbesForLosses)) {
+    const std::vector<PackId> ids = needed.of_writer(writer);
+    for (const PackId id : ids | std::views::take(kMaxProbesForLosses / writers.size() + 1)) asked.add(id);
+  }
+  std::set<PackId> missing;
+  co_await for_each_object(asked, 64, [&](PackId id) -> Task<> {
+    if (!co_await has_object(bucket_, timeline_key(id)) && co_await is_pack_absent(bucket_, id))
+      missing.insert(id);
+  });
+  co_return missing;
 }
 
 // The lower one may have been put back because the higher is lost.

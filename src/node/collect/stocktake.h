@@ -39,6 +39,9 @@ class Stocktake {
   // The keys of those versions of packs of which the store has a higher one that is sound.
   Task<std::vector<std::string>> find_superseded(CollectReport& report) const;
 
+  // After list_all(): some of `needed` that it did not show, and that the store does not have.
+  Task<std::set<PackId>> find_missing(ObjectSet needed) const;
+
   const ObjectSet& listed() const { return listed_; }
   uint64_t timeline_bytes() const { return timeline_bytes_; }
 

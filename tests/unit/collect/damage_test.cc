@@ -50,6 +50,42 @@ TEST(Damage, ALostPackHoldsWhatIsOlderUntilItIsBackOrUnneededOrGivenUp) {
   }
 }
 
+// The ledger has the pack, so no collection reads it, and the scrub takes a month.
+TEST(Damage, APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    constexpr Duration kPeriod = 2min;
+    co_await site.create("g", {.keep_all = 5min, .keep = {{kPeriod, 24h}}});
+    for (uint64_t seed = 10; seed < 40; ++seed) {  // For the scrub to begin with.
+      co_await site.write("g", seed * 8 * kKiB, noise(8 * kKiB, seed));
+      co_await site.ship("g");
+    }
+    co_await site.write("g", 0, noise(64 * kKiB, 1));
+    const auto lost = co_await added_by(site.ship("g"), store, "packs/");
+    co_await site.collect();
+    co_await site.collect_by_itself();
+    co_await sleep_for(2 * kPeriod - runtime().wall_time().time_since_epoch() % kPeriod + 1s);
+    const Timestamp begun = runtime().wall_time() - 1s;
+    for (const auto& [key, content] : lost) store.objects().erase(key);
+    co_await site.write("g", 0, noise(64 * kKiB, 2));
+    KnownPoint point = co_await site.ship("g");
+    co_await sleep_for(kPeriod);
+    co_await site.write("g", 0, noise(kKiB, 3));
+    co_await sleep_for(6min);
+    co_await site.ship("g");
+    co_await site.collect();
+
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    const Retention kept = co_await load_retention(bucket, (co_await find_catalogue(bucket, "g")).timeline);
+    EXPECT_GT(kept.all_since, begun + kPeriod);
+    const auto whole = std::ranges::lower_bound(kept.points, point.time);
+    EXPECT_TRUE(whole != kept.points.end() && *whole < begun + kPeriod);
+    if (whole == kept.points.end()) co_return;
+    point.time = *whole;
+    co_await site.expect_exact(point);
+  });
+}
+
 TEST(Damage, APackIsStoredAgainFromTheJournalsAndItsDeltasStillWork) {
   for (const bool is_missing : {true, false}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
