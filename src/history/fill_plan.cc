@@ -49,21 +49,24 @@ Recognition recognise(const std::filesystem::path& path, const FilledTarget& tar
   const auto lacks_a_write = [&](uint64_t enough) {
     return std::ranges::any_of(target.written, is_missing) || !sums.are_in(file, enough);
   };
+  const bool was_wiped = has_ended && !target.copied.empty() &&
+                         std::ranges::all_of(target.copied, is_blank) &&
+                         std::ranges::all_of(target.written, is_blank);
   if (!target.identity.empty() && identity_of(path) == target.identity) {
-    const bool was_wiped = has_ended && !target.copied.empty() &&
-                           std::ranges::all_of(target.copied, is_blank) &&
-                           std::ranges::all_of(target.written, is_blank);
     // Once it has ended, it may have been handed over and written.
     return was_wiped || (!has_ended && lacks_a_write(kPagesAgainstAWipe)) ? Recognition::kOther
                                                                           : Recognition::kSame;
   }
-  if (!has_changes) return Recognition::kUnknown;
-  if (lacks_a_write(UINT64_MAX)) return Recognition::kOther;
-  // The volume's old disk has the moment's bytes too, so those prove nothing once clients have written.
-  const bool has_samples_of_clients = !target.written.empty();
-  return std::ranges::any_of(has_samples_of_clients ? target.written : target.copied, is_there)
-             ? Recognition::kSame
-             : Recognition::kOther;
+  const bool has_its_name = !target.lasting_name.empty() && lasting_name_of(path) == target.lasting_name;
+  if (!has_changes) return has_its_name || file.size() == 0 ? Recognition::kUnknown : Recognition::kOther;
+  // The volume's old disk has most of the moment's bytes too, so those can only speak against a disk.
+  const auto is_damaged = [&](const ContentSample& sample) {
+    return target.sums_follow_copied && !is_there(sample) && !is_blank(sample) && !sums.knows(sample.range);
+  };
+  if (was_wiped || std::ranges::any_of(target.copied, is_damaged) || lacks_a_write(UINT64_MAX))
+    return Recognition::kOther;
+  return has_its_name || std::ranges::any_of(target.written, is_there) ? Recognition::kSame
+                                                                       : Recognition::kOther;
 }
 
 }  // namespace varve

@@ -31,6 +31,8 @@ struct FilledTarget {
   std::string identity;
   std::vector<ContentSample> written;  // By clients. Later writes may have covered any of them.
   std::vector<ContentSample> copied;   // From the moment, once the fill has ended.
+  std::string lasting_name;
+  bool sums_follow_copied = false;  // PageSums has heard of every change since those samples.
 
   void add_written(ContentSample sample);
 };
@@ -50,8 +52,8 @@ FillPlan open_plan(const Bytes& sealed);
 
 enum class Recognition : uint8_t {
   kSame,
-  kUnknown,  // Nothing is lost by filling it anew, if it may be overwritten.
-  kOther,    // It does not show what was written to the target.
+  kUnknown,  // It is empty or the same device, and no client has written: it can be filled anew.
+  kOther,    // Nothing shows that it is the target.
 };
 
 // Blocks. `has_changes` says that the fill would leave some ranges of it as they are.

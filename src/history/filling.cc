@@ -60,6 +60,7 @@ Task<> Filling::open(Questions ask) {
   for (const auto& [name, path] : paths_) {
     FilledTarget& target = plan_.targets[name];
     target.identity = identity_of(path);
+    target.lasting_name = lasting_name_of(path);
     std::deque<ContentSample>& intact = sampling_[name].intact;
     for (ContentSample& sample : target.written) {
       sample.is_sure = false;
@@ -90,26 +91,24 @@ Task<> Filling::go_on(const Questions& ask) {
                   name);
     const bool has_changes = fs::file_size(folder_ / log_name(name)) > 0;
     PageSums sums(PageSums::beside(folder_ / log_name(name)));
-    if (fs::is_regular_file(path) && fs::file_size(path) != size_of(name)) {
-      if (has_changes) {
-        throw Error(ErrorCode::kExists,
-                    "{} has been resized or replaced since it was filled, and stays as it is. If it has been "
-                    "handed over, protect it. To overwrite it, choose another folder",
-                    path.string());
-      }
-      unknown[name] = path;
-    } else if (!plan_.targets.contains(name)) {
-      if (!has_changes) unknown[name] = path;  // Nothing tells 0.2.0's target from any other disk.
-    } else {
-      const FilledTarget target = co_await telling_samples(name);
-      const Recognition found = co_await offload(
-          Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
-      if (found == Recognition::kUnknown) unknown[name] = path;
-      if (found == Recognition::kOther) ask.is_the_same_target(path);
-      co_await offload(Pool::kBlocking, [&] {
-        sums.forget_missing(Descriptor(path, O_RDONLY), found == Recognition::kOther);
-      });
+    const bool is_resized = fs::is_regular_file(path) && fs::file_size(path) != size_of(name);
+    if (is_resized && has_changes) {
+      throw Error(ErrorCode::kExists,
+                  "{} has been resized or replaced since it was filled, and stays as it is. If it has been "
+                  "handed over, protect it. To overwrite it, choose another folder",
+                  path.string());
     }
+    if (!plan_.targets.contains(name)) {
+      if (!has_changes) unknown[name] = path;  // Nothing tells 0.2.0's target from any other disk.
+      continue;
+    }
+    const FilledTarget target = co_await telling_samples(name);
+    const Recognition found = co_await offload(
+        Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
+    if (found == Recognition::kOther) ask.is_the_same_target(path);
+    if (found == Recognition::kUnknown || is_resized) unknown[name] = path;
+    co_await offload(Pool::kBlocking,
+                     [&] { sums.forget_missing(Descriptor(path, O_RDONLY), found == Recognition::kOther); });
   }
   if (!unknown.empty()) co_await begin(unknown, ask);
 }
@@ -154,7 +153,6 @@ Task<FilledTarget> Filling::telling_samples(std::string volume) {
   FilledTarget target = plan_.targets.at(volume);
   if (target.written.empty() || identity_of(paths_.at(volume)) == target.identity) co_return target;
   const std::vector<ContentSample> written = std::exchange(target.written, {});
-  target.copied.clear();
   co_await parallel_for(written.size(), kSamplesFollowed, [&](size_t i) -> Task<> {
     const Range range = written[i].range;
     const Bytes before =
@@ -184,6 +182,7 @@ Task<> Filling::note_end() {
       if (const auto sample = ContentSample::of(extents[i].offset, content)) samples.push_back(*sample);
     }
     plan_.targets.at(volume.name).copied = std::move(samples);
+    plan_.targets.at(volume.name).sums_follow_copied = true;
   }
   plan_.has_ended = true;
   co_await save_plan();

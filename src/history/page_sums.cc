@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <optional>
 
@@ -102,6 +103,13 @@ bool PageSums::are_in(const Descriptor& target, uint64_t enough) {
     return part && (is_all_zero(part->view()) || --enough > 0);
   });
   return has_all;
+}
+
+bool PageSums::knows(Range range) {
+  const std::lock_guard lock(editing_);
+  const uint64_t first = range.offset / kPage;
+  return std::ranges::any_of(read(first, ((range.end() + kPage - 1) / kPage) - first),
+                             [](Slot slot) { return slot.settled != 0 || slot.expected != 0; });
 }
 
 // An interrupted change was never acknowledged, so the copy may yet overwrite it.

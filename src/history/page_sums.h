@@ -31,6 +31,9 @@ class PageSums {
   // It stops after finding `enough` pages that are not blank.
   bool are_in(const Descriptor& target, uint64_t enough = UINT64_MAX);
 
+  // Whether it has a sum for a page of `range`.
+  bool knows(Range range);
+
   // Gives up the sums that `target` lacks. Without `looks_at_all`, only where a change was interrupted.
   void forget_missing(const Descriptor& target, bool looks_at_all);
 

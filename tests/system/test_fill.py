@@ -156,6 +156,42 @@ def test_a_disk_that_lacks_one_write_amid_a_log_replay_is_refused(lab, folder):
     assert fill.finish() == 0
 
 
+def test_a_fill_that_no_client_has_written_takes_no_other_disk(uncached_lab, folder):
+    lab, fill = uncached_lab, Fill(uncached_lab, folder)
+    fill.time = lab.json("bookmark", "create", "g", "b")["time"]
+    lab.wait("g", "shipped")
+    lab.set_store(bandwidth="200KB/s")
+    lab.serve(f"g@{fill.time}", *fill.options).kill()
+    lab.set_store(bandwidth="400MB/s")
+    own = fill.target.rename(folder / "own")
+    for size in (SIZE, 2 * SIZE):
+        fill.target.write_bytes(os.urandom(size))
+        assert "does not look like the target" in fill.refusal()
+    own.replace(fill.target)
+    assert fill.finish() == 0
+
+    fill.target.rename(own)
+    fill.target.write_bytes(fill.content[:-4] + b"BAD!")  # The volume's old disk.
+    assert "does not look like the target" in fill.refusal()
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="loop devices need root")
+def test_a_device_that_is_attached_anew_is_known_by_its_name(lab, folder):
+    fill = Fill(lab, folder)
+    point = lab.bookmark("g", "b")
+    run("truncate", "--size", SIZE, folder / "disk")
+    for _ in range(2):
+        with ExitStack() as stack:
+            device = run("losetup", "--find", "--show", folder / "disk").stdout.strip()
+            stack.callback(run, "losetup", "--detach", device)
+            fill.target.symlink_to(device)
+            stack.callback(fill.target.unlink)
+            server = lab.serve(point, *fill.options, "--yes")
+            stack.callback(server.kill)
+            wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
+            assert server.client("g/v").pread(SIZE, 0) == fill.content
+
+
 def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_lab, folder):
     lab, step = uncached_lab, folder / "step"
     step.write_bytes(struct.pack("q", 600))

@@ -15,7 +15,30 @@ std::string first_word(const std::filesystem::path& path) {
   return word;
 }
 
+std::string first_line(const std::filesystem::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
 }  // namespace
+
+// Numbers and kernel names change across boots.
+std::string lasting_name_in(const std::filesystem::path& device_folder) {
+  const std::string start = first_line(device_folder / "start");
+  const std::filesystem::path disk = start.empty() ? device_folder : device_folder / "..";
+  for (const char* name : {"dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"}) {
+    if (const std::string id = first_line(disk / name); !id.empty())
+      return fmt::format("device {} {}", id, start);
+  }
+  return {};
+}
+
+std::string lasting_name_of(const std::filesystem::path& path) {
+  struct statx facts{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &facts) != 0 || !S_ISBLK(facts.stx_mode)) return {};
+  return lasting_name_in(fmt::format("/sys/dev/block/{}:{}", facts.stx_rdev_major, facts.stx_rdev_minor));
+}
 
 std::string identity_of(const std::filesystem::path& path) {
   struct statx facts{};

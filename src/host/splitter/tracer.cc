@@ -6,6 +6,7 @@
 #include <array>
 #include <fstream>
 
+#include "base/io/identity.h"
 #include "base/util/error.h"
 
 namespace varve::splitter {
@@ -40,15 +41,6 @@ std::string first_line(const fs::path& path) {
   return line;
 }
 
-// Numbers and kernel names change across boots, so a device that has no lasting name has none here.
-std::string name_of_device(const fs::path& disk, const std::string& start) {
-  for (const char* name : {"dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"}) {
-    if (const std::string id = first_line(disk / name); !id.empty())
-      return fmt::format("device {} {}", id, start);
-  }
-  return "device";
-}
-
 std::optional<uint64_t> count_sectors(const fs::path& device) {
   std::array<uint64_t, kSectorsDiscarded + 1> columns{};
   std::ifstream counts(device / "stat");
@@ -75,7 +67,8 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
   const std::string start = first_line(device_ / "start");
   const fs::path disk = start.empty() ? device_ : device_ / "..";
   is_partition_ = !start.empty();
-  identity_ = name_of_device(disk, start);
+  identity_ = lasting_name_in(device_);
+  if (identity_.empty()) identity_ = "device";
   if (start.empty()) backing_file_ = first_line(disk / "loop/backing_file");
 
   // A partition's count also begins anew when its table is read again, which gives it another folder.
