@@ -4,6 +4,7 @@
 
 #include "base/util/units.h"
 #include "cli/reading.h"
+#include "protocol/ship_messages.h"
 
 namespace varve::cli {
 namespace {
@@ -12,17 +13,30 @@ struct Options {
   std::string point;
   bool yes = false;
 
-  // Saves shipping the backlog and downloading what has changed, and needs no store. Off, since damage that
-  // nobody has found would then cost the present for good. It is for an outage of the store, or a present
-  // that is worth nothing: see journal/bug-rollback-over-damaged-history-cannot-be-undone.md.
+  // Saves shipping the backlog and downloading what has changed, and stores nothing. Off, since damage that
+  // nobody has found would then cost the present for good. It is for a store that takes no writes, or a
+  // present that is worth nothing: see journal/bug-rollback-over-damaged-history-cannot-be-undone.md.
   bool skips_undo_check = false;
 };
 
+// The undo bookmark needs it. Without this, the wait for shipping would fail after a minute, and blame the
+// store.
+Task<> require_etcd(ClusterClient& cluster, std::string group) {
+  try {
+    co_await cluster.call_leader(group, ListBookmarksRequest{}, kPatience);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnavailable) throw;
+    throw Error(error.code(), "nothing was changed: a rollback needs etcd and the leader of {}: {}", group,
+                error.what());
+  }
+}
+
 Task<> run(Invocation& invocation, const Options& options) {
+  const GroupPoint asked = parse_group_point(options.point);
+  co_await require_etcd(invocation.cluster(), asked.group);
   co_await with_moment(invocation, {}, options.point, [&](Moment& moment) -> Task<> {
     const std::string& group = moment.source().group();
-    const Caveats caveats =
-        caveats_of(moment.source(), parse_group_point(options.point).point, moment.mark().time);
+    const Caveats caveats = caveats_of(moment.source(), asked.point, moment.mark().time);
     if (caveats.is_held_back) {
       throw Error(ErrorCode::kInGap,
                   "nothing was changed: {0}@latest is not the present. To go back to the last proven moment, "

@@ -47,7 +47,8 @@ Task<> UndoCheck::catch_up() {
     throw Error(
         error.code(),
         "nothing was changed: what the rollback would overwrite cannot be read back from the store, "
-        "so it could not be undone: {}\n{}To do without the undo, add --no-undo-check.",
+        "so it could not be undone: {}\n{}To do without the undo, add --no-undo-check. The target is still "
+        "read from the store.",
         error.what(),
         can_repair ? fmt::format("`varve verify {} --repair` stores that again. ", source_.group()) : "");
   }

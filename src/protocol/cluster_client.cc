@@ -248,6 +248,7 @@ Task<> ClusterClient::try_able_nodes(Duration patience,
 Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Address&, Duration)> attempt) {
   const Instant deadline = now() + patience;
   std::optional<Instant> speak_at = now() + kSpeakAfter;
+  std::string earlier;  // The deadline may cut the last try short, which then blames a healthy node.
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {
     Address node = last_live_;
     try {
@@ -257,8 +258,12 @@ Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Ad
       if (!is_passing(error)) throw;
       if (last_live_ == node) last_live_.clear();
       if (node.empty()) move_on();
+      if (now() >= deadline && !earlier.empty() && earlier != error.what())
+        throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}. Before that: {}", error.what(),
+                    earlier);
       if (now() + pause >= deadline)
         throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}", error.what());
+      earlier = error.what();
       if (speak_at && now() >= *speak_at) {
         speak_at.reset();
         spdlog::info("still trying to reach the cluster: {}", error.what());
