@@ -26,7 +26,7 @@ Creating a group, draining or removing a node, and revoking a name had the same 
 A command takes a *warrant*: it writes a key of etcd, and sends that revision with its request. The node's commit expects it. The command writes the key again before it reports success, and any later command on that subject does so first.
 So etcd itself refuses the late copy. Subjects share 256 keys by a hash, and a live command that loses its warrant takes another.
 
-An operator's `pin` takes none. A late pin loses nothing, and an operator who could take warrants could hold up their own revocation.
+An operator's `pin` took none at first, [which was wrong](bug-interrupted-unpin-undoes-an-operators-pin.md).
 Requests that go through the log were already safe, since a deposed leader cannot commit. `gc --accept-loss` and `group accept-loss` name exactly what they give up.
 
 ## Tests

@@ -63,16 +63,24 @@ Task<> create(Invocation& invocation, const Options& options) {
   co_await report(invocation, options, co_await ask(invocation, options, request));
 }
 
-// A late pin loses nothing, so an operator's needs no warrant. An administrator's ends that of any unpin
-// before it.
+// No node carries it out later, once this or another command about that bookmark has ended.
+template <class Request>
+Task<typename Request::Reply> ask_with_warrant(Invocation& invocation, const Options& options,
+                                               Request request) {
+  check_name("group", options.group);
+  check_name("bookmark", options.name);
+  typename Request::Reply reply;
+  co_await with_warrant(invocation.cluster(), bookmark_subject(options.group, options.name), kPatience,
+                        [&](Warrant warrant) -> Task<> {
+                          request.warrant = warrant;
+                          reply = co_await ask(invocation, options, request);
+                        });
+  co_return reply;
+}
+
 Task<> set_pin(Invocation& invocation, const Options& options, bool pinned) {
-  Bookmark bookmark;
-  const auto send = [&](Warrant warrant) -> Task<> {
-    bookmark = co_await ask(invocation, options, PinBookmarkRequest{.pinned = pinned, .warrant = warrant});
-  };
-  const bool is_admin = invocation.identity().role <= Role::kAdmin;
-  co_await (is_admin ? with_warrant(invocation.cluster(), options.group, kPatience, send) : send({}));
-  co_await report(invocation, options, bookmark);
+  const PinBookmarkRequest request{.pinned = pinned};
+  co_await report(invocation, options, co_await ask_with_warrant(invocation, options, request));
 }
 
 Task<> pin(Invocation& invocation, const Options& options) { return set_pin(invocation, options, true); }
@@ -105,7 +113,7 @@ Task<> unpin(Invocation& invocation, const Options& options) {
 }
 
 Task<> remove(Invocation& invocation, const Options& options) {
-  co_await ask(invocation, options, DeleteBookmarkRequest{.token = runtime().random()});
+  co_await ask_with_warrant(invocation, options, DeleteBookmarkRequest{.token = runtime().random()});
   invocation.print({{"group", options.group}, {"name", options.name}, {"deleted", true}},
                    fmt::format("Deleted the bookmark {}@{}.", options.group, options.name));
 }

@@ -76,8 +76,11 @@ Task<> drill_once(Invocation& invocation, const Options& options) {
   }
   drill.passed = !failure;
   drill.took = now() - began;
+  const auto record = [&](Warrant warrant) -> Task<> {
+    co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill, warrant}, kPatience);
+  };
   if (!has_kit || expected)
-    co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill}, kPatience);
+    co_await with_warrant(invocation.cluster(), drill_subject(options.group), kPatience, record);
   if (failure) throw Error(failure->code(), "the drill of {} failed: {}", options.group, failure->what());
   const std::string time = format_time(drill.point.value_or(Timestamp()));
   invocation.print({{"group", options.group},

@@ -115,6 +115,7 @@ struct DeleteBookmarkRequest {
   GroupId group;
   std::string name;
   uint64_t token = 0;
+  Warrant warrant;
 };
 
 struct Thinned {

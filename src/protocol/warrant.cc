@@ -3,23 +3,26 @@
 namespace varve {
 namespace {
 
-constexpr Duration kLongestBackOff = 200ms;
+constexpr Duration kFirstBackOff = 200ms;
+constexpr Duration kLongestBackOff = 3s;
+constexpr uint16_t kSlotsOfAKind = 256;
 
-std::string warrant_key(uint8_t slot) { return fmt::format("warrants/{}", slot); }
+std::string warrant_key(uint16_t slot) { return fmt::format("warrants/{}", slot); }
 
 }  // namespace
 
 Task<> with_warrant(ClusterClient& cluster, std::string subject, Duration patience,
                     std::function<Task<>(Warrant)> send) {
   const TakeWarrantRequest request{std::move(subject)};
-  for (const Instant deadline = now() + patience;;) {
+  const Instant deadline = now() + patience;
+  for (Duration back_off = kFirstBackOff;; back_off = std::min(2 * back_off, kLongestBackOff)) {
     try {
       co_await send(co_await cluster.call_any(request, patience));
       break;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kFenced || now() >= deadline) throw;
     }
-    co_await sleep_for(Duration(runtime().random() % kLongestBackOff.count()));
+    co_await sleep_for(Duration(runtime().random() % back_off.count()));
   }
   try {
     co_await cluster.call_any(request, patience);
@@ -31,7 +34,8 @@ Task<> with_warrant(ClusterClient& cluster, std::string subject, Duration patien
 }
 
 Task<Warrant> take_warrant(Kv& kv, std::string subject) {
-  const auto slot = static_cast<uint8_t>(checksum(Bytes(std::move(subject))));
+  const uint16_t first = is_open_to_operators(subject) ? kSlotsOfAKind : 0;
+  const auto slot = static_cast<uint16_t>(first + (checksum(Bytes(std::move(subject))) % kSlotsOfAKind));
   const std::optional<Revision> revision = co_await kv.commit({.changes = {{warrant_key(slot), Bytes()}}});
   co_return Warrant{slot, revision.value()};
 }

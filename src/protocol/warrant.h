@@ -12,15 +12,22 @@
 namespace varve {
 
 struct Warrant {
-  uint8_t slot = 0;   // Subjects share a fixed number of keys.
+  uint16_t slot = 0;  // Subjects share a fixed number of keys.
   Revision revision;  // Zero for a request that is harmless however late it comes.
 };
 
-// For administrators.
+// Operators may take the warrants of these two. They have keys of their own, so that no operator can hold up
+// a revocation.
+inline std::string bookmark_subject(const std::string& group, const std::string& name) {
+  return group + "@" + name;
+}
+inline std::string drill_subject(const std::string& group) { return group + "@"; }
+inline bool is_open_to_operators(std::string_view subject) { return subject.find('@') != std::string::npos; }
+
 struct TakeWarrantRequest {
   static constexpr std::string_view kMethod = "admin.take_warrant";
   using Reply = Warrant;
-  std::string subject;  // The name of a group, a node or a credential.
+  std::string subject;  // One of those, or the name of a group, a node or a credential.
 };
 
 // For a command. Calls `send`, again if another command ends its warrant. After it has returned, no copy

@@ -51,8 +51,12 @@ AdminService::AdminService(Parts parts, RpcServer& server) : parts_(parts) {
                                   [this](auto, auto request) { return inventory(request.group); });
   server.handle<StoredHistoryRequest>(kViewersAndUp,
                                       [this](auto, auto request) { return stored_history(request.group); });
-  server.handle<TakeWarrantRequest>(
-      admins, [this](auto, auto request) { return take_warrant(parts_.kv, request.subject); });
+  server.handle<TakeWarrantRequest>(kOperatorsAndUp, [this](const Identity& caller, auto request) {
+    if (caller.role == Role::kOperator && !is_open_to_operators(request.subject))
+      throw Error(ErrorCode::kDenied, "this needs an administrator's credentials, and {} is an operator",
+                  caller.name);
+    return take_warrant(parts_.kv, request.subject);
+  });
   server.handle<CreateGroupRequest>(
       admins, [this](auto, auto request) { return create_group(request.group, request.warrant); });
   server.handle<SetPolicyRequest>(admins, [this](auto, auto request) {

@@ -73,8 +73,14 @@ void audit_calls(RpcServer& server, AuditLog& audit, Directory& directory) {
     return Deed{"begin-rollback",
                 fmt::format("{} to {}", group(request), format_time(request.rollback.target_time))};
   });
-  record<GiveUpRequest>(server, audit, [=](auto& request, auto& volumes) {
-    return volumes.empty() ? Deed{} : Deed{"give-up-host", request.host + " in " + group(request)};
+  record<GiveUpRequest>(server, audit, [=](auto& request, auto&) {
+    return Deed{"give-up-host", request.host + " in " + group(request)};
+  });
+  // At the first of its calls, since the job goes on if its command is interrupted.
+  record<CollectRequest>(server, audit, [jobs = std::set<uint64_t>()](auto& request, auto&) mutable {
+    const uint64_t lost = ObjectSet(request.accepted_losses).size();
+    if (request.dry_run || lost == 0 || !jobs.insert(request.token).second) return Deed{};
+    return Deed{"accept-lost-objects", format_count(lost, "object")};
   });
   record<DismissAlertRequest>(server, audit, [=](auto& request, auto&) {
     return Deed{"dismiss-alert", fmt::format("{}/{}, raised at {}", group(request), request.volume,

@@ -21,7 +21,7 @@ Task<Done> DrillService::record(RecordDrillRequest request) {
   drill.ended = runtime().wall_time();
   drill.message.resize(std::min(drill.message.size(), kLongestMessage));
   KvTransaction put{.changes = {{fmt::format("{}{}", kPrefix, request.group), encode(drill)}}};
-  co_await kv_.commit(std::move(put));
+  co_await commit_under(kv_, request.warrant, std::move(put));
   co_return Done{};
 }
 

@@ -3,6 +3,7 @@
 
 #include "clients/net/rpc.h"
 #include "protocol/directory.h"
+#include "protocol/warrant.h"
 
 namespace varve {
 
@@ -24,6 +25,7 @@ struct RecordDrillRequest {
   using Reply = Done;
   std::string group;
   Drill drill;
+  Warrant warrant;
 };
 
 // The last of each group that has had one, by the group's name. Viewers may ask too.

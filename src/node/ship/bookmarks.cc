@@ -158,7 +158,7 @@ Task<Bookmark> Bookmarks::pin(GroupInfo group, PinBookmarkRequest request) {
 }
 
 Task<> Bookmarks::remove(GroupInfo group, DeleteBookmarkRequest request) {
-  co_await update(group, false, [&](BookmarkList& list, const Retention&) {
+  const auto change = [&](BookmarkList& list, const Retention&) {
     if (request.token != 0 && std::ranges::count(list.deletions, request.token) > 0) return;
     const auto bookmark = find_named(list, group, request.name);
     if (bookmark->pinned) {
@@ -168,7 +168,8 @@ Task<> Bookmarks::remove(GroupInfo group, DeleteBookmarkRequest request) {
     list.bookmarks.erase(bookmark);
     if (list.deletions.size() >= kDeletionsRemembered) list.deletions.erase(list.deletions.begin());
     list.deletions.push_back(request.token);
-  });
+  };
+  co_await update(group, false, change, {}, request.warrant);
 }
 
 Task<> Bookmarks::drop_dead_holds(GroupInfo group) {

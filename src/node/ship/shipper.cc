@@ -144,12 +144,12 @@ class NodeShipper : public Shipper, Sender {
 
   void handle_shipping() {
     RpcServer& server = parts_.server;
-    server.handle<ShipStatusRequest>(kEveryone,
+    server.handle<ShipStatusRequest>(kViewersAndUp,
                                      [this](Identity, ShipStatusRequest request) -> Task<ShipStatus> {
                                        co_return co_await find(request.group)->status();
                                      });
     server.handle<ShipCountersRequest>(
-        kEveryone, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
+        kViewersAndUp, [this](Identity, ShipCountersRequest) -> Task<ShipCounters> { co_return counters(); });
     server.handle<WaitShippedRequest>(
         kEveryone, [this](Identity, WaitShippedRequest request) -> Task<Timestamp> {
           const auto group = find(request.group);

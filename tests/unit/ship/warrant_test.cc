@@ -1,4 +1,5 @@
 // A request that a node has held up changes nothing once a later command has run.
+#include "node/history/drills.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -27,6 +28,52 @@ TEST(Warrants, ALateUnpinChangesNothing) {
       co_await site.admin.call_leader("g", PinBookmarkRequest{{}, "b", false, warrant}, kPatience);
     });
     EXPECT_TRUE((co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).at(0).pinned);
+  });
+}
+
+TEST(Warrants, ALateDeletionOrDrillChangesNothing) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "b"}, kPatience);
+    co_await sleep_for(1min);
+    co_await hold_up(site, bookmark_subject("g", "b"), "bookmarks/", [&](Warrant warrant) -> Task<> {
+      co_await site.admin.call_leader("g", DeleteBookmarkRequest{{}, "b", 1, warrant}, kPatience);
+    });
+    co_await hold_up(site, drill_subject("g"), "drills/", [&](Warrant warrant) -> Task<> {
+      co_await site.admin.call_any(RecordDrillRequest{"g", {.passed = true}, warrant}, kPatience);
+    });
+    EXPECT_EQ((co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size(), 1);
+    EXPECT_TRUE((co_await site.admin.call_any(DrillsRequest{}, kPatience)).empty());
+  });
+}
+
+TEST(Warrants, AnOperatorEndsAnUnpinButNoOtherWarrant) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.admin.call_leader("g", CreateBookmarkRequest{.name = "b", .pinned = true}, kPatience);
+    const auto network = site.network.attach({Role::kOperator, "olga"});
+    RpcClient rpc(*network);
+    ClusterClient olga(rpc, {"n1:1"});
+    const TakeWarrantRequest for_bookmark{bookmark_subject("g", "b")};
+    const PinBookmarkRequest unpin{{}, "b", false, co_await site.admin.call_any(for_bookmark, kPatience)};
+    EXPECT_GT((co_await olga.call_any(for_bookmark, kPatience)).slot, UINT8_MAX);
+    EXPECT_EQ(co_await failure_of(site.admin.call_leader("g", unpin, kPatience)), ErrorCode::kFenced);
+    EXPECT_EQ(co_await failure_of(olga.call_any(TakeWarrantRequest{"olga"}, kPatience)), ErrorCode::kDenied);
+    EXPECT_LE((co_await site.admin.call_any(TakeWarrantRequest{"olga"}, kPatience)).slot, UINT8_MAX);
+  });
+}
+
+TEST(Warrants, SlowCommandsOnOneSubjectAllSucceed) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    constexpr size_t kCommands = 6;
+    co_await sleep_for(1s);
+    co_await parallel_for(kCommands, kCommands, [&](size_t i) {
+      return with_warrant(site.admin, "the same", kPatience, [&, i](Warrant warrant) -> Task<> {
+        co_await sleep_for(300ms);
+        co_await site.admin.call_any(CreateGroupRequest{{GroupId{i + 1}, fmt::format("g{}", i)}, warrant},
+                                     kPatience);
+      });
+    });
   });
 }
 
