@@ -17,6 +17,7 @@ namespace varve {
 namespace {
 
 constexpr Duration kTidyInterval = 5s;
+constexpr Duration kEndLogTimeout = 2s;
 constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way.
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
@@ -79,6 +80,7 @@ class RunningLogService : public LogService {
   Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts) override {
     const auto listed = co_await load<GroupInfo>(context_.kv, group_key(group.name));
     if (listed.value.id != group.id) throw Error(ErrorCode::kNotFound, "there is no group {}", group.name);
+    const Placement last = (co_await load<Placement>(context_.kv, placement_key(group.id))).value;
     KvTransaction removal;
     removal.expect.emplace_back(group_key(group.name), listed.revision);
     removal.changes.push_back({group_key(group.name)});
@@ -90,9 +92,23 @@ class RunningLogService : public LogService {
     if (!co_await context_.kv.commit(std::move(removal))) {
       throw Error(ErrorCode::kUnavailable, "{} changed while it was being deleted: try again", group.name);
     }
+    co_await end_log(group.id, last.open);
   }
 
  private:
+  // A holder that is cut from etcd would go on answering to the name, which a new group may take.
+  Task<> end_log(GroupId group, LogSpan open) {
+    const std::vector<NodeName> holders = open.nodes();
+    co_await parallel_for(holders.size(), holders.size() + 1, [&](size_t index) -> Task<> {
+      try {
+        const EndLogRequest request{{group, open.epoch}};
+        co_await context_.call(holders[index], request, kEndLogTimeout, Lane::kControl);
+      } catch (const Error& error) {
+        spdlog::debug("{} is left to hear of a deletion from etcd: {}", holders[index], error.what());
+      }
+    });
+  }
+
   template <class... Request>
   void serve_copies(RpcServer& server) {
     (server.handle<Request>(
@@ -126,6 +142,9 @@ class RunningLogService : public LogService {
                                        });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
+    });
+    server.handle<EndLogRequest>({Role::kNode}, [this](const Identity&, EndLogRequest request) {
+      return supervisor_.end_log(request);
     });
   }
 

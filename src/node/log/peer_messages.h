@@ -93,6 +93,13 @@ struct TrimRequest {
   Position wanted_after;  // See placement.h.
 };
 
+// Sent once etcd has recorded the group's deletion.
+struct EndLogRequest {
+  static constexpr std::string_view kMethod = "log.end";
+  using Reply = Done;
+  StreamId open;
+};
+
 // Asks a node to lead the epoch after `from`, on `copies` if they are given.
 struct TakeOverRequest {
   static constexpr std::string_view kMethod = "log.take_over";

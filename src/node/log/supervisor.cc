@@ -14,6 +14,7 @@ constexpr Duration kRepairInterval = 1s;
 constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
 constexpr Duration kLongestCalm = 1min;
+constexpr Duration kFirstLeadersHeadStart = 3s;
 constexpr Duration kMirrorIsLate = 50ms;
 constexpr Duration kHaltIsSuspicious = 100ms;  // An ordinary change of epoch is over by then.
 
@@ -241,11 +242,13 @@ bool Supervisor::could_be_in_more_zones(const LogSpan& open) const {
 
 void Supervisor::review_followed(GroupId id, Group& group, const Placement& placement) {
   const bool orphaned = placement.leader() == context_.self || context_.peers.is_down(placement.leader());
-  if (!orphaned) {
+  if (!orphaned && placement.open.epoch != Epoch{}) {
     group.orphaned_at.reset();
     return relieve_lossy_leader(id, group, placement);
   }
   if (!group.orphaned_at) group.orphaned_at = now();
+  // A new group's leader may have lost etcd, and never hear of it.
+  if (!orphaned && now() - *group.orphaned_at < kFirstLeadersHeadStart) return;
   const auto place = std::ranges::find(placement.open.holders, context_.self, &Holder::node) -
                      placement.open.holders.begin();
   if (now() < group.next_attempt || (place > 1 && now() - *group.orphaned_at < kRivalsHeadStart)) return;
@@ -403,6 +406,14 @@ Task<Done> Supervisor::take_over(TakeOverRequest request) {
   const auto turn = co_await groups_[request.group].turn.acquire();
   co_await lead_next(request.group, {.from = request.from, .copies = std::move(request.copies)});
   find(request.group).leader->inherit_write_rate(request.rate);
+  co_return Done{};
+}
+
+Task<Done> Supervisor::end_log(EndLogRequest request) {
+  co_await context_.copies.handle(SealRequest{request.open});
+  Group& group = groups_[request.open.group];
+  const auto turn = co_await group.turn.acquire();
+  stop_leading(group);
   co_return Done{};
 }
 

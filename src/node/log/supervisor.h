@@ -43,6 +43,7 @@ class Supervisor {
   void take_over_for(GroupId group, std::string host);
 
   Task<Done> take_over(TakeOverRequest request);
+  Task<Done> end_log(EndLogRequest request);
 
   // Has `copies`' first node, which may be this one, lead the log on them.
   Task<> move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);

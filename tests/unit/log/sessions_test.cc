@@ -155,5 +155,37 @@ TEST(Sessions, ADeletedGroupEndsItsAttachmentsAndFreesItsJournals) {
   });
 }
 
+TEST(Sessions, ANewGroupBeginsThoughTheNodeThatShouldLeadItHasLostEtcd) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    cluster.etcd.cut("n3");
+    for (const std::string name : {"a", "b", "c", "d", "e", "f"}) {
+      co_await cluster.add_group(name);
+      TestHost host(cluster, "host", name);
+      co_await host.attach();
+      co_await host.write();
+    }
+  });
+}
+
+TEST(Sessions, HoldersWithoutEtcdDoNotAnswerForADeletedGroup) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(4);
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus old = co_await cluster.status();
+    std::set<NodeName> others = {"n1", "n2", "n3", "n4"};
+    for (const NodeName& node : old.copies) {
+      cluster.etcd.cut(node);
+      others.erase(node);
+    }
+    co_await cluster.machine(*others.begin()).running->logs->delete_group(old.group, {});
+    const LogStatusRequest quick{.group = old.group.id, .quick = true};
+    EXPECT_EQ(co_await failure_of(cluster.admin_rpc.call(old.leader + ":1", quick, 1s)),
+              ErrorCode::kNotLeader);
+    EXPECT_TRUE((co_await failure_of(with_timeout(20s, "a write", host.write()))).has_value());
+  });
+}
+
 }  // namespace
 }  // namespace varve
