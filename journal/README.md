@@ -6,10 +6,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 77 |
-| [Wrong answers](#wrong-answers) | 2 | 66 |
-| [Access](#access) | 0 | 18 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 56 |
-| [The rest](#the-rest) | 1 | 35 |
+| [Wrong answers](#wrong-answers) | 2 | 67 |
+| [Access](#access) | 0 | 22 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 57 |
+| [The rest](#the-rest) | 2 | 38 |
 
 ## Lost data
 
@@ -108,6 +108,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [clocks-wrong-in-two-steps-mislabel-history](bug-clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
+| [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed |
 | [diff-leaves-out-ranges](bug-diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
@@ -174,14 +175,18 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
+| [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [host-voids-old-history](bug-host-voids-old-history.md) | Fixed |
 | [lock-pass-erases-hidden-base](bug-lock-pass-erases-hidden-base.md) | Fixed |
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
 | [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
+| [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
+| [refused-revocation-list-stops-revoke-and-adopt](bug-refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
+| [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | Fixed |
 | [restore-spills-into-tmpdir](bug-restore-spills-into-tmpdir.md) | Fixed |
 | [revocation-in-a-store-outage-is-forgotten](bug-revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bug-revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
@@ -225,6 +230,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed |
+| [new-group-waits-for-a-leader-without-etcd](bug-new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
 | [one-hung-primary-keeps-the-host-from-starting](bug-one-hung-primary-keeps-the-host-from-starting.md) | Fixed |
@@ -257,7 +263,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | Open |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Open |
+| [adopt-fails-on-a-refused-label](bug-adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
 | [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
@@ -273,6 +281,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
+| [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
@@ -286,6 +295,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [report-says-met-without-protection](bug-report-says-met-without-protection.md) | Fixed |
 | [restore-all-without-etcd-fails-on-a-deleted-group](bug-restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
+| [restore-onto-two-names-of-a-file-cuts-it](bug-restore-onto-two-names-of-a-file-cuts-it.md) | Fixed |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |

@@ -1,0 +1,19 @@
+# The leads that 0.2.0's testers left
+
+Model testers and reviewers of 0.2.0 listed what they had seen once, only read, or never explained. This is what became of those that could be a loss or a wrong answer.
+
+| Lead | On the real programs |
+| --- | --- |
+| A group that is made again is called deleted | Shown, with two more behind it: [open](bug-node-without-etcd-calls-a-remade-group-deleted.md) |
+| A kill between the renames of `restore --to` | [Shown and fixed](bug-restore-killed-while-naming-cannot-go-on.md) |
+| `--onto` cuts a file that has two names | [Shown and fixed](bug-restore-onto-two-names-of-a-file-cuts-it.md) |
+| A volume that is retired in a handover is added again | Shown in five tries of six, and no bug. The successor's command line names the volume, and the manual says that the next start adds it anew. The client kept its disk each time |
+| A freeze outlives a killed splitter | [Shown and fixed](bug-freeze-outlives-its-crashed-splitter.md) |
+| A finished fill cuts a grown file | [Shown and fixed](bug-finished-fill-cuts-a-grown-volume.md) |
+| A short answer without a length is taken as whole | [Shown and fixed](bug-cut-body-without-a-length-is-called-damage.md) |
+| A fenced cluster without etcd gives the adopter's catalogue | [Shown and fixed](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) |
+| etcd's recovery retires a volume that never shipped | [Shown and fixed](bug-etcd-recovery-takes-an-added-volume-away.md) |
+| Old journals open a false gap after `adopt` | [Shown and fixed](bug-old-journal-opens-a-false-gap-after-adopt.md) |
+| While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) |
+| A leader that is reverted with its memory has its older log believed | Not tried. It needs a virtual machine |
+| The limit of 20,000 gaps | Not tried, but for the unit tests of merging them |
