@@ -12,7 +12,7 @@ Any signature at the start of the volume ended the search (`cli/file_system.cc`)
 
 ## Fix
 
-The partitions come first, and the whole disk counts only if none has a file system. The opposite leftover is unlikely, since making a file system on a whole disk overwrites its partition table.
+The partitions come first, and the whole disk counts only if [there are none](bug-mount-shows-a-dead-file-system-under-lvm.md). The opposite leftover is unlikely, since making a file system on a whole disk overwrites its partition table.
 
 ## Test
 

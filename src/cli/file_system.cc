@@ -59,10 +59,19 @@ Task<std::optional<FileSystem>> probe(FileSystem found, fs::path scratch) {
   co_return found;
 }
 
+// A hybrid ISO image fills its disk, and has a table too, with a partition that keeps its descriptors safe.
+bool is_guarded_by(const FileSystem& whole, Range partition) {
+  constexpr uint64_t kDescriptors = 32 * kKiB;
+  return (whole.type == "iso9660" || whole.type == "udf") && partition.offset <= kDescriptors &&
+         kDescriptors < partition.end();
+}
+
 }  // namespace
 
 Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, fs::path scratch) {
+  std::optional<FileSystem> whole = co_await probe({image, {0, size}}, scratch);
   std::vector<FileSystem> found;
+  bool has_partitions = false;
   // A table counts in its disk's sectors, whose size history does not hold.
   for (const char* sector_size : {"512", "4096"}) {
     constexpr uint64_t kUnit = 512;  // Of what partx prints, whatever the sector's size.
@@ -70,14 +79,19 @@ Task<std::vector<FileSystem>> find_file_systems(fs::path image, uint64_t size, f
                                                 sector_size, "--output", "NR,START,SECTORS", image},
                                                scratch));
     for (uint64_t number = 0, start = 0, length = 0; table >> number >> start >> length;) {
-      if (auto part =
-              co_await probe({image, {start * kUnit, length * kUnit}, std::to_string(number)}, scratch))
+      has_partitions = true;
+      const Range range{start * kUnit, length * kUnit};
+      if (auto part = co_await probe({image, range, std::to_string(number)}, scratch)) {
         found.push_back(*part);
+      } else if (whole && is_guarded_by(*whole, range)) {
+        whole->partition = std::to_string(number);
+        found.push_back(*whole);
+      }
     }
     if (!found.empty()) co_return found;
   }
-  // Last, since partitioning a disk can leave the signature of a file system that filled it.
-  if (auto whole = co_await probe({image, {0, size}}, scratch)) found.push_back(*whole);
+  // Partitioning a disk can leave the signature of a file system that filled it.
+  if (whole && !has_partitions) found.push_back(*whole);
   co_return found;
 }
 

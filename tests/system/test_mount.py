@@ -77,9 +77,7 @@ def test_partitions_come_before_a_file_system_that_once_filled_the_disk(shared_l
         (folder / name / f"{name}.txt").touch()
         run("mkfs.ext4", "-qF", "-d", folder / name, "-E", f"offset={offset},nodiscard", disk, "30M")
     run("truncate", "--size", 32 * MiB, disk)
-    with disk.open("r+b") as image:
-        image.seek(446)
-        image.write(struct.pack("<4xB3xII48x2s", 0x83, 2048, 30 * 2048, b"\x55\xaa"))
+    write_partition_table(disk, 2048, 30 * 2048)
     keep_as_moment(lab, "parted", v=disk)
     with lab.start_varve("mount", "parted@latest", folder / "past") as mount:
         wait_until(lambda: "stop this command" in mount.log.read_text() or not mount.running(), "the mount")
@@ -89,6 +87,35 @@ def test_partitions_come_before_a_file_system_that_once_filled_the_disk(shared_l
             ]
         finally:
             assert mount.stop() == 0, mount.log.read_text()
+
+
+def write_partition_table(disk, first_sector, sectors):
+    with disk.open("r+b") as image:
+        image.seek(446)
+        image.write(struct.pack("<4xB3xII48x2s", 0x83, first_sector, sectors, b"\x55\xaa"))
+
+
+def test_a_file_system_from_before_the_partitions_never_counts(shared_lab, folder):
+    lab, disk = shared_lab, folder / "disk"
+    run("mkfs.ext4", "-qF", disk, "16M")
+    write_partition_table(disk, 2048, 8 * 2048)
+    keep_as_moment(lab, "swapped", v=disk)
+    assert (
+        "v has no file system"
+        in lab.varve("mount", "swapped@latest", folder / "past", expect=1, timeout=120).stderr
+    )
+
+
+@pytest.mark.parametrize("first_sector", [64, 2048])
+def test_an_iso_image_counts_if_a_partition_guards_it(shared_lab, folder, first_sector):
+    """It has nothing but descriptors, so it is found, and then cannot be mounted."""
+    lab, disk, group = shared_lab, folder / "disk", f"hybrid{first_sector}"
+    descriptors = b"".join((bytes([kind]) + b"CD001\1").ljust(2048, b"\0") for kind in (1, 255))
+    disk.write_bytes((bytes(32768) + descriptors).ljust(4 * MiB, b"\0"))
+    write_partition_table(disk, first_sector, 2048)
+    keep_as_moment(lab, group, v=disk)
+    said = lab.varve("mount", f"{group}@latest", folder / "past", expect=1, timeout=120).stderr
+    assert ("v/1, whose iso9660" if first_sector == 64 else "v has no file system") in said
 
 
 @pytest.mark.skipif("btrfs" not in Path("/proc/filesystems").read_text(), reason="the kernel has no btrfs")
