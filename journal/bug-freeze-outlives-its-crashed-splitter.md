@@ -24,6 +24,6 @@ only for members that have a kill pending: the last splitter may have died while
 
 ## Cost and test
 
-A freeze saves its marker twice, both before the application is frozen. A marker of 0.2.0 is empty, and names nothing. A `thaw` that outlives its splitter is not ended, since naming it would put a sync inside the frozen time.
+A freeze saves its marker twice, both before the application is frozen. A marker of 0.2.0 is empty, and names nothing. A `thaw` is [named too](bug-thaw-outlives-its-crashed-splitter.md).
 
 `test_thaw_follows_the_freeze_of_a_splitter_that_was_killed` shows it. No test has a killed command that is stuck across a restart.

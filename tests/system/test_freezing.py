@@ -66,3 +66,49 @@ def test_thaw_follows_the_freeze_of_a_splitter_that_was_killed(shared_lab, folde
         host.start()
         wait_until(lambda: trace.exists() and "." in trace.read_text(), "the thaw")
         assert ("1" in trace.read_text()) == has_ended
+
+
+def config_with_hooks(lab, group, freeze, thaw):
+    config = lab.root / f"hooks-{group}.toml"
+    hooks = f'[hooks.{group}]\nfreeze = "{freeze}"\nthaw = "{thaw}"\ntimeout = "5m"\n'
+    config.write_text(f"{lab.host_config.read_text()}\n{hooks}")
+    return config
+
+
+def count_living(pids, trace):
+    """A command that appends how many of the processes in a file still run."""
+    return f"for p in $(cat {pids}); do cat /proc/$p/status; done | grep -c '^State:.[RSDT]' >> {trace}; true"
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_steps_of_a_freeze_that_leave_its_process_group_end_before_the_thaw(shared_lab, folder, crashes):
+    lab, group, pids, trace = shared_lab, f"strays{crashes:d}", folder / "pids", folder / "trace"
+    step = f"sh -c 'echo $$ >> {pids}; exec sleep 600'"
+    freeze = f"timeout 600 {step} & (timeout 600 {step} &); setsid {step} & wait"
+    lab.create_group(group)
+    config = config_with_hooks(lab, group, freeze, count_living(pids, trace))
+    with lab.protect(f"{group}/v", config=config) as host:
+        with lab.start_varve("bookmark", "create", group, "b", "--freeze") as command:
+            wait_until(lambda: pids.exists() and len(pids.read_text().split()) == 3, "the steps")
+            host.kill() if crashes else host.stop()
+            command.kill()
+        if crashes:
+            host.start()
+        wait_until(lambda: trace.exists() and trace.read_text(), "the thaw")
+        assert trace.read_text().split() == ["0"]
+
+
+def test_a_thaw_that_outlives_its_splitter_cannot_end_the_next_freeze(shared_lab, folder):
+    lab, pid, trace, state = shared_lab, folder / "pid", folder / "trace", folder / "state"
+    thaw = f"if [ -s {pid} ]; then {count_living(pid, trace)}; else echo $$ > {pid}; exec sleep 600; fi"
+    lab.create_group("lingers")
+    config = config_with_hooks(lab, "lingers", "true", thaw)
+    with lab.protect("lingers/v", config=config, state=state) as host:
+        with lab.start_varve("bookmark", "create", "lingers", "b", "--freeze") as command:
+            number = wait_until(lambda: pid.exists() and pid.read_text().strip(), "the thaw")
+            wait_until(lambda: (state / "lingers.frozen").read_text().startswith(f"{number} "), "its name")
+            host.kill()
+            command.kill()
+        host.start()
+        wait_until(lambda: trace.exists() and trace.read_text(), "the second thaw")
+        assert trace.read_text().split() == ["0"]

@@ -5,10 +5,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <set>
 #include <sstream>
 
 #include "base/runtime/background.h"
@@ -38,7 +40,9 @@ std::vector<std::string> environment_with(const std::map<std::string, std::strin
 }
 
 struct ProcessFacts {
+  pid_t parent = 0;
   pid_t group = 0;
+  pid_t session = 0;
   bool is_alive = false;  // A signal would reach zombies too, which nobody may ever reap.
   bool is_killed = false;
   uint64_t started = 0;  // In ticks since the boot.
@@ -54,7 +58,9 @@ ProcessFacts facts_of(const std::filesystem::path& process) {
   const auto number = [&](size_t column) {
     return std::strtoull(from_third[column - 3].c_str(), nullptr, 10);
   };
-  return {.group = static_cast<pid_t>(number(5)),
+  return {.parent = static_cast<pid_t>(number(4)),
+          .group = static_cast<pid_t>(number(5)),
+          .session = static_cast<pid_t>(number(6)),
           .is_alive = from_third[0] != "Z",
           .is_killed = ((number(31) >> (SIGKILL - 1)) & 1) != 0,
           .started = number(22)};
@@ -66,18 +72,62 @@ std::string name_of(pid_t process) {
   return fmt::format("{} {} {}", process, facts_of(fmt::format("/proc/{}", process)).started, boot);
 }
 
-bool is_group_alive(pid_t group, bool only_killed) {
-  std::error_code gone;
-  for (std::filesystem::directory_iterator process("/proc", gone), end; process != end;
-       process.increment(gone)) {
-    const ProcessFacts facts = facts_of(process->path());
-    if (facts.group == group && facts.is_alive && (facts.is_killed || !only_killed)) return true;
-  }
-  return false;
-}
+// A process and all that it has started: the children of its members, and the groups and sessions that they
+// have founded, which bear their founders' numbers.
+class Family {
+ public:
+  explicit Family(pid_t founder) : numbers_{founder} {}
 
-Task<> wait_for_group(pid_t group, bool only_killed) {
-  for (Duration pause = 5ms; co_await in_background([=] { return is_group_alive(group, only_killed); });
+  // All are stopped first, since the child of one that is killed can no longer be traced to it.
+  void kill() {
+    std::set<pid_t> stopped;
+    for (bool has_grown = true; std::exchange(has_grown, false);) {
+      for (const auto& [pid, facts] : find_members())
+        has_grown |= stopped.insert(pid).second && ::kill(pid, SIGSTOP) == 0;
+    }
+    for (const pid_t pid : stopped) ::kill(pid, SIGKILL);
+  }
+
+  bool is_alive(bool only_killed) {
+    return std::ranges::any_of(find_members(), [&](const auto& member) {
+      return member.second.is_alive && (member.second.is_killed || !only_killed);
+    });
+  }
+
+ private:
+  // It forgets the numbers that nobody bears any more, which a stranger may get.
+  std::map<pid_t, ProcessFacts> find_members() {
+    std::map<pid_t, ProcessFacts> all;
+    std::error_code gone;
+    for (std::filesystem::directory_iterator process("/proc", gone), end; process != end;
+         process.increment(gone)) {
+      const auto pid = static_cast<pid_t>(std::strtol(process->path().filename().c_str(), nullptr, 10));
+      if (pid > 1) all[pid] = facts_of(process->path());
+    }
+    std::map<pid_t, ProcessFacts> members;
+    std::set<pid_t> borne;
+    for (bool has_grown = true; std::exchange(has_grown, false);) {
+      for (const auto& [pid, facts] : all) {
+        for (const pid_t number : {pid, facts.parent, facts.group, facts.session}) {
+          if (!numbers_.contains(number)) continue;
+          members.emplace(pid, facts);
+          borne.insert(number);
+          has_grown |= numbers_.insert(pid).second;
+        }
+      }
+    }
+    numbers_ = std::move(borne);
+    return members;
+  }
+
+  std::set<pid_t> numbers_;
+};
+
+// Unless it `kills`, it waits only for those that someone else has killed.
+Task<> end_family(pid_t founder, bool kills) {
+  const auto family = std::make_shared<Family>(founder);
+  if (kills) co_await in_background([family] { family->kill(); });
+  for (Duration pause = 5ms; co_await in_background([=] { return family->is_alive(!kills); });
        pause = std::min<Duration>(2 * pause, 500ms)) {
     co_await sleep_for(pause);
   }
@@ -85,7 +135,8 @@ Task<> wait_for_group(pid_t group, bool only_killed) {
 
 }  // namespace
 
-Child::Child(std::vector<std::string> words, const ChildOptions& options) {
+Child::Child(std::vector<std::string> words, const ChildOptions& options)
+    : has_session_(options.has_session) {
   posix_spawn_file_actions_t files;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&files);
@@ -108,7 +159,8 @@ Child::Child(std::vector<std::string> words, const ChildOptions& options) {
   sigset_t signals;
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(&attributes, has_session_ ? POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF
+                                                     : POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
   std::vector<std::string> environment = environment_with(options.environment);
   errno = posix_spawnp(&pid_, words.front().c_str(), &files, &attributes, pointers_to(words).data(),
                        pointers_to(environment).data());
@@ -117,9 +169,12 @@ Child::Child(std::vector<std::string> words, const ChildOptions& options) {
 
 Child::~Child() {
   if (code_) return;
-  ::kill(-pid_, SIGKILL);
+  if (!has_session_) ::kill(-pid_, SIGKILL);
   // It may be stuck on a request that this loop has yet to serve, so another thread waits for it.
-  runtime().submit(Pool::kBlocking, [pid = pid_] { ::waitpid(pid, nullptr, 0); });
+  runtime().submit(Pool::kBlocking, [pid = pid_, has_session = has_session_] {
+    if (has_session) Family(pid).kill();
+    ::waitpid(pid, nullptr, 0);
+  });
 }
 
 std::optional<int> Child::poll() {
@@ -138,8 +193,7 @@ Task<int> Child::wait() {
 
 Task<> Child::kill() {
   if (code_) co_return;
-  ::kill(-pid_, SIGKILL);
-  co_await wait_for_group(pid_, false);
+  co_await end_family(pid_, true);
   co_await wait();
 }
 
@@ -150,8 +204,7 @@ Task<> Child::kill_named(std::string name) {
   pid_t pid = 0;
   if (!(std::istringstream(name) >> pid) || pid <= 1) co_return;
   const bool is_running = facts_of(fmt::format("/proc/{}", pid)).is_alive && name_of(pid) == name;
-  if (is_running) ::kill(-pid, SIGKILL);
-  co_await wait_for_group(pid, !is_running);
+  co_await end_family(pid, is_running);
 }
 
 }  // namespace varve

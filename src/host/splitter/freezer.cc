@@ -122,9 +122,17 @@ Task<> Freezer::run(const std::string& command) {
     kill.set();
   });
   ShellCommand call{.text = command, .kill = kill, .leftover = leftover_};
-  if (!is_thaw)
-    call.before_start = [this](std::string name) { return state_.save(marker_, Bytes(std::move(name))); };
-  co_await shell_(std::move(call));
+  Scope naming;
+  call.before_start = [&](std::string name) -> Task<> {
+    Task<> save = state_.save(marker_, Bytes(std::move(name)));
+    if (!is_thaw) co_return co_await save;
+    naming.spawn(deliver(std::move(save), Promise<>()));  // A frozen application must not wait for a disk.
+  };
+  const Promise<> outcome;
+  co_await deliver(shell_(std::move(call)), outcome);
+  timer.cancel();
+  co_await naming.join();
+  co_await outcome.get();
   leftover_.clear();
 }
 

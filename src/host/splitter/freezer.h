@@ -53,7 +53,7 @@ class Freezer {
 
   Disk& state_;
   std::string group_;
-  std::string marker_;    // The file that exists while a thaw is owed. It names the freeze command,
+  std::string marker_;    // The file that exists while a thaw is owed. It names the last command,
   std::string leftover_;  // as here if that was an earlier splitter's, and may not have ended.
   Hooks hooks_;
   Shell shell_;
