@@ -6,10 +6,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 77 |
-| [Wrong answers](#wrong-answers) | 2 | 67 |
+| [Wrong answers](#wrong-answers) | 2 | 69 |
 | [Access](#access) | 0 | 22 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 57 |
-| [The rest](#the-rest) | 2 | 38 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 59 |
+| [The rest](#the-rest) | 2 | 40 |
 
 ## Lost data
 
@@ -134,6 +134,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [lost-rollback-goes-to-another-moment](bug-lost-rollback-goes-to-another-moment.md) | Fixed |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
+| [mount-shows-a-dead-file-system-under-lvm](bug-mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bug-mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
@@ -163,6 +164,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
+| [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | Fixed |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
@@ -214,6 +216,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Fixed |
+| [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
@@ -248,6 +251,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [small-zstd-files-take-gigabytes](bug-small-zstd-files-take-gigabytes.md) | Fixed |
 | [splitter-takes-orders-from-a-deposed-leader](bug-splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
 | [start-over-in-a-rollback-never-serves-again](bug-start-over-in-a-rollback-never-serves-again.md) | Fixed |
+| [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | Fixed |
 | [store-outage-fails-a-running-fills-reads](bug-store-outage-fails-a-running-fills-reads.md) | Fixed |
 | [store-refuses-and-the-volume-is-left-out](bug-store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
@@ -280,6 +284,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
+| [mount-hides-a-hybrid-iso](bug-mount-hides-a-hybrid-iso.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
@@ -300,6 +305,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [slow-opening-keeps-a-group-unprotected-after-a-retire](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bug-untrue-words-in-the-manual.md) | Fixed |
 | [upgrade-copies-every-volume-inside-a-gap](bug-upgrade-copies-every-volume-inside-a-gap.md) | Fixed |

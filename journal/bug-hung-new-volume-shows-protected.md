@@ -12,7 +12,7 @@ That fix let the other volumes start, and told only the splitter's own log. The 
 
 ## Fix
 
-A primary that hangs is announced as one. That is never taken back, and need not be: a failure counts only while the group lacks the volume.
+A primary that hangs is announced as one. At first that was never taken back, [which was a mistake](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ A primary that hangs is announced as one. That is never taken back, and need not
 
 ## Cost
 
-A new volume whose primary takes over 1.5 s to open is `volume-failed` until it has started. After a later stop, `host list` gives that old reason.
+A new volume whose primary takes over 1.5 s to open is `volume-failed` until it has started.

@@ -26,8 +26,8 @@ The case allowed 20 s, so it could pass after 14, when its file system had faile
 
 A lead asked why sound volumes wait 5 s for one that cannot start. Scripts take a listening splitter to have attached its volumes, and run `wait --protected` next, which knows nothing of a volume that has not attached. So the wait stays.
 
-## What is left, and the test
+## What it left, and the test
 
-A successor that names the hung primary waits for it, while the old splitter serves on. A splitter that is stopped exits only when the call has returned.
+A successor still waited for the hung primary, and so did [a stop](bug-stop-waits-for-a-hung-primary.md).
 
 `test_a_primary_that_hangs_at_the_start` shows it.

@@ -16,6 +16,8 @@
 namespace varve::cli {
 namespace {
 
+constexpr Duration kPatienceAtExit = 2s;
+
 struct Program {
   std::vector<void (*)(CLI::App&)> registrations;
   std::map<const CLI::App*, std::function<Task<>(Invocation&)>> runners;
@@ -187,6 +189,7 @@ int run_program(int argc, char** argv) {
   std::optional<EventLoop> loop;
   std::optional<Invocation> invocation;
   const auto owes_json = [&] { return options.json && !(invocation && invocation->has_printed()); };
+  int exit_code = 0;
   try {
     add_global_options(varve);
     for (const auto add : program().registrations) add(varve);
@@ -196,12 +199,17 @@ int run_program(int argc, char** argv) {
     options.summary = summarise(innermost(varve));
     options.settings.merge(parse_overrides(program().assignments));
     run_command(innermost(varve), invocation.emplace(loop.emplace(), options));
-    return 0;
   } catch (const Error& error) {
-    return report(error.what(), exit_code_of(error.code()), owes_json());
+    exit_code = report(error.what(), exit_code_of(error.code()), owes_json());
   } catch (const std::exception& error) {
-    return report(error.what(), 1, owes_json());
+    exit_code = report(error.what(), 1, owes_json());
   }
+  if (invocation && invocation->may_exit_past_hung_calls() && !loop->finish_blocking_jobs(kPatienceAtExit)) {
+    finish_logging();
+    std::cout.flush();
+    std::_Exit(exit_code);
+  }
+  return exit_code;
 }
 
 }  // namespace varve::cli

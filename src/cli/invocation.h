@@ -56,6 +56,10 @@ class Invocation {
   // that it is ready.
   Task<> wait_for_stop();
 
+  // For a command that a crash does not harm: its process then ends even if a call to a disk hangs.
+  void allow_exit_past_hung_calls() { may_exit_past_hung_calls_ = true; }
+  bool may_exit_past_hung_calls() const { return may_exit_past_hung_calls_; }
+
   bool json() const { return options_.json; }
 
   // Prints `result` under --json, and otherwise `text` and a newline, unless `text` is empty.
@@ -69,6 +73,7 @@ class Invocation {
   EventLoop& loop_;
   GlobalOptions options_;
   bool has_printed_ = false;
+  bool may_exit_past_hung_calls_ = false;
   Signal renewed_;
   std::optional<Config> config_;
   std::optional<TlsNetwork> network_;

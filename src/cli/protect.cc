@@ -78,6 +78,7 @@ Task<> serve(Invocation& invocation, const Options& options, service::Station& s
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
+  invocation.allow_exit_past_hung_calls();
   if (!device::declare_needed_for_writeback() && ::access("/dev/nbd0", F_OK) == 0)
     spdlog::warn("without CAP_SYS_RESOURCE, a volume on this host's /dev/nbd* can hang when memory is short");
   service::StationOptions settings{options.state, options.server, parse_volumes(options.volumes)};
@@ -88,6 +89,7 @@ Task<> run(Invocation& invocation, const Options& options) {
   for (const auto& [name, path] : settings.paths) names.push_back(name);
   splitter::Announcer announcer(invocation.cluster(), VARVE_VERSION, names);
   settings.splitter.on_failure = std::bind_front(&splitter::Announcer::note_failure, &announcer);
+  settings.splitter.on_start = std::bind_front(&splitter::Announcer::note_start, &announcer);
   service::Station station(std::move(settings), invocation.cluster());
   co_await finally(finally(serve(invocation, options, station, announcer), station.stop()),
                    announcer.flush());

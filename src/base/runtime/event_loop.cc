@@ -203,6 +203,13 @@ void EventLoop::at_end_of_turn(Callback callback) {
   state_->schedule_turn();
 }
 
+bool EventLoop::finish_blocking_jobs(Duration limit) {
+  for (const Instant end = now() + limit; !state_->blocking->is_idle(); std::this_thread::sleep_for(1ms)) {
+    if (now() > end) return false;
+  }
+  return true;
+}
+
 Instant EventLoop::now() { return Instant::clock::now(); }
 Timestamp EventLoop::wall_time() { return Timestamp::clock::now(); }
 

@@ -40,6 +40,9 @@ class EventLoop : public Runtime {
   // For a loop that hosts wait for: from now on, kCompute and kBrief give way to every other thread.
   void compute_in_spare_time();
 
+  // Blocks until no job of kBlocking is left, which destroying the loop would wait for. False after `limit`.
+  bool finish_blocking_jobs(Duration limit);
+
   Instant now() override;
   Timestamp wall_time() override;
   uint64_t random() override;

@@ -42,6 +42,11 @@ void ThreadPool::submit(std::function<void()> job) {
   }
 }
 
+bool ThreadPool::is_idle() {
+  const std::lock_guard lock(mutex_);
+  return jobs_.empty() && idle_.size() == threads_.size();
+}
+
 void ThreadPool::start_thread() {
   threads_.emplace_back([this, &self = idlers_.emplace_back()] { work(self); });
 }

@@ -23,6 +23,7 @@ class ThreadPool {
   ~ThreadPool();
 
   void submit(std::function<void()> job);
+  bool is_idle();
 
  private:
   struct Idler {

@@ -40,9 +40,7 @@ Task<> Station::open_primaries() {
       auto primary = splitter::begin_to_open_primary(path, use_check);
       co_await race(primary->wait_until_open(), sleep_for(patience));
       if (!primary->file()) {
-        spdlog::warn("{} waits for its primary {} to open", name, path);
-        // The log knows nothing of a new volume yet. Once it has the volume, this counts no longer.
-        options.splitter.on_failure(name, "its primary hung when it was opened");
+        report_hung_primary(name);
         use_check = std::make_shared<UseCheck>();
         patience /= 2;
       }
@@ -53,6 +51,12 @@ Task<> Station::open_primaries() {
       spdlog::error("cannot protect {}: {}", name, error.what());
     }
   }
+}
+
+// The log knows nothing of a new volume yet, so only this keeps its group from being called protected.
+void Station::report_hung_primary(const std::string& name) const {
+  spdlog::warn("{} waits for its primary {} to open", name, options.paths.at(name));
+  options.splitter.on_failure(name, "its primary hung when it was opened");
 }
 
 void Station::make_volumes() {

@@ -24,6 +24,9 @@ struct Station {
   // server is left paused.
   Task<> reopen(nbd::Connections connections);
 
+  // Its volume starts when that primary has opened, and counts as failed until then.
+  void report_hung_primary(const std::string& name) const;
+
   // Answers what is in progress, and takes no more requests.
   Task<> drain();
 
@@ -39,6 +42,7 @@ struct Station {
   std::optional<LocalDisk> state;
   std::optional<splitter::Splitter> volumes;
   std::optional<nbd::Server> server;
+  Scope errands;
 
  private:
   Task<> open_primaries();

@@ -26,7 +26,7 @@ void Announcer::begin() {
 
 void Announcer::note_failure(const std::string& volume, std::string_view reason) {
   const auto entry = announcement_.volumes.find(volume);
-  if (entry == announcement_.volumes.end()) return;
+  if (entry == announcement_.volumes.end() || entry->second == reason) return;
   entry->second = reason.substr(0, kLongestAnnouncedText);
   ++changes_;
   changed_.notify();

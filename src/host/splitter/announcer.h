@@ -14,6 +14,7 @@ class Announcer {
   void begin();
 
   void note_failure(const std::string& volume, std::string_view reason);
+  void note_start(const std::string& volume) { note_failure(volume, ""); }
   void note_certificate(std::string id);
 
   // Tries briefly to deliver what is new, before the process ends.

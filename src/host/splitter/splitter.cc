@@ -18,7 +18,8 @@ constexpr Duration kClusterPatience = 10s;
 Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options)
     : host_{state, cluster, CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
             options.volumes.size(), options.supersedes_until},
-      on_failure_(options.on_failure) {
+      on_failure_(options.on_failure),
+      on_start_(options.on_start) {
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
     if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {
@@ -47,6 +48,7 @@ Task<> Splitter::run(Volume& volume) {
     on_failure_(name, error.what());
     co_return give_up(Error(error.code(), "cannot protect {}: {}", name, error.what()));
   }
+  on_start_(name);
   ++started_;
   changed_.notify();
   const auto freezer = freezers_.find(volume.name().group);

@@ -24,6 +24,7 @@ struct SplitterOptions {
   Shell shell;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last heard by then.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
+  std::function<void(const std::string& volume)> on_start = [](auto&) {};
 };
 
 class Splitter {
@@ -73,6 +74,7 @@ class Splitter {
 
   Host host_;
   decltype(SplitterOptions::on_failure) on_failure_;
+  decltype(SplitterOptions::on_start) on_start_;
   std::deque<Volume> volumes_;
   std::map<std::string, Freezer> freezers_;
   size_t started_ = 0;

@@ -1,0 +1,23 @@
+# A stop waited for a hung primary
+
+**Found by** a model tester of the clients. **State:** fixed.
+
+## How it showed
+
+A splitter had started past a primary that hung. After SIGTERM it served nothing, and ran on for 86 s, until the hang ended. So did one that had been replaced.
+
+## Cause
+
+Destroying the event loop joins its threads, and one was still in `open`.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Open on a detached thread | It would report to a loop that is gone, and other calls can hang too |
+| Join no threads in any command | Some leave their last cleaning to one, and the leak checker runs only at an ordinary exit |
+| **`varve protect` gives its threads 2 s, and then exits without them** | Built. Its volumes have stopped by then, and a splitter may be killed at any time anyway |
+
+## Test and cost
+
+`test_a_stop_does_not_wait_for_it`. A call that the kernel cannot interrupt, such as to a block device that hangs, still keeps the process until it returns, as it would after SIGKILL.
