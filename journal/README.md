@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 77 |
+| [Lost data](#lost-data) | 1 | 78 |
 | [Wrong answers](#wrong-answers) | 2 | 69 |
 | [Access](#access) | 0 | 22 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 59 |
@@ -49,6 +49,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gc-takes-a-pinned-bookmark-behind-an-absent-segment](bug-gc-takes-a-pinned-bookmark-behind-an-absent-segment.md) | Fixed |
 | [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
+| [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |

@@ -296,6 +296,29 @@ bool puts_a_version(const Request& request) {
   return request.what.starts_with("put packs/") && request.what.find('.') != std::string::npos;
 }
 
+TEST(PackQueue, AVersionThatWentToAnEmptyStoreReplacesNothing) {
+  std::string lost;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    KnownPoint point = co_await make_sparse_packs(site);
+    const CreateBookmarkRequest pin{.name = "b", .pinned = true};
+    point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
+    co_await site.ship("g");
+    site.hook = [&](Request request) -> Task<> {
+      if (!puts_a_version(request)) co_return;
+      const std::string key = request.what.substr(request.what.find(' ') + 1);
+      EXPECT_NE(key, lost) << "a key is written twice";
+      if (request.is_done && lost.empty()) store.objects().erase(lost = key);
+    };
+    co_await failure_of(site.collect());
+    EXPECT_FALSE(lost.empty());
+    co_await site.expect_exact(point);
+    for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    co_await site.expect_exact(point);
+    site.hook = nullptr;
+  });
+}
+
 TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
