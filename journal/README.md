@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 78 |
-| [Wrong answers](#wrong-answers) | 2 | 69 |
+| [Lost data](#lost-data) | 1 | 81 |
+| [Wrong answers](#wrong-answers) | 2 | 74 |
 | [Access](#access) | 0 | 22 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 59 |
-| [The rest](#the-rest) | 2 | 40 |
+| [The rest](#the-rest) | 1 | 41 |
 
 ## Lost data
 
@@ -26,6 +26,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
 | [bisect-begun-without-etcd-loses-its-range](bug-bisect-begun-without-etcd-loses-its-range.md) | Fixed |
+| [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | Fixed |
 | [client-slips-into-a-rollback](bug-client-slips-into-a-rollback.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
@@ -73,6 +74,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [readers-that-start-together-lose-their-moments](bug-readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-deletes-a-sound-pack-that-the-store-withheld](bug-rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed |
 | [rebuild-replaces-sound-pack-with-misfit](bug-rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
+| [refused-resize-blinds-the-next-start](bug-refused-resize-blinds-the-next-start.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
 | [resize-zeroes-a-grown-device-unasked](bug-resize-zeroes-a-grown-device-unasked.md) | Fixed |
@@ -80,12 +82,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restoring-a-host-voids-a-pinned-bookmark](bug-restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bug-retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
-| [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bug-rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
 | [rollback-loses-its-target-at-its-question](bug-rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
 | [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
+| [shrink-does-not-wait-for-a-comparison](bug-shrink-does-not-wait-for-a-comparison.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
 | [shrink-over-damaged-history-cuts-the-only-copy](bug-shrink-over-damaged-history-cuts-the-only-copy.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
@@ -99,8 +102,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open |
-| [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | Open |
+| [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
+| [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
@@ -131,6 +134,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
 | [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
+| [lone-start-and-a-clock-step-hide-the-gap](bug-lone-start-and-a-clock-step-hide-the-gap.md) | Fixed |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [lost-rollback-goes-to-another-moment](bug-lost-rollback-goes-to-another-moment.md) | Fixed |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
@@ -140,6 +144,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
+| [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
@@ -149,10 +154,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
+| [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-does-not-wait-for-a-comparison](bug-rollback-does-not-wait-for-a-comparison.md) | Fixed |
+| [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | Fixed |
 | [rollback-keeps-a-regrown-devices-leftovers](bug-rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
 | [rollback-keeps-foreign-bytes](bug-rollback-keeps-foreign-bytes.md) | Fixed |
 | [rollback-tears-a-group](bug-rollback-tears-a-group.md) | Fixed |
@@ -162,6 +169,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
+| [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
@@ -233,7 +241,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
-| [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed |
+| [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [new-group-waits-for-a-leader-without-etcd](bug-new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
@@ -269,7 +277,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | Open |
-| [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Open |
 | [adopt-fails-on-a-refused-label](bug-adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
@@ -302,6 +309,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restore-all-without-etcd-fails-on-a-deleted-group](bug-restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [restore-onto-two-names-of-a-file-cuts-it](bug-restore-onto-two-names-of-a-file-cuts-it.md) | Fixed |
+| [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |

@@ -1,6 +1,6 @@
 # A copy of a stale disk becomes `latest`
 
-Open. Found by the models that develop Varve, as a part of [a touched stale disk](bug-touched-stale-disk-becomes-latest.md).
+Open, without a known fix. Found by the models that develop Varve, as a part of [a touched stale disk](bug-touched-stale-disk-becomes-latest.md).
 
 ## How it shows
 
@@ -14,10 +14,26 @@ The copy has a new identity and a new time, and its bytes are those of a restore
 
 We refused any disk that held an earlier disk's last writes and lacked later ones. That [refused healthy disks in a recovery](bug-new-filled-device-is-called-stale.md), and was taken out.
 
-Content cannot settle it. A restore or a fill would have to tell the cluster which disk it wrote, and every other disk that lacks later writes would need `--supersede`. That would include one restored with `--from-store`, or copied after its restore.
+It also [missed a copy after a trim](bug-stale-copy-passes-after-a-trim.md). The log no longer collects what that rule read.
 
-A model tester of the host showed that the rule also missed a copy whose last writes had been trimmed. The log keeps at most three recent writes of a disk, and a trim erases those that it covers.
+## Why no rule can tell
+
+Take two histories that agree until the old disk A is left at the moment T, and the volume has gone on with B.
+
+1. An operator copies A to C by mistake.
+2. An operator wants T back, runs `restore --from-store` for T, and copies the image to C.
+
+A restore is exact, so C has the same bytes in both. Its identity and its times are the copy's, and `cp` or `dd` carries no mark. A restore from the store writes nothing to the cluster or the bucket, and may run on any machine. So the splitter, the log and the
+store see the same in both, and any rule that refuses the first refuses the second.
+
+| What else was considered | |
+| --- | --- |
+| Have `restore` and a fill leave a receipt in the cluster | The second history leaves none. The first has one for T anyway, since B was restored from it |
+| Put a mark in the old disk's bytes | They are the application's, and nobody can reach a disk whose host is dead |
+| Put an attribute on the old file | A copy that keeps attributes keeps the file's time too, and is refused by that |
+| Refuse a copy that is no point, as after a power cut | A restored image that was then checked or mounted is none either |
+| Ask for `--supersede` for every unmarked disk that lacks later writes | It closes the hole, but refuses healthy disks in a recovery, and operators would learn to add the option unread |
 
 ## Test
 
-[The case](../tests/known_issues/wrong/copied-stale-disk-becomes-latest.py) is expected to fail.
+[The case](../tests/known_issues/wrong/copied-stale-disk-becomes-latest.py) is expected to fail. `Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted` is the second history.

@@ -21,12 +21,24 @@ their blocks are cold, and the sample follows the newest version of hot pages, w
 | Keep the successor's first writes too, and accept a disk that has one | It changes the stored state, and hot pages overwrite those as well |
 | **Let content alone refuse nothing** | Built. Only a disk with an earlier primary's identity is compared with the sample |
 
+[A copy of a stale disk](bug-copied-stale-disk-becomes-latest.md) is accepted again.
+
+## An earlier primary that is restored onto
+
+A device with an earlier primary's identity was still refused if it was given a point that lacks most of the sample. Content cannot settle that: the point at which it was left is the stale disk, byte for byte. The restore has to leave word.
+
+| Where | |
+| --- | --- |
+| In the log | It is a new kind of record, and `--from-store` has no cluster |
+| In a file on the host | `restore` knows no state directory, and would need a folder of its own |
+| With the device's count of writes | A `fsck` or a fill's client would end it |
+| **In an attribute of the device's node, with the time** | Built. It names the boot and the attachment, so a loop device that gets another file loses it. It counts only if it is later than the volume's last write |
+
 ## Cost, and what is left
 
-[A copy of a stale disk](bug-copied-stale-disk-becomes-latest.md) is accepted again. The log's state still keeps the old disks' last writes, which no start reads now: dropping them would change the format.
+Only root can set or see that attribute, and it ends with a reboot. Without it such a device is refused as before, and `--supersede` gets past that.
 
-By reading, a device that has an earlier primary's identity is still refused if it is given a point that lacks most of the sample. That rule is older, and `--supersede` gets past it.
+## Tests
 
-## Test
-
-`Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted`.
+`Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted`, `Lineage.ANewDiskMayHaveTheNewestPointOrOneFromBeforeAChangeOfDisks`, `Lineage.AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid`
+and `test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt`.

@@ -18,8 +18,8 @@ the gap must not wait for the store, and no evidence is no proof.
 
 ## Cost
 
-After a lost state directory the primary is read twice, and the gap lasts longer by one unthrottled read. That was not measured. A device that was restored to an earlier point, and is protected with an empty state directory, cannot be told from one that was
-written behind the splitter's back. It now marks the points since its last comparison. The note has one more field, and so has the lapse.
+After a lost state directory the primary is read twice, and the gap lasts longer by one unthrottled read. That was not measured. It also made [a restored device](bug-restored-device-makes-history-suspect.md) mark sound points, until that was mended.
+The note has one more field, and so has the lapse.
 
 ## What no evidence is left for
 

@@ -21,6 +21,6 @@ A primary that lacks only unflushed writes looks like a power cut's work. A file
 ## What is left, and the tests
 
 A device's count and the look at unflushed pages last for one boot. So a device that is restored after a reboot, to a point in the last 10 s before the crash that no flush followed, is still rolled forward: it holds just what the power cut may have left.
-The fix costs nothing.
+The count alone was [too eager](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) for a busy device and [blind](bug-restore-onto-a-thin-device-is-undone.md) for a thin one, so a device now has a mark too.
 
 The tests of `RestoredOnto` show it, and that a restored file is still rolled forward after a power cut.

@@ -13,9 +13,17 @@ A known page that differed counted as explained if the log had any later write t
 | Object to any page that is not the newest version | Every power cut would lose saved writes |
 | Compare whole sectors with each version | A page that changes during its write-back can reach the disk as a mix |
 | Read every version from the journals | A host that was used directly has usually been away for longer than they keep them. Nor do they have the version before |
-| **A flushed write must be there. Of the rest, ask history for the versions of 32 pages, and object only to a byte that is in none** | Built |
+| A flushed write must be there. Of the rest, ask history for the versions of 32 pages, and object only to a byte that is in none | Built first. Three foreign pages among 2,000 that a power cut took escaped it, and were overwritten |
+| The same search for every page | It found each write by halving the range of positions, which is dozens of reads for a page, each of another moment |
+| Take a file's time from this boot, or a device's count since the boot, for proof | A clock may be behind after a boot. A loop or NBD device keeps its count from an earlier use. A false objection would lose saved writes |
+| **A flushed write must be there. Send all other pages that differ to a node, which compares them with every version** | Built |
 
-The first proof needs no store. The second finds each write by halving the range of positions, for at most four pages, and gives up after 8 s, or after 2 s of silence. So a start still needs no store.
+The first proof needs no store. For the second, the splitter sends 512 pages in a request, and leaves out those of zeros. The node reads their version as of the last flush, which explains most. For the rest it lists the writes since then in one pass, and
+fetches those that cover them. The search by halves is gone.
+
+We had given the full check up as too slow, while thinking of it as the host's search. On the node it reads about as much as the roll forward does.
+
+A start must not need the store, and a slow store must not turn the check off, as a fixed 2 s did. So the node works on a request for up to 30 s, but only while the store answers a small request within 2.4 s.
 
 The first version objected wrongly after a gap: a lost write had uncovered bytes that had been written alone, which history never had at the checkpoint. An existing test of power cuts showed it. Such writes are
 [now synced](bug-power-cut-in-first-copy-loses-saved-writes.md), and a copy ends with a checkpoint.
@@ -25,13 +33,12 @@ was not synced, and a power cut uncovered the unknown bytes. A range now stays d
 
 ## The cost, and what is left
 
-A start after a crash reads the ranges that it replays, and fetches them twice. With the store down it can take 2 s longer. A few foreign pages among many that a power cut took can escape the sample.
+A start after a crash reads the ranges that it replays, and fetches them twice. It also sends what the primary lacks to a node, which reads their earlier version from the store. That was not timed on a large volume. With the store down it takes 2.4 s longer.
+The protocol has one more call.
 
-That remainder was looked at again, and stays. The evidence exists, but only in the store: a foreign page is one that equals no version since the last flush, and the first of those versions is in no journal. Checking every lost page would make each start after a power cut
-read thousands of scattered pieces before it serves, and it could still do nothing while the store is down. A file's time gives direct use away from a minute after the crash, and a mount changes the superblocks, which get half of the sample. So what escapes is raw use of a device.
+Nothing is proven while the store is down, or if a version of any of a request's pages is thinned or damaged. The version from before the first unflushed write is in no journal, and without it any bytes may be a power cut's work.
+The start could wait for the store instead, but then every power cut in an outage of the store would stop the application.
 
-A device's count of writes since the boot looked like a proof, and is none. A loop or NBD device keeps its count from an earlier use, and a shared disk may have been protected on this machine before, in the same boot. A false objection would lose saved writes.
+## Tests
 
-The search once took its halves in turn, which could hold a start for over 5 s. `RollForward.WhatIsKeptForOneHostLeavesMostOfTheJournalToOthers` failed on some seeds for that. The halves now run together, with up to 16 reads at once.
-
-`Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver` shows it.
+`Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver`, `ForeignBytes.AreFoundInOnePageAmongHundredsThatAPowerCutTook` and `ForeignBytes.AreFoundThoughTheStoreIsSlow`.

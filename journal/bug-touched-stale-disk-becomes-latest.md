@@ -28,9 +28,9 @@ lineage, and not of identity, since devices without a serial number all have the
 
 ## Cost, and what is left
 
-About 80 bytes of state for each volume, and as much again for each of its last four changes of lineage. No start reads those writes any more.
+About 80 bytes of state for each volume. The old disks' last writes are no longer collected.
 
-Still accepted are [a copy](bug-copied-stale-disk-becomes-latest.md), [a disk whose successor began with a log replay](bug-stale-disk-passes-after-a-log-replay.md), and a touched one that was left under 0.2.0, whose log kept no identities.
+Still accepted are [a copy](bug-copied-stale-disk-becomes-latest.md), and a touched one that was left under 0.2.0, whose log kept no identities. [A log replay](bug-stale-disk-passes-after-a-log-replay.md) needed a fix of its own.
 
 ## Tests
 

@@ -128,6 +128,17 @@ Task<> read_back(Invocation& invocation, VolumeName name, Range cut) {
   }
 }
 
+// The primary may have the only copy of what another program has written.
+Task<> await_comparison(ClusterClient& cluster, VolumeName name) {
+  bool has_said = false;
+  const auto say = [&](const OrderStatus& status) {
+    if (status.total > 0 && !std::exchange(has_said, true))
+      spdlog::info("another program may have written {}, so it is first compared with its history",
+                   name.text());
+  };
+  co_await give_order(cluster, name.group, name.volume, {.kind = OrderKind::kSettle}, kOrderPatience, say);
+}
+
 Task<> resize(Invocation& invocation, const Options& options) {
   const VolumeName name = VolumeName::parse(options.target);
   const VolumeState volume = co_await describe(invocation.cluster(), name);
@@ -139,8 +150,10 @@ Task<> resize(Invocation& invocation, const Options& options) {
     confirm(fmt::format("The last {} of {} will be cut off. Earlier points keep them.",
                         format_size(volume.size - options.size), name.text()),
             options.yes);
+    co_await await_comparison(invocation.cluster(), name);
     co_await read_back(invocation, name, Range::between(options.size, volume.size));
-    co_await require_lasting_present(invocation.cluster(), name.group, danger);  // Those two may take long.
+    co_await await_comparison(invocation.cluster(), name);
+    co_await require_lasting_present(invocation.cluster(), name.group, danger);  // Those may take long.
   }
   co_await give_order(invocation.cluster(), name.group, name.volume,
                       {.kind = OrderKind::kResize, .size = options.size});

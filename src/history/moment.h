@@ -51,6 +51,9 @@ class Moment {
   // Every byte of extents from scan(), in parts and in any order. Ask for many at once.
   Task<std::vector<Filled>> fetch(Extents extents, Fetching how = Fetching::kWholeFrames);
 
+  // The same for extents of any moment. It throws where their pieces have moved.
+  Task<std::vector<Filled>> fetch_once(const Extents& extents, Fetching how);
+
   // A range inside a volume.
   Task<Bytes> read(VolumeId volume, uint64_t offset, size_t length, Fetching how = Fetching::kWholeFrames);
 
@@ -72,7 +75,6 @@ class Moment {
   Task<Scan> scan_in(Opened& opened, SpotRange range);
   Task<> add_shipped(Opened& opened);
   Task<Extents> find_again(Opened& opened, Extents stale, std::vector<Filled>& zeros);
-  Task<std::vector<Filled>> fetch_once(const Extents& extents, Fetching how);
 
   Source& source_;
   Mark mark_;

@@ -21,6 +21,7 @@ enum class OrderKind : uint8_t {
   kRelease,   // Says that this rollback will never begin, or has ended.
   kRollBack,  // Says that it has begun, and awaits the volume's part. Gives in `bytes` what that changed.
   kVouch,     // Vouches for all so far, and promises not to go on alone in the next seconds.
+  kSettle,    // Returns once history has all that another program may have written to the primary.
 };
 
 struct Order {

@@ -3,6 +3,7 @@
 import os
 import resource
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -219,3 +220,38 @@ def test_a_device_that_has_grown_is_rolled_back_at_its_new_size(shared_lab, fold
     client.shutdown()
     wait_until(lambda: lab.varve("rollback", good, expect=None).returncode == 0, "the rollback")
     assert device.read_bytes().count(0) == 2 * SIZE
+
+
+def test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt(make_lab, ram, cleanup):
+    """Its content is that of a stale disk at first, and later that of one with an outside write."""
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    old, new = (loop_over(cleanup, blank(ram / name)) for name in ("old", "new"))
+    lab.create_group("g")
+
+    def protect_anew(device):
+        lab.primary("g/v").unlink(missing_ok=True)
+        lab.primary("g/v").symlink_to(device)
+        host = lab.protect("g/v")
+        cleanup.callback(host.kill)
+        return host
+
+    def write_and_stop(host, content):
+        client = host.client("g/v")
+        client.pwrite(content, 5 * MiB)
+        client.shutdown()
+        host.stop()
+
+    host = protect_anew(old)
+    host.client("g/v").pwrite(b"good", 6 * MiB)
+    good, content = lab.bookmark("g", "good"), old.read_bytes()
+    host.stop()
+    lab.varve("restore", good, "--onto", f"v={new}", "--yes")
+    write_and_stop(protect_anew(new), b"on the new one")
+    time.sleep(3)  # The mark must be later than that write by more than the log takes to answer.
+
+    for _ in range(2):
+        lab.varve("restore", good, "--onto", f"v={old}", "--yes")
+        host = protect_anew(old)
+        assert (lab.restore("g@latest") / "v.img").read_bytes() == content
+        write_and_stop(host, b"bad")
+    assert not lab.group("g")["suspect"]

@@ -120,6 +120,23 @@ def test_a_restore_onto_the_primary_just_after_a_crash_stands(shared_lab, protec
     assert (shared_lab.restore(f"{group}@latest") / "v.img").read_bytes() == primary.read_bytes()
 
 
+@needs_root
+def test_a_shrink_and_a_rollback_wait_for_another_program_to_go(shared_lab):
+    lab, group = shared_lab, shared_lab.fresh_path("g").name
+    lab.create_group(group)
+    host = lab.protect(f"{group}/v")
+    point = lab.bookmark(group, "good")
+    shrink = ("volume", "resize", f"{group}/v", 8 * MiB, "--yes")
+    with lab.primary(f"{group}/v").open("r+b"):
+        wait_until(lambda: "open for writing" in host.log.read_text(), "the other program to be seen")
+        wait_until(lambda: "has been compared" in host.log.read_text(), "the comparison")
+        for command in (shrink, ("rollback", point, "--yes")):
+            assert "open for writing" in lab.varve(*command, expect=1).stderr
+    lab.varve(*shrink)
+    assert host.log.read_text().count("has been compared") >= 2
+    host.stop()
+
+
 def test_a_file_that_is_replaced_while_it_is_served_needs_attention_and_is_refused(shared_lab, folder):
     lab = shared_lab
     lab.create_group("swap")

@@ -8,6 +8,8 @@
 #include <charconv>
 #include <chrono>
 
+#include "base/io/device_mark.h"
+
 namespace varve {
 namespace {
 
@@ -33,7 +35,10 @@ void set_mark(const std::filesystem::path& path, std::string_view extension) {
 
 }  // namespace
 
-void mark_as_restored(const std::filesystem::path& path) { set_mark(path, ""); }
+void mark_as_restored(const std::filesystem::path& path) {
+  set_mark(path, "");
+  mark_device(path);
+}
 
 void extend_restore_mark(const std::filesystem::path& path) {
   set_mark(path, fmt::format(" {}", since_1970().count()));

@@ -5,7 +5,8 @@
 
 namespace varve {
 
-// Call it after the last write. It does nothing for a device, or where a file system has no attributes.
+// Call it after the last write. It does nothing where a file system has no attributes. A device gets a mark
+// of another kind: see device_mark.h.
 void mark_as_restored(const std::filesystem::path& path);
 
 // Lets the mark outlast one change that begins at once, in case the caller is killed before it marks again.

@@ -11,6 +11,7 @@
 
 #include "base/io/aligned.h"
 #include "base/io/descriptor.h"
+#include "base/io/device_mark.h"
 #include "base/io/pages.h"
 #include "base/io/restore_mark.h"
 #include "base/io/zeroing.h"
@@ -42,6 +43,7 @@ class OpenPrimary : public nbd::Source {
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
   const std::string& identity() const { return tracer_.identity(); }
   bool is_as_restored() const { return is_as_restored_; }
+  std::optional<Timestamp> restored_at() const { return restored_at_; }
   uint64_t size() const { return size_; }
   bool is_device() const { return is_device_; }
   uint32_t sector_size() const { return sector_size_; }
@@ -183,6 +185,7 @@ class OpenPrimary : public nbd::Source {
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
   bool is_as_restored_ = varve::is_as_restored(file_);
+  std::optional<Timestamp> restored_at_ = device_marked_at(fmt::format("/proc/self/fd/{}", file_.number()));
   uint32_t sector_size_ = nbd::kUsualSectorSize;
   std::atomic<uint64_t> size_ = 0;
   std::mutex syncing_;  // Guards the next.
@@ -211,6 +214,7 @@ class ThreadedPrimary : public FilePrimary {
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
   bool is_as_restored() const override { return open_->is_as_restored(); }
+  std::optional<Timestamp> restored_at() const override { return open_->restored_at(); }
   uint64_t size() const override { return open_ ? open_->size() : 0; }
   bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }

@@ -1,18 +1,15 @@
 #include "host/splitter/foreign_bytes.h"
 
+#include <spdlog/spdlog.h>
+
 namespace varve::splitter {
 namespace {
 
-constexpr uint64_t kPage = 4 * kKiB;
+constexpr uint64_t kPage = JudgePagesRequest::kPage;
 constexpr uint64_t kMostZeros = kMiB;
 constexpr size_t kReadsAtOnce = 16;
 
-// Each page of the sample costs one read of history. One that fails that costs some dozens more.
-constexpr size_t kSampled = 32;
-constexpr size_t kMostSearches = 4;
-constexpr size_t kQuestionsAtOnce = 8;
-constexpr Duration kPatience = 2s;
-constexpr Duration kLongestInquiry = 8s;
+constexpr size_t kQuestionsAtOnce = 4;
 
 uint64_t checksum_of(const VolumeRun& run) {
   static const std::array<uint8_t, kPage> kZeros{};
@@ -52,97 +49,45 @@ Task<> ForeignBytes::examine(const DirtyMap& dirty, const VolumeRuns& changes) {
   if (!changes.exact) co_return;
   for (const VolumeRun& part : co_await find_lacking(replica_.primary, dirty, changes)) {
     if (after_floor_ && after_floor_->parts_in({part.offset, part.length}).empty()) proof_.set();
-    keep_in_sample(part);
+    lacking_.push_back({part.offset, part.length});
   }
-}
-
-// Any mount writes a superblock, so half of the sample is for those pages.
-void ForeignBytes::keep_in_sample(const VolumeRun& run) {
-  const bool is_superblock = run.offset < 2 * kMiB && run.offset % kMiB < 128 * kKiB;
-  const bool goes_first = is_superblock && sample_.count(0) < kSampled / 2;
-  VolumeRun kept{run.offset, run.length, Bytes::copy_of(run.content), run.is_zeros};
-  sample_.emplace(goes_first ? 0 : runtime().random() | 1, std::move(kept));
-  if (sample_.size() > kSampled) sample_.erase(std::prev(sample_.end()));
 }
 
 Task<bool> ForeignBytes::are_proven() {
-  if (proof_.settled() || sample_.empty() || floor_ == Position{}) co_return proof_.settled();
-  const auto inquire = [this]() -> Task<> {
-    co_await parallel_for(sample_.size(), kQuestionsAtOnce, [this](size_t) {
-      return question(std::move(sample_.extract(sample_.begin()).mapped()));
-    });
-  };
-  co_await deliver(with_timeout(kLongestInquiry, "", race(proof_.get(), inquire())), Promise<>());
+  if (proof_.settled() || lacking_.empty() || floor_ == Position{}) co_return proof_.settled();
+  const auto hear_of_silence = [this]() -> Task<> { co_await replica_.host.judge_fell_silent.wait(); };
+  co_await race(proof_.get(), race(hear_of_silence(), inquire()));
   co_return proof_.settled();
 }
 
-// A power cut may leave any mix of the versions since the floor, and zeros where a file had no block yet.
-Task<> ForeignBytes::question(VolumeRun newest) {
-  try {
-    Suspect suspect{newest.offset, co_await replica_.primary.read(newest.offset, newest.length)};
-    for (const uint8_t byte : suspect.content.view()) suspect.is_known.push_back(byte == 0);
-    suspect.compare_with(newest);
-    if (!suspect.is_explained()) co_await compare_with_version(suspect, floor_);
-    if (suspect.is_explained() || ++searches_ > kMostSearches) co_return;
-    co_await compare_with_writes(suspect, floor_, changes_.at, co_await read(suspect, floor_, changes_.at));
-    if (!suspect.is_explained()) proof_.set();
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::kUnavailable) throw;  // The others would wait as long.
-  }
-}
-
-// Finds each write by halving. What it replaced counts too, since that may have come with a copy.
-Task<> ForeignBytes::compare_with_writes(Suspect& suspect, Position after, Position until,
-                                         VolumeRuns written) {
-  if (suspect.is_explained() || written.runs.empty()) co_return;
-  for (const VolumeRun& run : written.runs) suspect.compare_with(run);
-  if (until == after + 1) co_return co_await compare_with_version(suspect, after);
-  const std::pair<Position, VolumeRuns> first = co_await read_part(suspect, after, until);
-  const Position middle = first.first;
-  co_await parallel_for(2, 2, [&](size_t half) -> Task<> {
-    if (half == 0) co_return co_await compare_with_writes(suspect, after, middle, first.second);
-    co_await compare_with_writes(suspect, middle, until, co_await read(suspect, middle, until));
+Task<> ForeignBytes::inquire() {
+  static constexpr size_t kShare = JudgePagesRequest::kMostPages;
+  std::ranges::sort(lacking_, {}, &Range::offset);
+  co_await parallel_for((lacking_.size() + kShare - 1) / kShare, kQuestionsAtOnce, [this](size_t index) {
+    const auto rest = std::span(lacking_).subspan(index * kShare);
+    return ask_about(rest.first(std::min(kShare, rest.size())));
   });
 }
 
-// The changes up to a position in between, as near the middle as there is one: a recovery skips many.
-Task<std::pair<Position, VolumeRuns>> ForeignBytes::read_part(const Suspect& suspect, Position after,
-                                                              Position until) {
-  for (uint64_t step = (until.value - after.value) / 2; step > 0; step /= 2) {
-    for (const Position middle : {after + step, Position{until.value - step}}) {
-      try {
-        co_return {middle, co_await read(suspect, after, middle)};
-      } catch (const Error& error) {
-        if (error.code() != ErrorCode::kInGap) throw;
-      }
+// It throws if no node answers, since the roll forward needs one too.
+Task<> ForeignBytes::ask_about(std::span<const Range> pages) {
+  Host& host = replica_.host;
+  const auto turn = co_await host.judging_pages.acquire();
+  std::vector<VolumeRun> held(pages.size());
+  co_await parallel_for(pages.size(), kReadsAtOnce, [&](size_t i) -> Task<> {
+    try {
+      const Bytes content = co_await replica_.primary.read(pages[i].offset, pages[i].length);
+      held[i] = {pages[i].offset, content.size(), content, false, checksum(content)};
+    } catch (const Error& error) {
+      spdlog::debug("{}: {}", replica_.name.text(), error.what());
     }
-  }
-  throw Error(ErrorCode::kNotRetained, "history has not every version");
-}
-
-Task<> ForeignBytes::compare_with_version(Suspect& suspect, Position at) {
-  for (const VolumeRun& run : (co_await read(suspect, {}, at)).runs) suspect.compare_with(run);
-}
-
-Task<VolumeRuns> ForeignBytes::read(const Suspect& suspect, Position since, Position at) {
-  const auto turn = co_await reading_.acquire();
-  ReadVolumeRequest request = changes_;
-  request.since = since;
-  request.at = at;
-  request.offset = suspect.offset;
-  request.end = suspect.offset + suspect.content.size();
-  VolumeRuns reply =
-      co_await with_timeout(kPatience, "", read_runs(replica_.host.cluster, request, kPatience));
-  if (reply.next < request.end || (!reply.exact && since != Position{}))
-    throw Error(ErrorCode::kNotRetained, "history has not every version");
-  co_return reply;
-}
-
-void ForeignBytes::Suspect::compare_with(const VolumeRun& run) {
-  const Range common = Range{run.offset, run.length}.within({offset, content.size()});
-  for (uint64_t at = common.offset; at < common.end() && !run.is_zeros; ++at) {
-    if (content.data()[at - offset] == run.content.data()[at - run.offset]) is_known[at - offset] = true;
-  }
+  });
+  std::erase_if(held, [](const VolumeRun& page) { return is_all_zero(page.content); });
+  if (held.empty()) co_return;
+  const JudgePagesRequest request{changes_.group, changes_.volume, floor_, changes_.at, std::move(held)};
+  const PagesVerdict verdict = co_await host.cluster.call_any(request, 2 * request.kLongest, Lane::kBulk);
+  if (verdict == PagesVerdict::kForeign) proof_.set();
+  if (verdict == PagesVerdict::kSilent) host.judge_fell_silent.notify();
 }
 
 }  // namespace varve::splitter

@@ -29,28 +29,14 @@ class ForeignBytes {
   Task<bool> are_proven();
 
  private:
-  struct Suspect {
-    uint64_t offset = 0;
-    Bytes content;               // The primary's.
-    std::vector<bool> is_known;  // For each byte: a version since the floor has it.
-    bool is_explained() const { return std::ranges::count(is_known, false) == 0; }
-    void compare_with(const VolumeRun& run);
-  };
-
-  void keep_in_sample(const VolumeRun& run);
-  Task<> question(VolumeRun newest);
-  Task<> compare_with_writes(Suspect& suspect, Position after, Position until, VolumeRuns written);
-  Task<std::pair<Position, VolumeRuns>> read_part(const Suspect& suspect, Position after, Position until);
-  Task<> compare_with_version(Suspect& suspect, Position at);
-  Task<VolumeRuns> read(const Suspect& suspect, Position since, Position at);
+  Task<> inquire();
+  Task<> ask_about(std::span<const Range> pages);
 
   Replica& replica_;
   ReadVolumeRequest changes_;
   Position floor_;
   std::optional<RangeSet> after_floor_;
-  std::multimap<uint64_t, VolumeRun> sample_;  // Of what the primary lacks, by rank.
-  size_t searches_ = 0;
-  Semaphore reading_{16};
+  std::vector<Range> lacking_;
   Promise<> proof_;
 };
 

@@ -15,6 +15,8 @@ struct Host {
   Timestamp supersedes_until;   // As in SplitterOptions.
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore journal_reads{16};
+  Semaphore judging_pages{8};
+  Signal judge_fell_silent;  // One volume's wait for history will do for those in that queue.
   Semaphore rechecking{1};
   Semaphore comparing_before_copy{8};
   Signal comparison_is_stuck;  // One volume's wait for history will do for those in that queue.

@@ -7,7 +7,7 @@
 namespace varve::splitter {
 namespace {
 
-constexpr uint64_t kPage = 4 * kKiB;
+constexpr uint64_t kPage = kKnownPage;
 
 // The slots after the newest ones keep a page for 1 ms, 1 ms, 2 ms and so on, up to about 18 minutes.
 constexpr size_t kNewestSlots = 6;
@@ -18,6 +18,8 @@ Duration time_in_slot(size_t slot) {
 
 bool overlap(Range one, Range other) { return !one.within(other).empty(); }
 
+}  // namespace
+
 Page page_of(const Record& record, uint64_t skipped) {
   const uint64_t length = std::min(kPage, record.length - skipped);
   static const std::array<uint8_t, kPage> kZeros{};
@@ -25,8 +27,6 @@ Page page_of(const Record& record, uint64_t skipped) {
                                                             : record.payload.view().subspan(skipped, length);
   return {{record.offset + skipped, length}, checksum(content)};
 }
-
-}  // namespace
 
 std::vector<Range> sampled_pages(uint64_t size) {
   constexpr uint64_t kSuperblocks = 128 * kKiB;

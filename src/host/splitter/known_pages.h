@@ -9,10 +9,15 @@
 
 namespace varve::splitter {
 
+constexpr uint64_t kKnownPage = 4 * kKiB;
+
 struct Page {
   Range range;
   uint64_t checksum = 0;
 };
+
+// A page of what a write or a zeroing puts there.
+Page page_of(const Record& record, uint64_t skipped);
 
 // Where superblocks lie, and a few pages further on.
 std::vector<Range> sampled_pages(uint64_t size);

@@ -13,6 +13,7 @@ struct LastLook {
   CleanCheck clean;
   std::optional<Sighting> flushed;  // As of the application's last flush.
   std::optional<Sighting> cached;   // As of the look. It is not durable, so it holds only until a reboot.
+  uint64_t edited = 0;              // Bytes since that checkpoint, in whole pages.
 };
 
 class LastLookFile {

@@ -95,6 +95,8 @@ struct Note {
   // Set until the primary has been compared before its copy, to the offset reached. See recheck.h.
   std::optional<uint64_t> uncompared_from;
 
+  std::optional<Timestamp> restored_at;  // The primary's, when it was last opened.
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
     if (!rollback_promises.empty()) rolled_back.clear();

@@ -82,7 +82,8 @@ Task<> OrderTaker::run(Job& job) {
 void OrderTaker::forget_old_jobs() {
   std::erase_if(jobs_, [](const auto& entry) {
     const Job& job = entry.second;
-    return now() - job.asked > kJobRemembered && (job.status.done || job.order.kind == OrderKind::kVerify);
+    const bool compares = job.order.kind == OrderKind::kVerify || job.order.kind == OrderKind::kSettle;
+    return now() - job.asked > kJobRemembered && (job.status.done || compares);
   });
 }
 

@@ -35,6 +35,9 @@ class Primary {
   // Whether it was just as a restore or a fill had left it, when it was opened. False if nothing tells.
   virtual bool is_as_restored() const { return false; }
 
+  // When a restore or a fill had last written a device, on the host's clock, if that is known.
+  virtual std::optional<Timestamp> restored_at() const { return std::nullopt; }
+
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }

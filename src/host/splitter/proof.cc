@@ -29,7 +29,11 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   proof.is_same_boot_ = note.boot == primary.boot();
   proof.is_restored_ = primary.is_as_restored() && note.sighting.traces &&
                        note.sighting.traces->modified != proof.traces_.modified;
+  const std::optional<Timestamp> restored_at = primary.restored_at();
+  if (restored_at != note.restored_at && restored_at > note.saved_at) proof.is_restored_ = true;
   const bool is_look_newer = note.is_ours(look.session) && look.checkpoint >= note.checkpoints;
+  proof.has_written_little_ = is_look_newer && look.session == note.sessions.back() &&
+                              look.checkpoint == note.checkpoints && look.edited < note.size / 4;
   proof.clean_ = is_look_newer ? look.clean : note.clean;
   if (is_look_newer && look.cached && proof.is_same_boot_ && !note.stopped && !note.ahead)
     proof.cached_ = co_await proof.examine(primary, std::move(*look.cached), dirty);
@@ -112,10 +116,11 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
   co_return verdict_of(change, lacks_changes);
 }
 
-// A restore writes or discards every sector of a device.
+// For a restore that has left no mark: most write or discard every sector of a device. But so may a splitter,
+// whose writes count even if they fail.
 bool Proof::may_be_rewritten() const {
   const Traces before = checkpoint_.sighting.traces.value_or(Traces{});
-  return !traces_.counter.empty() && traces_.counter == before.counter &&
+  return has_written_little_ && !traces_.counter.empty() && traces_.counter == before.counter &&
          traces_.sectors >= before.sectors + (note_.size / kCountedSector);
 }
 

@@ -79,6 +79,8 @@ class Proof {
   bool is_same_size_ = false;
   bool is_same_boot_ = false;
   bool is_restored_ = false;  // Since the checkpoint.
+  bool has_written_little_ =
+      false;  // The last splitter, since the checkpoint, and none has attached after it.
   Exhibit checkpoint_;
   std::optional<Exhibit> flush_;
   std::optional<Exhibit> cached_;

@@ -127,7 +127,7 @@ Task<bool> Protection::try_again_after(Error error) {
 
 Task<> Protection::start_alone() {
   spdlog::warn("{}: starting alone, inside a gap", replica_.name.text());
-  if (!std::exchange(note_.started_alone, true)) alone_since_ = {now(), runtime().wall_time()};
+  if (!std::exchange(note_.started_alone, true)) alone_since_ = {now(), runtime().wall_time(), note_.clean};
   co_await replica_.ledger.get_ahead();
   co_await replica_.ledger.save();
   replica_.path.go_alone();

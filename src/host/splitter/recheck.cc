@@ -14,6 +14,9 @@ constexpr Duration kPauseAfterFailure = 30s;
 constexpr Duration kAskLogEvery = 1h;
 constexpr Duration kGlance = 100ms;
 
+// A program that has closed the primary is known to have done so by then.
+constexpr Duration kPatienceWithWriter = 3s;
+
 // The one that is under way, the one that was due after it, and one to spare.
 constexpr uint64_t kMostPassesAwaited = 3;
 
@@ -92,8 +95,22 @@ bool Rechecker::has_doubt() const {
   return (comparison.has_cause || note_.recheck) && (!has_covered || comparison.is_due_again);
 }
 
+// It may write at any time, and leave no trace, so no comparison settles anything.
+Task<> Rechecker::require_no_writer() {
+  const Instant began = now();
+  for (co_await replica_.look(); replica_.other_writer != 0; co_await replica_.look()) {
+    if (now() - began > kPatienceWithWriter) {
+      throw Error(ErrorCode::kFailed,
+                  "process {} on its host has its primary open for writing, so nothing was changed: end that "
+                  "program first",
+                  replica_.other_writer);
+    }
+    co_await sleep_for(kGlance);
+  }
+}
+
 Task<> Rechecker::settle_doubt(OrderStatus& status) {
-  co_await replica_.look();
+  co_await require_no_writer();
   ++waiters_;
   const Defer leave([this] { --waiters_; });
   failure_.reset();
@@ -115,6 +132,7 @@ Task<> Rechecker::settle_doubt(OrderStatus& status) {
     status.total = replica_.primary.size();
     status.progress = note_.comparison.began ? std::min(status_.progress, status.total) : 0;
     awaited_.notify();
+    if (replica_.other_writer != 0) co_await require_no_writer();
   }
 }
 

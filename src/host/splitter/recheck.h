@@ -21,12 +21,14 @@ class Rechecker {
   Task<> run();
 
   // Returns once history has all that another program may have written. Meanwhile run() neither yields nor
-  // takes turns, and `status` shows its progress. Throws kFailed if that comparison fails, or stays due.
+  // takes turns, and `status` shows its progress. Throws kFailed if that comparison fails or stays due, or
+  // if another program has the primary open for writing.
   Task<> settle_doubt(OrderStatus& status);
 
  private:
   bool is_due() const { return note_.recheck || note_.comparison.is_asked_for; }
   bool has_doubt() const;
+  Task<> require_no_writer();
   Task<> consult_schedule(Duration head_start);
   Task<Semaphore::Permit> take_turn();
   Task<> compare_next_span();

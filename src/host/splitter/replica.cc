@@ -75,6 +75,7 @@ Task<> Replica::open() {
   if (has_another_primary) note.lineage = 0;
   note.primary = primary.identity();
   note.size = primary.size();
+  note.restored_at = primary.restored_at();
   reconciled_ = reconciled_ || (note.stopped && !note.ahead) || (note.ahead && ledger.dirty().all());
 }
 
@@ -315,6 +316,7 @@ Task<> Replica::take_stock() {
     const uint64_t size = primary.size();
     const uint64_t outside_writes = outside_writes_;
     const uint64_t edits = sentry.edits_ended();
+    const uint64_t bytes = sentry.bytes_edited();
     Note& note = ledger.note();
     const CleanCheck began = clean_now();
     Sighting sighting{.at = applied.position != Position{} ? applied : note.synced};
@@ -337,6 +339,7 @@ Task<> Replica::take_stock() {
       note.boot = primary.boot();
       note.saved_at = began.on_host;
       ++note.checkpoints;
+      checkpointed_bytes_ = bytes;
       flushed_.reset();
       if (period && period == path.logging_period()) note.ahead = false;
     }
@@ -405,6 +408,7 @@ void Replica::heed_other_programs(const Traces& traces) {
           ? ""
           : fmt::format("process {} has its primary open for writing. Only the export may be written",
                         traces.writer));
+  other_writer = traces.writer;
   const bool has_closed = std::exchange(closes_, traces.closes) != traces.closes;
   if (!has_closed && (traces.writer == 0 || now() < next_comparison_)) return;
   next_comparison_ = now() + kCompareBesideWriter;
@@ -430,7 +434,9 @@ void Replica::admit_outside_write(Timestamp after) {
   if (!note.outside_change) {
     spdlog::error("{}: another program has written its primary. Only the export may be written", name.text());
     const bool is_timed = reconciled_ && after != Timestamp{};
-    note.outside_change = is_timed ? OutsideChange{.after = after, .may_precede_silence = true}
+    note.outside_change = is_timed ? OutsideChange{.after = after,
+                                                   .may_precede_silence = true,
+                                                   .is_counted_on = !clean_.stands_still}
                                    : proof_.change_while_away(false, nullptr);
   }
   ++outside_writes_;
@@ -453,12 +459,14 @@ CleanCheck Replica::clean_now() const {
 
 Timestamp Replica::log_time_at(HostTime then) const {
   const CleanCheck time = clean_now();
-  return time.in_log - std::max<Duration>(now() - then.steady, time.on_host - then.wall);
+  return std::min(time.in_log - std::max<Duration>(now() - then.steady, time.on_host - then.wall),
+                  then.earlier.log_time_of(then.wall, Duration::max()));
 }
 
 LastLook Replica::last_look() const {
   const Note& note = ledger.note();
   LastLook look{note.sessions.back(), note.checkpoints, clean_, flushed_};
+  look.edited = sentry.bytes_edited() - checkpointed_bytes_;
   if (is_mirrored()) look.cached = {.at = path.applied(), .written = sentry.pages().written()};
   return look;
 }

@@ -60,10 +60,12 @@ class Replica {
   // The log has passed `time` by now.
   void hear_time(Timestamp time);
 
-  // What the log's time was then, or less. Either of the host's clocks may have stood still since.
+  // What the log's time was then, or less. Either of the host's clocks may have stood still since, and the
+  // log's may have stepped.
   struct HostTime {
     Instant steady;
     Timestamp wall;
+    CleanCheck earlier;  // From before the log was last out of reach.
   };
   Timestamp log_time_at(HostTime then) const;
 
@@ -92,6 +94,7 @@ class Replica {
   std::optional<Timestamp> modified_at_start;  // Of a file, on the host's clock.
   bool has_another_primary = false;            // Than the note was written for.
   bool was_attached_in_rollback = false;
+  uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.
 
  private:
@@ -135,6 +138,7 @@ class Replica {
   std::map<Trouble, std::string> troubles_;
   std::optional<Sighting> flushed_;  // Since the last checkpoint.
   uint64_t flushed_edits_ = 0;       // The sentry's count at that flush.
+  uint64_t checkpointed_bytes_ = 0;  // The sentry's, when the last checkpoint began.
   LastLookFile last_look_;
   Semaphore checkpointing_{1};
 };

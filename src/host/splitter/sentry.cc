@@ -4,6 +4,11 @@ namespace varve::splitter {
 
 void Sentry::before_edits(std::span<const Edit> edits) {
   ++begun_;
+  for (const Edit& edit : edits) {
+    const Range range = changed_by(edit.record).within({0, primary_.size()});
+    bytes_edited_ +=
+        (((range.end() + kKnownPage - 1) / kKnownPage) - (range.offset / kKnownPage)) * kKnownPage;
+  }
   pages_.before_edits(edits);
 }
 

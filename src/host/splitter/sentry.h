@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/runtime/sync.h"
+#include "host/splitter/first_changes.h"
 #include "host/splitter/known_pages.h"
 
 namespace varve::splitter {
@@ -27,11 +28,15 @@ class Sentry {
   uint64_t edits_ended() const { return ended_; }
   void note_synced(uint64_t ended) { synced_ = std::max(synced_, ended); }
 
+  // The most that they can have added to a device's count.
+  uint64_t bytes_edited() const { return bytes_edited_; }
+
   // It is cheap. The first reading finds no change but by an alarm.
   Task<Reading> read_traces();
 
   KnownPages& pages() { return pages_; }
   const KnownPages& pages() const { return pages_; }
+  FirstChanges& first_changes() { return first_changes_; }
 
  private:
   struct Baseline {
@@ -41,9 +46,11 @@ class Sentry {
 
   Primary& primary_;
   KnownPages pages_;
+  FirstChanges first_changes_;
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
   uint64_t synced_ = 0;
+  uint64_t bytes_edited_ = 0;
   uint64_t alarms_ = 0;
   std::optional<Baseline> baseline_;  // The last steady reading.
   Semaphore reading_{1};

@@ -45,6 +45,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write, patience);
   replica_.hear_time(view.time);
+  replica_.sentry.first_changes().begin(view.state.succession);
   volume_ = view.id;
   session_ = next_session_;
   began_ = view.state.session_began;

@@ -121,6 +121,8 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       require_no_clients("roll back");
       co_await rollback_.promise(order);
       co_return co_await rechecker_.settle_doubt(status);  // Only what history knows of is put back.
+    case OrderKind::kSettle:
+      co_return co_await rechecker_.settle_doubt(status);
     case OrderKind::kRelease:
       co_return co_await rollback_.release(order.token);
     case OrderKind::kRollBack:
@@ -155,22 +157,32 @@ Task<> Volume::change_size(uint64_t size) {
   if (size > kMaxVolumeSize)
     throw Error(ErrorCode::kUsage, "a volume holds at most {} bytes", kMaxVolumeSize);
   const Range data = co_await find_data(replica_.primary, co_await replica_.primary.prepare_resize(size));
+  co_await wait_out_gap();
   Note& note = replica_.ledger.note();
-  note.resizing_to = size;
-  co_await replica_.ledger.save();
+  const auto change = [&]() -> Task<> {
+    note.resizing_to = size;
+    co_await replica_.ledger.save();
+    co_await wait_out_gap();
+    if (data.empty()) co_return co_await replica_.path.submit({make_resize(size)});
+    spdlog::warn("{}: the added room holds data, which is copied inside a gap", name().text());
+    co_await protection_.grow_over(data, size);
+  };
+  const Promise<> outcome;
+  co_await deliver(change(), outcome);
+  // A start checks little while the note has a resize, so one that was refused must not stay there.
+  if (!replica_.path.failure()) {
+    co_await replica_.take_stock();
+    note.resizing_to.reset();
+    co_await replica_.ledger.save();
+  }
+  co_await outcome.get();
+}
+
+Task<> Volume::wait_out_gap() {
   for (const Instant began = now(); replica_.path.is_alone(); co_await sleep_for(100ms)) {
     if (now() - began > kHistoryPatience)
       throw Error(ErrorCode::kUnavailable, "it cannot be resized inside a gap");
   }
-  if (data.empty()) {
-    co_await replica_.path.submit({make_resize(size)});
-  } else {
-    spdlog::warn("{}: the added room holds data, which is copied inside a gap", name().text());
-    co_await protection_.grow_over(data, size);
-  }
-  co_await replica_.checkpoint();
-  note.resizing_to.reset();
-  co_await replica_.ledger.save();
 }
 
 }  // namespace varve::splitter

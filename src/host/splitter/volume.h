@@ -60,6 +60,7 @@ class Volume : public nbd::Export {
   Task<> verify_whole(const Order& order, OrderStatus& status);
   Task<> resize(uint64_t size);
   Task<> change_size(uint64_t size);
+  Task<> wait_out_gap();
 
   Replica replica_;
   Protection protection_;

@@ -122,6 +122,10 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       const Timestamp checked = was_cut_off ? volume.silent_from : volume.clean_at;
       const Timestamp earliest = checked - (change->while_away ? 0s : kLongestUnchecked);
       from = std::min(from, std::max(change->after, earliest));
+      for (const ClockUpset& upset : state.clock_upsets) {
+        if (change->is_counted_on && upset.kind == ClockUpset::Kind::kBack && upset.from >= earliest)
+          from = std::min(from, upset.from);
+      }
       if (change->unseen_since) suspect_before_gap(state, volume, *change->unseen_since, from);
     }
     if (details.forestalls_comparison && volume.compared_at <= from) {
@@ -161,8 +165,6 @@ void attach(GroupState& state, const Record& record) {
   const auto details = decode<Attach>(record.payload);
   if (!state.volumes.contains(record.volume)) state.add_volume(record.volume, details, record.time - 1ns);
   VolumeState& volume = state.volumes.at(record.volume);
-  if (volume.lineage != details.lineage)
-    volume.succession.part(record.position, volume.attached ? volume.synced : record.position);
   volume.host = details.host;
   volume.session = details.session;
   volume.lineage = details.lineage;
@@ -319,6 +321,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       const auto checked = decode<Checked>(record.payload);
       volume.noted = checked.noted;
       volume.synced = checked.synced;
+      volume.succession.hear(checked.overwritten);
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       return false;

@@ -6,6 +6,7 @@
 #include "base/util/bytes.h"
 #include "base/util/codec.h"
 #include "base/util/ids.h"
+#include "base/util/range.h"
 #include "base/util/time.h"
 
 namespace varve {
@@ -111,11 +112,19 @@ struct Detach {
   bool is_replaced = false;  // It hands its clients over to a splitter that is about to attach.
 };
 
+// What a page held before it was first changed on a new disk.
+struct Overwritten {
+  static constexpr uint64_t kLongest = 4 * kKiB;
+  Range range;
+  uint64_t checksum = 0;
+};
+
 // The splitter has just found no sign that anyone else writes its primary.
 struct Checked {
   WriteId noted;    // Its state directory durably knows of this write, so one that does not is an old copy.
   Position synced;  // The primary durably holds every change up to here.
   Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
+  std::vector<Overwritten> overwritten;  // For the volume's Succession.
 };
 
 // Someone else has changed the primary, or put another in its place.
@@ -124,6 +133,7 @@ struct OutsideChange {
   bool while_away = false;  // No splitter ran, so it was also after the last that the log has heard.
   std::optional<Timestamp> unseen_since;  // A write that left no trace may be as old as this.
   bool may_precede_silence = false;  // Records that had waited through a cut may have arrived just before.
+  bool is_counted_on = false;        // `after` takes the log's time to have run on since it was last heard.
 };
 
 // The gap begins at the last settled moment, unless the splitter has found that a recovery lost writes.

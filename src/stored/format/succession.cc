@@ -10,14 +10,20 @@ constexpr size_t kMostMarks = 8;
 
 }  // namespace
 
-void Succession::part(Position position, Position durable) {
-  if (recent.empty()) return;
-  std::vector<Mark> held{recent.front()};  // The likeliest, even if it is not known to be durable.
-  std::copy_if(recent.begin() + 1, recent.end(), std::back_inserter(held),
-               [&](const Mark& mark) { return mark.position <= durable; });
-  if (partings.size() == kMostFormers) partings.erase(partings.begin());
-  partings.push_back({position, std::move(held)});
-  make_room_for_marks();
+bool Succession::Former::wants_more() const { return overwritten.size() < kMostMarks; }
+
+bool Succession::Former::wants(Range page) const {
+  const auto overlaps = [&](const Overwritten& known) { return !known.range.within(page).empty(); };
+  return wants_more() && !page.empty() && page.length <= Overwritten::kLongest &&
+         page.offset < kMaxVolumeSize && std::ranges::none_of(overwritten, overlaps);
+}
+
+void Succession::hear(const std::vector<Overwritten>& pages) {
+  for (Former& former : formers) {
+    for (const Overwritten& page : pages) {
+      if (former.wants(page.range)) former.overwritten.push_back(page);
+    }
+  }
 }
 
 void Succession::attach(uint64_t next, Position position) {
@@ -26,10 +32,6 @@ void Succession::attach(uint64_t next, Position position) {
   std::erase_if(formers, [&](const Former& former) { return former.primary == next; });
   if (formers.size() == kMostFormers) formers.erase(formers.begin());
   formers.push_back({last, position});
-  make_room_for_marks();
-}
-
-void Succession::make_room_for_marks() {
   if (marks.size() > kMostMarks / 2) marks.erase(marks.begin(), marks.end() - (kMostMarks / 2));
 }
 
@@ -52,7 +54,7 @@ void Succession::see(const Record& change, Position durable) {
   std::erase_if(marks, is_covered);
   std::erase_if(recent, is_covered);
   if (!is_write) return;
-  if (marks.size() < kMostMarks && !(formers.empty() && partings.empty())) marks.push_back(seen);
+  if (marks.size() < kMostMarks && !formers.empty()) marks.push_back(seen);
   note_recent(seen, durable);
 }
 

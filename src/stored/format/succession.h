@@ -11,7 +11,11 @@ namespace varve {
 struct Succession {
   struct Former {
     uint64_t primary = 0;
-    Position until;  // The attachment of the next.
+    Position until;                        // The attachment of the next.
+    std::vector<Overwritten> overwritten;  // The first few pages that have changed since.
+
+    bool wants_more() const;
+    bool wants(Range page) const;
   };
 
   // A write that nothing has overwritten. They are kept for as long as that holds, so they come to be of
@@ -22,28 +26,25 @@ struct Succession {
     uint64_t checksum = 0;
   };
 
-  // The last writes that a disk is sure to have held when it was left behind. A copy of it has them too.
+  // No longer written or used, but stored states have it.
   struct Parting {
-    Position until;  // The attachment of the next.
+    Position until;
     std::vector<Mark> held;
   };
 
-  uint64_t primary = 0;           // As in the last Attach.
-  std::vector<Former> formers;    // The last few.
-  std::vector<Mark> marks;        // None until there is a former one, or a parting.
-  std::vector<Mark> recent;       // The newest write, the newest that is durable, and one between them.
-  std::vector<Parting> partings;  // The last few.
-
-  // Before the attachment of another lineage. The last one's primary durably held all up to `durable`.
-  void part(Position position, Position durable);
+  uint64_t primary = 0;         // As in the last Attach.
+  std::vector<Former> formers;  // The last few.
+  std::vector<Mark> marks;      // None until there is a former one.
+  std::vector<Mark> recent;     // The newest write, the newest that is durable, and one between them.
+  std::vector<Parting> partings;
 
   void attach(uint64_t next, Position position);
   void see(const Record& change, Position durable);
+  void hear(const std::vector<Overwritten>& pages);
 
   std::vector<Mark> marks_after(Position position) const;
 
  private:
-  void make_room_for_marks();
   void note_recent(const Mark& write, Position durable);
 };
 

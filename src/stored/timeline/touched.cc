@@ -26,10 +26,23 @@ Task<> Touched::add_shipped(BlockCache& cache, const Timeline& timeline) {
 }
 
 void Touched::add(const Changes& changes) {
+  std::span<const Piece> pieces = changes.pieces;
   for (const Change& change : changes.list) {
+    const std::span<const Piece> recipe =
+        std::exchange(pieces, pieces.subspan(change.pieces)).first(change.pieces);
     if (!until_.includes(change.mark) || after_.includes(change.mark)) continue;
     if (!with_copies_ && (change.is_copy || change.kind == Change::Kind::kAdd)) continue;
     add_range({.volume = change.volume, .offset = change.offset, .length = change.length});
+    if (on_piece) report_pieces(change, recipe);
+  }
+}
+
+void Touched::report_pieces(const Change& write, std::span<const Piece> recipe) const {
+  uint64_t offset = write.offset;
+  for (const Piece& piece : recipe) {
+    const Extent extent{.volume = write.volume, .offset = offset, .length = piece.length, .piece = piece};
+    if (!piece.is_zeros() && extent.range().overlaps(bounds_)) on_piece(extent.cut_to(bounds_));
+    offset += piece.length;
   }
 }
 

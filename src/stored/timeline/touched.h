@@ -25,7 +25,11 @@ class Touched {
   // Once it is finished: sorted and disjoint, as extents of zeros.
   const Extents& ranges() const { return ranges_; }
 
+  // If it is set, it gets each piece with data that is written inside the bounds, on a compute thread.
+  std::function<void(const Extent&)> on_piece;
+
  private:
+  void report_pieces(const Change& write, std::span<const Piece> recipe) const;
   void add_range(const Extent& range);
   Task<> add_layers(BlockCache& cache, const Checkpoint& checkpoint, Position after);
 

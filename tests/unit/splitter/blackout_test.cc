@@ -71,8 +71,10 @@ TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
   at_site([](Site& site) -> Task<> {
     co_await site.host.scribble(100);
     const Bytes saved = site.host.primary->content();
+    site.host.power_cut();
+    const Bytes left = site.host.primary->content();
     co_await site.black_out();
-    EXPECT_LE(site.host.primary->bytes_read, 128 * kKiB);  // A sample of what it lacks.
+    EXPECT_LE(site.host.primary->bytes_read, bytes_in_changed_pages(left, saved));
     EXPECT_TRUE(site.host.primary->content() == saved);
     EXPECT_TRUE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
     for (int i = 0; i < 20; ++i) co_await site.host.scribble(10);

@@ -1,4 +1,4 @@
-// The search for another program's bytes, in a log whose positions have jumped.
+// The search for another program's bytes, among the pages that a roll forward would overwrite.
 #include "estate.h"
 
 namespace varve::splitter {
@@ -62,6 +62,52 @@ TEST(ForeignBytes, ThatWereCopiedAreNotFoundAgainAfterAPowerCut) {
     co_await host.start();
     EXPECT_TRUE(host.primary->content() == saved);
   });
+}
+
+// Each page gets three more versions, and a power cut leaves any mix of the four. The cluster has all but the
+// last `unshipped` in the store.
+Task<> lose_many_pages(Estate& estate, TestHost& host, int unshipped) {
+  host.primary = std::make_unique<sim::SimPrimary>(estate.world, 4 * kMiB, sim::SimPrimary::Kind::kDevice);
+  host.primary->tamper(make_write(0, estate.noise(4 * kMiB)));
+  co_await host.protect();
+  for (int left = 2; left >= 0; --left) {
+    co_await host.volume().write(kHot, estate.noise(3 * kMiB));
+    if (left == unshipped) co_await estate.ship();
+  }
+}
+
+TEST(ForeignBytes, AreFoundInOnePageAmongHundredsThatAPowerCutTook) {
+  for (const int unshipped : {0, 1, 3}) {
+    for (const bool is_written : {false, true}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        co_await lose_many_pages(estate, host, unshipped);
+        const Bytes saved = host.primary->content();
+        host.power_cut();
+        if (is_written) host.primary->tamper(make_write(kHot + (700 * 4 * kKiB) + 100, estate.noise(16)));
+        const Bytes left = host.primary->content();
+        co_await host.protect();
+        EXPECT_TRUE(host.primary->content() == (is_written ? left : saved));
+        EXPECT_EQ((co_await estate.state()).gaps.size(), is_written ? 1 : 0);
+      };
+      simulate(body, {}, 1);
+    }
+  }
+}
+
+TEST(ForeignBytes, AreFoundThoughTheStoreIsSlow) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await lose_many_pages(estate, host, 0);
+    host.power_cut();
+    co_await restart_nodes(estate);
+    estate.store.faults().least = estate.store.faults().most = 1200ms;
+    host.primary->tamper(make_write(kHot + 100, estate.noise(16)));
+    const Bytes left = host.primary->content();
+    co_await host.protect();
+    EXPECT_TRUE(host.primary->content() == left);
+  };
+  simulate(body, {}, 1);
 }
 
 }  // namespace

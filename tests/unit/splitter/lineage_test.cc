@@ -1,4 +1,4 @@
-#include "estate.h"
+#include "marked_primary.h"
 
 namespace varve::splitter {
 namespace {
@@ -130,6 +130,119 @@ TEST(Lineage, ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted) {
         co_await restored.protect();
         EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == point);
       });
+    }
+  }
+}
+
+constexpr std::array kKinds{sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice};
+
+// The volume goes on with `second`, which is given its newest point.
+Task<> change_disks(Estate& estate, TestHost& second, sim::SimPrimary::Kind kind) {
+  co_await sleep_for(10s);
+  second.primary = disk_with(estate, co_await estate.restore(co_await Estate::moment()), kind);
+  co_await second.protect();
+}
+
+Task<> touch_and_forget(TestHost& host) {
+  co_await sleep_for(10s);
+  host.state.wipe();
+  host.primary->tamper(make_write(0, host.primary->peek({0, 1})));
+}
+
+TEST(Lineage, AnOldDiskIsRefusedThoughItsSuccessorBeganWithAReplay) {
+  for (const auto kind : kKinds) {
+    for (const bool loses_power : {false, true}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        TestHost first(estate);
+        give_primary(estate, first, kind);
+        co_await first.protect();
+        const Bytes logged = estate.noise(4 * kKiB);
+        const auto write_log = [&](TestHost& host) -> Task<> {
+          for (uint64_t page = 0; page < 40; ++page) co_await host.volume().write(page * 4 * kKiB, logged);
+          co_await host.volume().flush();
+        };
+        co_await write_log(first);
+        co_await first.volume().write(kMiB, estate.noise(4 * kKiB));
+        if (!loses_power) co_await first.stop();
+        first.power_cut();
+        TestHost second(estate);
+        co_await change_disks(estate, second, kind);
+        co_await write_log(second);
+        co_await second.volume().write(500 * kKiB, estate.noise(4 * kKiB));
+        co_await second.stop();
+        co_await touch_and_forget(first);
+        estate.store.faults().down = loses_power;
+        EXPECT_EQ(co_await failure_of(first.start()), ErrorCode::kUsage);
+        first.kill();
+        estate.store.faults().down = false;
+        co_await expect_refused(estate, first, second);
+      };
+      simulate(body, {}, 1);
+    }
+  }
+}
+
+TEST(Lineage, AnOldDeviceWithTheNewestPointIsAcceptedThoughTheFirstChangesWereUndone) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
+    co_await first.protect();
+    co_await first.stop();
+    TestHost second(estate);
+    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
+    for (uint64_t page = 0; page < 10; ++page)
+      co_await second.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
+    co_await second.make(make_zero(0, 40 * kKiB));
+    co_await second.volume().write(kMiB, estate.noise(4 * kKiB));
+    co_await second.stop();
+    first.state.wipe();
+    first.primary->tamper(make_write(0, second.primary->content()));
+    co_await work_and_stop(first);
+  });
+}
+
+TEST(Lineage, AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    MarkedPrimary& old = give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
+    old.marked_at = runtime().wall_time();
+    co_await work_and_stop(first);
+    const Bytes earlier = old.content();
+    TestHost second(estate);
+    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
+    co_await second.scribble(20);
+    co_await second.stop();
+    first.state.wipe();
+    co_await expect_refused(estate, first, second);
+    old.marked_at = runtime().wall_time();
+    co_await first.protect();
+    EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == earlier);
+  });
+}
+
+TEST(Lineage, ANewDiskMayHaveTheNewestPointOrOneFromBeforeAChangeOfDisks) {
+  for (const auto kind : kKinds) {
+    for (const bool loses_power : {false, true}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        TestHost first(estate);
+        co_await first.protect();
+        co_await first.scribble(20);
+        const Bytes earlier = first.primary->content();
+        co_await first.scribble(20);
+        if (!loses_power) co_await first.stop();
+        first.power_cut();
+        TestHost second(estate);
+        co_await change_disks(estate, second, kind);
+        co_await second.scribble(20);
+        co_await second.stop();
+        co_await sleep_for(10s);
+        for (const Bytes& content : {second.primary->content(), earlier}) {
+          TestHost restored(estate);
+          restored.primary = disk_with(estate, content, kind);
+          co_await work_and_stop(restored);
+        }
+      };
+      simulate(body, {}, 1);
     }
   }
 }

@@ -73,6 +73,23 @@ TEST(Resize, NoPointLacksWhatTheAddedRoomHoldsAfterACrashAtAnyStep) {
   });
 }
 
+TEST(Resize, ThatFailsLeavesTheNextStartItsChecks) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    host.primary->failing_edits = true;
+    EXPECT_TRUE(co_await failure_of(estate.order({.kind = OrderKind::kResize, .size = 2 * kSize})));
+    host.primary->failing_edits = false;
+    co_await host.expect_mirrored();
+    co_await host.volume().write(300 * kKiB, estate.noise(4 * kKiB));
+    host.kill();
+    host.primary->tamper(make_write(300 * kKiB, estate.noise(4 * kKiB)));
+    const Bytes repaired = host.primary->content();
+    co_await host.start();
+    EXPECT_TRUE(host.primary->content() == repaired);
+  });
+}
+
 TEST(Verify, FindsOnlyRealDifferencesWhileTheHostWritesAndRepairsThem) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);

@@ -27,8 +27,9 @@ TEST(Restart, AfterAPowerCutThePrimaryHoldsAPrefixWithEverySavedWrite) {
       writers.cancel();
       estate.world.chance(0.7) ? host.power_cut() : host.kill();
       host.primary->bytes_read = 0;
+      const Bytes left = host.primary->content();
       co_await host.start();
-      EXPECT_LE(host.primary->bytes_read, 128 * kKiB);  // A sample of what it lacks.
+      EXPECT_LE(host.primary->bytes_read, bytes_in_changed_pages(left, host.primary->content()));
       for (; model.content() != host.primary->content() && !unacknowledged.empty();
            unacknowledged.pop_front())
         model.tamper(unacknowledged.front());

@@ -1,25 +1,10 @@
 // After a crash, a primary that was restored onto can hold just what a power cut might have left.
-#include "estate.h"
+#include "marked_primary.h"
 
 namespace varve::splitter {
 namespace {
 
 using Kind = sim::SimPrimary::Kind;
-
-class MarkedPrimary : public sim::SimPrimary {
- public:
-  using SimPrimary::SimPrimary;
-  bool is_as_restored() const override { return is_marked; }
-
-  bool is_marked = false;
-};
-
-MarkedPrimary& give_primary(Estate& estate, TestHost& host, Kind kind) {
-  auto primary = std::make_unique<MarkedPrimary>(estate.world, kSize, kind);
-  MarkedPrimary& given = *primary;
-  host.primary = std::move(primary);
-  return given;
-}
 
 TEST(RestoredOnto, APrimaryIsKeptThoughItLacksOnlyWritesThatWereNotFlushed) {
   for (const Kind kind : {Kind::kFile, Kind::kDevice}) {
@@ -59,6 +44,101 @@ TEST(RestoredOnto, AFileThatAPowerCutTakesBackToItsRestoreIsRolledForward) {
     co_await host.start();
     EXPECT_TRUE(primary.content() == saved);
     EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+  });
+}
+
+// The application's writes follow a checkpoint, and the next is seconds away.
+Task<> protect_until_checkpoint(TestHost& host) {
+  const auto count = [&]() -> Task<uint64_t> {
+    co_return open_note((co_await host.state.load("g@v.note")).value()).checkpoints;
+  };
+  co_await host.protect();
+  co_await sleep_for(1s);
+  for (const uint64_t before = co_await count(); co_await count() == before;) co_await sleep_for(100ms);
+}
+
+TEST(RestoredOnto, AMarkedDeviceIsKeptThoughFewOfItsSectorsWereWritten) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+    co_await protect_until_checkpoint(host);
+    const Bytes good = primary.content();
+    co_await host.volume().write(300 * kKiB, estate.noise(4 * kKiB));
+    host.kill();
+    co_await sleep_for(1s);
+    primary.tamper(make_zero(300 * kKiB, 4 * kKiB));
+    primary.marked_at = runtime().wall_time();
+    co_await protect_until_checkpoint(host);
+    EXPECT_TRUE(primary.content() == good);
+
+    co_await host.volume().write(300 * kKiB, estate.noise(4 * kKiB));
+    const Bytes saved = primary.content();
+    host.kill();
+    primary.tamper(make_zero(300 * kKiB, 4 * kKiB), MarkedPrimary::Trace::kNone);
+    co_await host.start();
+    EXPECT_TRUE(primary.content() == saved) << "a mark counts once";
+  });
+}
+
+TEST(RestoredOnto, ADeviceThatItsOwnSplitterHasWrittenAllOverIsRolledForward) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+    co_await protect_until_checkpoint(host);
+    for (int round = 0; round < 5; ++round) {
+      co_await host.volume().write(kMiB, estate.noise(512 * kKiB));
+      co_await host.volume().flush();
+    }
+    co_await host.volume().write(300 * kKiB, estate.noise(4 * kKiB));
+    const Bytes saved = primary.content();
+    co_await sleep_for(300ms);
+    primary.failing_syncs = true;
+    primary.tamper(make_zero(300 * kKiB, 4 * kKiB), MarkedPrimary::Trace::kNone);
+    co_await failure_of(host.volume().flush());
+    host.kill();
+    primary.failing_syncs = false;
+    co_await host.start();
+    EXPECT_TRUE(primary.content() == saved);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+  });
+}
+
+// A restore to an earlier point needs no mark. A fill whose clients have written elsewhere does.
+TEST(RestoredOnto, ADeviceWithAnEmptyStateDirectoryMakesNoPointSuspect) {
+  for (const bool is_filled : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+      co_await host.protect();
+      co_await host.scribble(10);
+      const Bytes good = primary.content();
+      co_await host.volume().write(300 * kKiB, estate.noise(64 * kKiB));
+      co_await host.stop();
+      co_await sleep_for(1s);
+      primary.tamper(is_filled ? make_write(kMiB, estate.noise(4 * kKiB)) : make_write(0, good));
+      if (is_filled) primary.marked_at = runtime().wall_time();
+      host.state.wipe();
+      co_await host.start();
+      co_await host.expect_mirrored();
+      EXPECT_THAT((co_await estate.state()).suspect, testing::IsEmpty());
+    });
+  }
+}
+
+TEST(RestoredOnto, NeitherAnOldMarkNorAWriteInsideTheNewestHidesAnOutsideWrite) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+    primary.marked_at = runtime().wall_time();
+    co_await host.protect();
+    co_await host.volume().write(300 * kKiB, estate.noise(8 * kKiB));
+    primary.tamper(make_write(305 * kKiB, estate.noise(8)), MarkedPrimary::Trace::kNone);
+    const Timestamp lacking = co_await Estate::moment();
+    co_await host.stop();
+    host.state.wipe();
+    co_await host.start();
+    co_await host.expect_mirrored();
+    EXPECT_NE(find_outage((co_await estate.state()).suspect, lacking), nullptr);
   });
 }
 

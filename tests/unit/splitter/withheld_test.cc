@@ -94,6 +94,33 @@ TEST(Withheld, MomentsOutlastAnAdoptionAndThinning) {
   simulate(body, kGapPolicy, 1);
 }
 
+TEST(Withheld, ALoneStartIsDatedNoLaterForAStepOfTheClocks) {
+  const auto body = [](Estate& estate) -> Task<> {
+    sim::Process& process = estate.world.add_process("host");
+    TestHost host(estate);
+    Scope running;
+    const auto on_host = [&](Task<> task) -> Task<> {
+      const Promise<> done;
+      process.enter([&] { running.spawn(deliver(std::move(task), done)); });
+      co_await done.get();
+    };
+    co_await on_host(host.protect());
+    co_await on_host(host.stop());
+    host.cut_off();
+    co_await on_host(host.start());
+    co_await on_host(host.scribble(5));
+    co_await sleep_for(4s);
+    const Timestamp alone = co_await Estate::moment();
+    dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(30s);
+    co_await sleep_for(5s);
+    estate.network.heal();
+    co_await sleep_for(30s);
+    EXPECT_NE(find_outage((co_await estate.state()).gaps, alone), nullptr);
+    process.enter([&] { host.kill(); });
+  };
+  simulate(body, kGapPolicy);
+}
+
 TEST(Withheld, WhatAStoppedHostWritesAloneIsInNoPoint) {
   const auto body = [](Estate& estate) -> Task<> {
     TestHost host(estate);

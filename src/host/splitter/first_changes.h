@@ -1,0 +1,29 @@
+// After a change of disks, notes what the first pages that really change held before. The disk that was left
+// behind still holds that. The log alone cannot tell such writes from those of a replay, which change
+// nothing.
+#pragma once
+
+#include "host/splitter/known_pages.h"
+#include "stored/format/succession.h"
+
+namespace varve::splitter {
+
+class FirstChanges {
+ public:
+  // After each attachment.
+  void begin(const Succession& succession);
+
+  // If so, await look_at() before each batch of edits, one at a time.
+  bool wants_more() const { return former_.until != Position{} && former_.wants_more(); }
+  Task<> look_at(Primary& primary, std::span<const Edit> edits);
+
+  // For the next Checked.
+  bool has_news() const { return has_news_; }
+  std::vector<Overwritten> take_news();
+
+ private:
+  Succession::Former former_;  // The last one, with what the log has yet to hear of it.
+  bool has_news_ = false;
+};
+
+}  // namespace varve::splitter
