@@ -3,6 +3,7 @@
 import os
 import pty
 import re
+import signal
 import subprocess
 from pathlib import Path
 
@@ -33,20 +34,25 @@ def test_a_command_goes_on_running_while_it_asks(lab):
     lab.varve("volume", "retire", "g/old", "--yes")
     keyboard, terminal = pty.openpty()
     command = (VARVE, "--config", lab.admin_config, "rollback", str(point))
-    with subprocess.Popen(command, stdin=terminal, stderr=subprocess.PIPE) as rollback:
 
-        def sleeps():
-            status = Path(f"/proc/{rollback.pid}/status").read_text()
-            return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.M)[1])
+    def sleeps(process):
+        status = Path(f"/proc/{process.pid}/status").read_text()
+        return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.M)[1])
 
-        try:
-            assert any(b"Only part of that point" in line for line in rollback.stderr)
-            asked = sleeps()
-            wait_until(lambda: sleeps() > asked + 10, "the command to run")
-            os.write(keyboard, b"y\n")
-            assert rollback.wait(120) == 0
-        finally:
-            rollback.kill()
+    for is_answered in (False, True):
+        with subprocess.Popen(command, stdin=terminal, stderr=subprocess.PIPE) as rollback:
+            try:
+                assert any(b"Only part of that point" in line for line in rollback.stderr)
+                asked = sleeps(rollback)
+                wait_until(lambda: sleeps(rollback) > asked + 10, "the command to run")
+                if is_answered:
+                    os.write(keyboard, b"y\n")
+                else:
+                    rollback.send_signal(signal.SIGTERM)
+                assert rollback.wait(60) == (0 if is_answered else 1)
+                assert b"nothing was changed" not in rollback.stderr.read()
+            finally:
+                rollback.kill()
     os.close(keyboard)
     os.close(terminal)
 
