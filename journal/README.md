@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 81 |
-| [Wrong answers](#wrong-answers) | 2 | 74 |
-| [Access](#access) | 0 | 22 |
+| [Lost data](#lost-data) | 1 | 83 |
+| [Wrong answers](#wrong-answers) | 2 | 76 |
+| [Access](#access) | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 59 |
-| [The rest](#the-rest) | 1 | 41 |
+| [The rest](#the-rest) | 1 | 43 |
 
 ## Lost data
 
@@ -51,6 +51,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | Fixed |
+| [interrupted-unpin-undoes-an-operators-pin](bug-interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
@@ -95,6 +96,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [unpin-in-a-script-drops-the-point](bug-unpin-in-a-script-drops-the-point.md) | Fixed |
+| [unwritten-fill-overwrites-another-disk](bug-unwritten-fill-overwrites-another-disk.md) | Fixed |
 | [writes-shipped-to-a-briefly-empty-store-are-lost](bug-writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
 | [zeroed-range-comes-back-on-a-device](bug-zeroed-range-comes-back-on-a-device.md) | Fixed |
 
@@ -121,6 +123,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fill-serves-what-its-target-dropped](bug-fill-serves-what-its-target-dropped.md) | Fixed |
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed |
 | [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
+| [finished-fill-serves-the-old-disk](bug-finished-fill-serves-the-old-disk.md) | Fixed |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
@@ -146,6 +149,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
+| [paused-node-replays-a-passed-drill](bug-paused-node-replays-a-passed-drill.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [readers-ignore-a-withheld-moment](bug-readers-ignore-a-withheld-moment.md) | Fixed |
@@ -187,6 +191,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
 | [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | Fixed |
+| [gc-accept-loss-is-not-audited](bug-gc-accept-loss-is-not-audited.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [host-voids-old-history](bug-host-voids-old-history.md) | Fixed |
 | [lock-pass-erases-hidden-base](bug-lock-pass-erases-hidden-base.md) | Fixed |
@@ -250,7 +255,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-silent-name-server-stops-failover](bug-one-silent-name-server-stops-failover.md) | Fixed |
 | [outage-with-a-bare-404-fails-a-fills-reads](bug-outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
 | [refused-rollback-keeps-clients-out](bug-refused-rollback-keeps-clients-out.md) | Fixed |
-| [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bug-second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
@@ -299,6 +304,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
+| [pins-at-once-refuse-each-other](bug-pins-at-once-refuse-each-other.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
@@ -312,6 +318,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
+| [rollback-without-etcd-blames-the-store](bug-rollback-without-etcd-blames-the-store.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |

@@ -19,7 +19,7 @@ void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement
     const auto announced = placement.announced.find(id);
     const bool attached_since =
         announced != placement.announced.end() && announced->second.attachments > state.attachments;
-    if (!volume.attached && !attached_since) continue;
+    if (!may_have_a_splitter(volume) && !attached_since) continue;
     if (volume.doubt == Doubt::kNone) volume.doubted_since = state.time;
     if (!volume.is_held_at(state.time)) volume.held_since = state.time;
     if (attached_since) volume.given_up = false;

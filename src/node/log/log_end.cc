@@ -86,7 +86,7 @@ bool splitters_agree(const GroupState& state, const Placement& placement, const 
   return state.attachments == placement.attachments &&
          std::ranges::all_of(state.volumes, [&](const auto& entry) {
            const auto& [id, volume] = entry;
-           if (!volume.attached) return true;
+           if (!may_have_a_splitter(volume)) return true;
            const auto host = testimonies.find(volume.host);
            if (host == testimonies.end()) return false;
            const auto said = host->second.find(id);

@@ -22,6 +22,9 @@ struct LogEnd {
   Timestamp served_until;  // No later record may have a time before it.
 };
 
+// A splitter may then attach without a word to etcd, so a log that ends here may lack acknowledged writes.
+inline bool may_have_a_splitter(const VolumeState& volume) { return volume.attached || volume.is_replaced; }
+
 // What splitters have told this process, by host and volume. Only a volume's own host is believed.
 using Testimonies = std::map<std::string, std::map<VolumeId, Testimony>>;
 

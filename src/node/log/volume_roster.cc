@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "base/util/names.h"
+#include "node/log/log_end.h"
 
 namespace varve {
 namespace {
@@ -81,12 +82,12 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
     if (!found) continue;
     names.insert(request.volume);
     added += found->id == VolumeId{} ? 1 : 0;
-    steps.push_back(
-        {arrival,
-         found->id,
-         {request.volume, caller.name, request.session, request.size, 0, request.lineage, request.primary,
-          found->id == VolumeId{} ? Timestamp{} : request.last_seen},
-         (!found->state.attached || found->state.given_up) && found->state.session != request.session});
+    steps.push_back({arrival,
+                     found->id,
+                     {request.volume, caller.name, request.session, request.size, 0, request.lineage,
+                      request.primary, found->id == VolumeId{} ? Timestamp{} : request.last_seen},
+                     (!may_have_a_splitter(found->state) || found->state.given_up) &&
+                         found->state.session != request.session});
   }
 
   // A recovery from an old disk must know of every splitter that could have been acknowledged.
