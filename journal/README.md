@@ -7,7 +7,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 83 |
 | [Wrong answers](#wrong-answers) | 2 | 76 |
-| [Access](#access) | 0 | 23 |
+| [Access](#access) | 0 | 24 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 59 |
 | [The rest](#the-rest) | 1 | 43 |
 
@@ -191,6 +191,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
 | [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | Fixed |
+| [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | Fixed |
 | [gc-accept-loss-is-not-audited](bug-gc-accept-loss-is-not-audited.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [host-voids-old-history](bug-host-voids-old-history.md) | Fixed |

@@ -28,4 +28,4 @@ The lists are not among the objects whose Object Lock is renewed: that set is al
 
 ## Test and cost
 
-`RevocationArchive.ALostListHidesNoLaterOne`. One listing at each start of a node, and every 5 s while it lacks etcd and knows of no list.
+`RevocationArchive.ALostListHidesNoLaterOne`. One listing at each start of a node, which [at first had to succeed](bug-failing-listings-stop-revocations.md).

@@ -18,6 +18,7 @@ constexpr Duration kLookEvery = 1min;
 // The node that revokes writes at once. The others leave it that long, so that they seldom write too.
 constexpr Duration kLongestDeference = 10s;
 
+constexpr Duration kListingPatience = 3s;
 constexpr size_t kListsRead = 8;
 
 void merge_one(Credential& into, const Credential& other) {
@@ -68,7 +69,7 @@ Task<> RevocationArchive::keep_exchanging() {
   const auto is_revoked = [](const auto& entry) { return entry.second.revoked; };
   do {
     co_await known_.changed().wait_for(kLookEvery);
-  } while (kept_.empty() && std::ranges::none_of(known_.all(), is_revoked));
+  } while (has_listed_ && kept_.empty() && std::ranges::none_of(known_.all(), is_revoked));
   co_await sleep_for(Duration(runtime().random() % kLongestDeference.count()));
 }
 
@@ -106,8 +107,9 @@ Task<> RevocationArchive::read_newest() {
   if (newest_ > 0 && !co_await read(newest_)) {
     newest_ = 0;
     kept_.clear();
+    has_listed_ = false;
   }
-  if (newest_ == 0) co_await read_listed();
+  if (!has_listed_) co_await read_listed();
   for (uint64_t step = 1; step > 0;) {
     const bool is_there = co_await read(newest_ + step);
     if (is_there) newest_ += step;
@@ -118,16 +120,24 @@ Task<> RevocationArchive::read_newest() {
 // Several, since any may be lost or damaged.
 Task<> RevocationArchive::read_listed() {
   std::vector<uint64_t> numbers;
-  for (const ListedObject& each : co_await bucket_.store.list(folder())) {
+  std::vector<ListedObject> listed;
+  try {
+    listed = co_await with_timeout(kListingPatience, "listing", bucket_.store.list(folder()));
+  } catch (const Error& error) {
+    spdlog::debug("{} is not listed: {}", folder(), error.what());
+    co_return;
+  }
+  for (const ListedObject& each : listed) {
     const uint64_t number = std::strtoull(each.key.substr(folder().size()).c_str(), nullptr, 16);
     if (each.key == key_of(number)) numbers.push_back(number);
   }
   std::ranges::sort(numbers, std::greater());
-  uint64_t newest = 0;
+  uint64_t newest = newest_;
   co_await parallel_for(std::min(numbers.size(), kListsRead), kListsRead, [&](size_t index) -> Task<> {
     if (co_await read(numbers[index])) newest = std::max(newest, numbers[index]);
   });
   newest_ = newest;
+  has_listed_ = true;
 }
 
 Task<bool> RevocationArchive::read(uint64_t number) {

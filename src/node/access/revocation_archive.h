@@ -49,6 +49,7 @@ class RevocationArchive {
   uint64_t newest_ = 0;
   Credentials kept_;  // By the objects up to that one.
   std::set<uint64_t> unreadable_;
+  bool has_listed_ = false;
   Promise<> was_read_;
   Semaphore turn_{1};
   Scope tasks_;

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "clients/s3/forwarding_store.h"
 #include "node/access/credential_list.h"
+#include "world/failure.h"
 #include "world/sim_kv.h"
 #include "world/sim_store.h"
 
@@ -44,6 +46,39 @@ TEST(RevocationArchive, ALostListHidesNoLaterOne) {
     const Keeper recovered(world, *store);
     EXPECT_TRUE(co_await recovered.is_revoked("1"));
     EXPECT_TRUE(co_await recovered.is_revoked("2"));
+  });
+}
+
+struct Unlisted : ForwardingStore {
+  using ForwardingStore::ForwardingStore;
+
+  Task<std::vector<ListedObject>> list(std::string prefix) override {
+    if (fails) throw Error(ErrorCode::kUnavailable, "it lists nothing");
+    co_return co_await ForwardingStore::list(std::move(prefix));
+  }
+
+  bool fails = true;
+};
+
+TEST(RevocationArchive, DoesWithoutListingsAndTriesThemAgain) {
+  sim::World world;
+  sim::SimStore bucket(world);
+  world.run([&]() -> Task<> {
+    const auto direct = bucket.attach();
+    Unlisted store(*direct);
+    {
+      Keeper first(world, store);
+      EXPECT_EQ(co_await failure_of(first.revoke("1")), std::nullopt);
+      EXPECT_EQ(co_await failure_of(first.revoke("2")), std::nullopt);
+      const Keeper second(world, store);
+      EXPECT_TRUE(co_await with_timeout(1min, "the archive", second.is_revoked("2")));
+    }
+    bucket.objects().erase("revocations/A/0000000000000001");
+    const Keeper third(world, store);
+    co_await sleep_for(5min);
+    store.fails = false;
+    co_await sleep_for(5min);
+    EXPECT_TRUE(co_await third.is_revoked("2"));
   });
 }
 
