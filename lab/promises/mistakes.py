@@ -26,6 +26,9 @@ RUNNING, STOPPED, FLUSHED, KILLED = "running", "stopped", "killed after a flush"
 # A host may date a change of its file this many seconds too early.
 CLOCK_ERROR = 2
 
+# From a splitter's end to a change. A script takes no time, and a change is dated otherwise after 3 s.
+PAUSES = (0, 0.3, CLOCK_ERROR, 2 * CLOCK_ERROR)
+
 
 def clone_host(v: Victims) -> Iterator[str]:
     """The clone must give up by itself. That the original writes on undisturbed is judged with the rest."""
@@ -98,12 +101,13 @@ def write_primary(v: Victims) -> Iterator[str]:
 def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool) -> None:
     """An evident change must be kept as it is. Otherwise saved writes may be rolled forward over it."""
     editor, primary = v.editors[MEDDLED], v.lab.primary(VOLUME)
+    pause = 0 if how == RUNNING else v.rng.choice(PAUSES)
     with editor.turn:
         if how == FLUSHED:
             editor.client.flush()
         with contextmanager(_interrupted)(v, how):
             untouched = Point.at(MEDDLED, time.time_ns())
-            time.sleep(0 if how == RUNNING else CLOCK_ERROR)
+            time.sleep(pause)
             before, began = primary.read_bytes(), time.time_ns()
             change()
             left, changed = primary.read_bytes(), Point.at(MEDDLED, time.time_ns())
@@ -119,7 +123,7 @@ def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool) 
     restore = attempt_restore(v.lab, changed, from_store=False)
     if kept != before and restore.exit_code != IN_GAP and not restore.suspect:
         note(v.lab.dir, Breach(f"{changed} follows a change, {how}, and is neither refused nor suspect"))
-    if how != RUNNING:
+    if pause >= CLOCK_ERROR:
         require_no_gap_at(v, untouched, f"{VOLUME} was changed, {how}")
 
 
