@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 83 |
+| [Lost data](#lost-data) | 1 | 84 |
 | [Wrong answers](#wrong-answers) | 2 | 76 |
 | [Access](#access) | 0 | 24 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 59 |
@@ -94,6 +94,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [shrink-over-damaged-history-cuts-the-only-copy](bug-shrink-over-damaged-history-cuts-the-only-copy.md) | Fixed |
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
+| [switch-to-gap-lets-a-snapshot-void-points](bug-switch-to-gap-lets-a-snapshot-void-points.md) | Fixed |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [unpin-in-a-script-drops-the-point](bug-unpin-in-a-script-drops-the-point.md) | Fixed |
 | [unwritten-fill-overwrites-another-disk](bug-unwritten-fill-overwrites-another-disk.md) | Fixed |

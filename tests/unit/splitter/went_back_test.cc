@@ -88,6 +88,22 @@ TEST(Proof, AHostThatWentBackToJustBeforeItsStopIsSuspectFromTheStop) {
   tell(body, {Kind::kFile});
 }
 
+TEST(Proof, AHostThatHadNoLeaveToGoOnAloneTakesBackNoPointWhateverThePolicyIsNow) {
+  tell([](Story& story) -> Task<> {
+    TestHost& host = story.host;
+    const auto state = host.state.take_copy();
+    const auto primary = host.primary->take_copy();
+    co_await story.write(kHot);
+    co_await story.remember();
+    co_await sleep_for(2s);
+    host.power_cut();
+    co_await story.estate.set_policy(kGapPolicy);
+    host.state.put_back(state);
+    host.primary->put_back(primary);
+    co_await story.expect_start_inside_a_gap();
+  });
+}
+
 TEST(Proof, AHostThatWentBackIntoAGapAndStartsAloneOpensItsGapAtTheStop) {
   const auto body = [](Story& story) -> Task<> {
     TestHost& host = story.host;
