@@ -6,9 +6,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 84 |
-| [Wrong answers](#wrong-answers) | 2 | 76 |
+| [Wrong answers](#wrong-answers) | 2 | 77 |
 | [Access](#access) | 0 | 24 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 59 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 61 |
 | [The rest](#the-rest) | 1 | 43 |
 
 ## Lost data
@@ -181,6 +181,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | Fixed |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
+| [waiting-client-is-told-of-an-empty-volume](bug-waiting-client-is-told-of-an-empty-volume.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bug-writes-made-alone-lose-their-gap.md) | Fixed |
 
@@ -258,6 +259,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [outage-with-a-bare-404-fails-a-fills-reads](bug-outage-with-a-bare-404-fails-a-fills-reads.md) | Fixed |
 | [refused-rollback-keeps-clients-out](bug-refused-rollback-keeps-clients-out.md) | Fixed |
 | [replace-without-etcd-freezes-the-host](bug-replace-without-etcd-freezes-the-host.md) | Fixed |
+| [replacement-drops-a-volume-whose-primary-answers](bug-replacement-drops-a-volume-whose-primary-answers.md) | Fixed |
+| [replacement-hangs-on-a-hung-primary](bug-replacement-hangs-on-a-hung-primary.md) | Fixed |
 | [retire-during-a-replacement-takes-the-disk](bug-retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bug-retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bug-second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |

@@ -28,6 +28,6 @@ A lead asked why sound volumes wait 5 s for one that cannot start. Scripts take 
 
 ## What it left, and the test
 
-A successor still waited for the hung primary, and so did [a stop](bug-stop-waits-for-a-hung-primary.md).
+[A successor](bug-replacement-hangs-on-a-hung-primary.md) still waited for the hung primary, and so did [a stop](bug-stop-waits-for-a-hung-primary.md).
 
 `test_a_primary_that_hangs_at_the_start` shows it.

@@ -1,7 +1,8 @@
 """A splitter is stopped or replaced while one of its primaries hangs at its opening."""
 
 import os
-from contextlib import ExitStack, contextmanager
+import struct
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
@@ -57,3 +58,38 @@ def test_a_hang_that_has_passed_is_forgotten(shared_lab, folder):
         lab.wait("forgotten", "protected")
         lab.varve("volume", "retire", "forgotten/hung", "--yes")
         lab.wait("forgotten", "protected")
+
+
+def test_a_client_that_waits_for_it_is_told_no_size(shared_lab, folder):
+    with host_and_paused_disk(shared_lab, folder, "sizeless") as (host, hung, _):
+        without = host.command
+        restart_with(host, hung)
+        with host.connect() as connection, connection.makefile("rb") as replies:
+            connection.settimeout(120)
+            name = b"sizeless/hung"
+            connection.sendall(struct.pack(">IQII", 3, 0x49484156454F5054, 1, len(name)) + name)
+            assert replies.read(18).startswith(b"NBDMAGIC")
+            host.replace(*without)
+            with suppress(ConnectionResetError):
+                assert replies.read() == b""
+
+
+def test_a_successor_starts_it_when_it_answers(shared_lab, folder):
+    lab = shared_lab
+    with host_and_paused_disk(lab, folder, "passed") as (host, hung, disk):
+        restart_with(host, hung)
+        client = host.client("passed/sound")
+        host.replace()
+        host.replace()
+        assert_serves(client)
+        wait_until(lambda: "passed/hung" in lab.varve("status").stdout, "the new volume to need attention")
+        disk.resume()
+        assert_serves(host.client("passed/hung"))
+        lab.wait("passed", "protected")
+
+
+def test_a_successor_that_would_add_it_is_refused(shared_lab, folder):
+    with host_and_paused_disk(shared_lab, folder, "joining") as (host, hung, _):
+        said = run(*host.command, hung, "--replace", expect=1, timeout=120, **host.options).stderr
+        assert "does not answer" in said and "joining/hung" in said
+        assert_serves(host.client("joining/sound"))

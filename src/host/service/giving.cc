@@ -32,7 +32,10 @@ Task<Wish> hear_wish(Station& station, LocalLink& link) {
   OpenFiles files{station.door, acceptor.share()};
   for (const auto& [name, path] : station.options.paths) inventory.named.insert(name);
   for (const auto& [name, primary] : station.primaries) {
-    if (!primary->file()) continue;
+    if (!primary->file()) {
+      inventory.opening.insert(name);
+      continue;
+    }
     inventory.open.push_back(name);
     files.push_back(primary->file());
   }
@@ -194,7 +197,9 @@ class Handover {
 
 Task<std::optional<pid_t>> serve_until_replaced(Station& station, Promise<> stop) {
   while (auto successor = co_await race(await_end(station, stop), await_successor(station))) {
-    if (co_await Handover(station, *successor).run()) co_return successor->link->peer();
+    if (!co_await Handover(station, *successor).run()) continue;
+    successor->link->leave_open();
+    co_return successor->link->peer();
   }
   co_await station.drain();
   co_return std::nullopt;

@@ -17,6 +17,7 @@ struct Inventory {
   std::set<std::string> named;  // Whether they could be opened or not.
   std::vector<std::string> open;
   splitter::Splitter::Served served;
+  std::set<std::string> opening;  // It may yet claim their primaries, until its process has ended.
 };
 
 // From the successor, once it has checked all that it can.

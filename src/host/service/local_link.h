@@ -33,6 +33,9 @@ class LocalLink {
   pid_t peer() const { return peer_; }
   bool has_peer_gone();
 
+  // The last call. The other then sees this side go only when the process ends.
+  void leave_open() { socket_.release(); }
+
   Task<> send(Parcel parcel);
   Task<Parcel> receive();
 

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "base/runtime/background.h"
 #include "host/service/door.h"
 #include "host/service/handover.h"
 
@@ -13,7 +15,9 @@ namespace {
 
 constexpr Duration kAnswerLimit = 90s;
 constexpr Duration kClusterPatience = 10s;
+constexpr Duration kPrimaryLimit = 15s;
 constexpr Duration kStopLimit = 3s;
+constexpr Duration kExitLimit = 15s;  // A thread that cannot be killed keeps its process from ending.
 constexpr size_t kQuestionsAtOnce = 32;
 constexpr size_t kFilesForEachVolume = 8;
 
@@ -23,8 +27,17 @@ constexpr size_t kFirstPrimary = 2;
 // The same for every name of one file or device.
 using FileKey = std::pair<dev_t, ino_t>;
 
-FileKey key_of(const struct stat& facts) {
-  return S_ISBLK(facts.st_mode) ? FileKey(facts.st_rdev, 0) : FileKey(facts.st_dev, facts.st_ino);
+// As for statx(2). Zeros if there is no such file.
+FileKey key_of(int at, const std::string& path, int flags) {
+  struct statx facts{};
+  if (::statx(at, path.c_str(), flags, STATX_TYPE | STATX_INO, &facts) != 0) return {};
+  if (S_ISBLK(facts.stx_mode)) return {makedev(facts.stx_rdev_major, facts.stx_rdev_minor), 0};
+  return {makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino};
+}
+
+Task<> wait_for_exit(std::shared_ptr<LocalLink> link) {
+  for (const Instant end = now() + kExitLimit; !link->has_peer_gone() && now() < end;)
+    co_await sleep_for(10ms);
 }
 
 // Each time a process with threads outgrows its table of open files, they all wait for some tens of
@@ -35,11 +48,12 @@ void make_room_for_files(const Descriptor& any, size_t count) {
 
 class Takeover {
  public:
-  Takeover(Station& station, LocalLink& link) : station_(station), options_(station.options), link_(link) {}
+  Takeover(Station& station, std::shared_ptr<LocalLink> link)
+      : station_(station), options_(station.options), link_(std::move(link)) {}
 
   Task<> run() {
     co_await prepare();
-    co_await link_.send({encode(wish_)});
+    co_await link_->send({encode(wish_)});
     Parcel parcel = co_await hear();
     auto bequest = decode<Bequest>(std::move(parcel.message));
     if (!bequest.refusal.empty()) throw Error(ErrorCode::kFailed, "{}", bequest.refusal);
@@ -52,6 +66,7 @@ class Takeover {
     }
     if (!failure && co_await is_ours()) {
       station_.server->resume();
+      station_.errands.spawn(deliver(wait_for_exit(link_), other_has_gone_));
       co_return;
     }
     co_await deliver(with_timeout(kStopLimit, "", station_.stop()), Promise<>());
@@ -61,7 +76,7 @@ class Takeover {
   }
 
  private:
-  Task<Parcel> hear() { return with_timeout(kAnswerLimit, "waiting for its answer", link_.receive()); }
+  Task<Parcel> hear() { return with_timeout(kAnswerLimit, "waiting for its answer", link_->receive()); }
 
   // All that can fail while the other still serves.
   Task<> prepare() {
@@ -76,31 +91,44 @@ class Takeover {
     acceptor_ = wish_.keeps_listener ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
                                      : std::make_unique<nbd::Acceptor>(options_.server);
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
-    find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
+    co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
     std::vector<std::string> names;
     for (const auto& [name, file] : files_) names.push_back(name);
     co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
   }
 
   // The other's primaries come open and locked, so nobody can take one in between.
-  void find_primaries(std::span<const std::shared_ptr<Descriptor>> open) {
+  Task<> find_primaries(std::span<const std::shared_ptr<Descriptor>> open) {
     std::map<FileKey, size_t> inherited;
-    struct stat facts{};
-    for (size_t i = 0; i < open.size(); ++i) {
-      if (::fstat(open[i]->number(), &facts) == 0) inherited[key_of(facts)] = i;
-    }
-    UseCheck use_check;
+    for (size_t i = 0; i < open.size(); ++i)
+      inherited[key_of(open[i]->number(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC)] = i;  // It asks no disk.
+    inherited.erase(FileKey{});
+    const auto use_check = std::make_shared<UseCheck>();
+    const auto find = [&](const std::string& name, const std::string& path) -> Task<> {
+      auto look = [path] { return key_of(AT_FDCWD, path, 0); };
+      if (const auto same = inherited.extract(co_await in_background(std::move(look)))) {
+        files_[name] = Descriptor::adopt(open[same.mapped()]->duplicate(), path);
+        if (inventory_.open[same.mapped()] == name) wish_.kept.insert(name);
+        co_return;
+      }
+      const auto& primary = station_.primaries[name] = splitter::begin_to_open_primary(path, use_check);
+      co_await primary->wait_until_open();
+      files_[name] = primary->file();
+    };
     for (const auto& [name, path] : options_.paths) {
-      if (::stat(path.c_str(), &facts) == 0 && inherited.contains(key_of(facts))) {
-        const size_t index = inherited.extract(key_of(facts)).mapped();
-        files_[name] = Descriptor::adopt(open[index]->duplicate(), path);
-        if (inventory_.open[index] == name) wish_.kept.insert(name);
+      if (inventory_.opening.contains(name)) {
+        station_.primaries[name] =
+            splitter::begin_to_open_primary(path, std::make_shared<UseCheck>(), other_has_gone_);
+        station_.report_hung_primary(name);
         continue;
       }
+      const Promise<> outcome;
+      co_await race(deliver(find(name, path), outcome), sleep_for(kPrimaryLimit));
+      if (!outcome.settled())
+        throw Error(ErrorCode::kFailed, "the primary {} does not answer: wait for it, or leave {} out", path,
+                    name);
       try {
-        const std::shared_ptr<Descriptor> file = splitter::claim_primary(path, use_check);
-        station_.primaries[name] = splitter::open_primary(file);
-        files_[name] = file;
+        co_await outcome.get();
       } catch (const Error& error) {
         station_.primaries.erase(name);
         if (!was_out_of_service(name)) throw;
@@ -152,10 +180,10 @@ class Takeover {
   }
 
   Task<bool> is_ours() {
-    co_await deliver(link_.send({encode(Ready{})}), Promise<>());
+    co_await deliver(link_->send({encode(Ready{})}), Promise<>());
     try {
       // It has stopped, and this has the state directory, so it cannot serve on without a word.
-      co_return decode<Verdict>((co_await link_.receive()).message).is_yours;
+      co_return decode<Verdict>((co_await link_->receive()).message).is_yours;
     } catch (const Error& error) {
       co_return error.code() == ErrorCode::kUnavailable;
     }
@@ -163,7 +191,8 @@ class Takeover {
 
   Station& station_;
   const StationOptions& options_;
-  LocalLink& link_;
+  std::shared_ptr<LocalLink> link_;
+  Promise<> other_has_gone_;
   Inventory inventory_;
   Wish wish_;
   std::unique_ptr<nbd::Acceptor> acceptor_;
@@ -175,8 +204,8 @@ class Takeover {
 Task<> take_over(Station& station) {
   const std::string state = station.options.state;
   try {
-    if (const std::unique_ptr<LocalLink> link = knock(state))
-      co_return co_await Takeover(station, *link).run();
+    if (const std::shared_ptr<LocalLink> link = knock(state))
+      co_return co_await Takeover(station, link).run();
   } catch (const Error& error) {
     throw Error(error.code(), "the splitter on {} was not replaced: {}", state, error.what());
   }

@@ -199,8 +199,9 @@ class ThreadedPrimary : public FilePrimary {
       : open_(std::make_shared<OpenPrimary>(file, most)),
         write_back_(std::make_unique<WriteBack>(file->path())) {}
 
-  ThreadedPrimary(std::filesystem::path path, std::shared_ptr<UseCheck> check) {
-    opening_.spawn(open(std::move(path), std::move(check)));
+  ThreadedPrimary(std::filesystem::path path, std::shared_ptr<UseCheck> check,
+                  std::optional<Promise<>> leave) {
+    opening_.spawn(open(std::move(path), std::move(check), std::move(leave)));
   }
 
   Task<> wait_until_open() override {
@@ -253,7 +254,8 @@ class ThreadedPrimary : public FilePrimary {
   Task<Range> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
 
  private:
-  Task<> open(std::filesystem::path path, std::shared_ptr<UseCheck> check) {
+  Task<> open(std::filesystem::path path, std::shared_ptr<UseCheck> check, std::optional<Promise<>> leave) {
+    if (leave) co_await leave->get();
     auto work = [path = std::move(path), check = std::move(check)] {
       auto opened = std::make_shared<OpenPrimary>(claim_primary(path, *check), UINT64_MAX);
       return std::pair(std::move(opened), WriteBack(path));
@@ -298,8 +300,9 @@ std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& fil
 }
 
 std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
-                                                   std::shared_ptr<UseCheck> check) {
-  return std::make_unique<ThreadedPrimary>(std::move(path), std::move(check));
+                                                   std::shared_ptr<UseCheck> check,
+                                                   std::optional<Promise<>> leave) {
+  return std::make_unique<ThreadedPrimary>(std::move(path), std::move(check), std::move(leave));
 }
 
 }  // namespace varve::splitter

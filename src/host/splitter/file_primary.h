@@ -6,6 +6,7 @@
 
 #include "base/io/descriptor.h"
 #include "base/io/in_use.h"
+#include "base/runtime/sync.h"
 #include "host/splitter/primary.h"
 
 namespace varve::splitter {
@@ -28,7 +29,9 @@ std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& fil
                                           uint64_t most = UINT64_MAX);
 
 // Claims and opens it on another thread, since its disk may hang. Nobody else may use `check` until then.
+// It touches nothing before `leave` is set, if that is given.
 std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
-                                                   std::shared_ptr<UseCheck> check);
+                                                   std::shared_ptr<UseCheck> check,
+                                                   std::optional<Promise<>> leave = {});
 
 }  // namespace varve::splitter

@@ -33,6 +33,8 @@ Volume::Volume(Host& host, VolumeName name, Primary& primary)
 }
 
 Task<> Volume::start() {
+  // Until then it has no size to tell a client, even if this is cancelled. A failure is thrown again below.
+  co_await deliver(replica_.primary.wait_until_open(), Promise<>());
   const Defer release_clients([this] { started_.set(); });
   co_await protection_.start();
   rechecking_.spawn(rechecker_.run());
