@@ -6,7 +6,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 84 |
-| [Wrong answers](#wrong-answers) | 2 | 77 |
+| [Wrong answers](#wrong-answers) | 2 | 78 |
 | [Access](#access) | 0 | 24 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 61 |
 | [The rest](#the-rest) | 1 | 43 |
@@ -108,6 +108,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
+| [bad-sector-ends-the-weekly-comparisons](bug-bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bug-change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |

@@ -76,7 +76,8 @@ Task<> Rechecker::run() {
     try {
       if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
       if (!protection_.is_protected()) continue;
-      if (!is_due() && now() >= ask_log_at_) co_await consult_schedule(head_start);
+      if ((!is_due() || !note_.comparison.unread.empty()) && now() >= ask_log_at_)
+        co_await consult_schedule(head_start);
       while (is_due()) co_await compare_next_span();
       continue;
     } catch (const Error& error) {
@@ -139,7 +140,9 @@ Task<> Rechecker::settle_doubt(OrderStatus& status) {
 Task<> Rechecker::consult_schedule(Duration head_start) {
   const VolumeView view = co_await describe_volume(replica_);
   ask_log_at_ = now() + kAskLogEvery;
-  if (view.time - view.state.compared_at > kCompareEvery - head_start) note_.comparison.ask();
+  // One that a bad sector keeps from ending must not be the last.
+  const Timestamp last = std::max(view.state.compared_at, note_.comparison.began.value_or(Timestamp{}));
+  if (view.time - last > kCompareEvery - head_start) note_.comparison.ask();
 }
 
 // The host's other volumes may keep theirs for hours.

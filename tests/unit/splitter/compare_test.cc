@@ -229,6 +229,26 @@ TEST(Comparison, RunsByItselfOnceTheLastIsAWeekOld) {
   });
 }
 
+TEST(Comparison, RunsAgainAfterAWeekThoughABadSectorHasKeptTheLastFromEnding) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary->tamper(make_write(0, random_bytes(estate, kSize)));
+    co_await host.protect();
+    host.primary->bad_sector = {300 * kKiB, 512};
+    co_await restart_and_ask(host);
+    co_await sleep_for(30s);
+    host.primary->tamper(make_write(1700 * kKiB, estate.noise(8)), sim::SimPrimary::Trace::kNone);
+    co_await host.stop();
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(kCompareEvery);
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await host.start();
+    co_await sleep_for(1min);
+    EXPECT_THAT((co_await estate.state()).suspect, SizeIs(1));
+  };
+  simulate(body, {}, 1);
+}
+
 TEST(Verify, ThatFailsIsRecordedUntilARepair) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate, kAgedSize);
