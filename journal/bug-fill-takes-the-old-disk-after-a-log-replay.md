@@ -22,19 +22,19 @@ if the fill died within a second of the first write that it had never got. No sa
 | Log each write's checksum | It grows for as long as the fill runs: 17 GB a day at 100 MB/s |
 | **Keep a checksum for each page, in a sparse file** | Built, as `PageSums`. At most 0.4% of the volume |
 
-A page has the sum of its last acknowledged change, and of one that is under way. The second is durable before a write over the first begins, so the right target has one of the two after any crash. A disk with another identity must have every page.
-One with the same identity is asked for only 4,096, which shows a wipe, since the application waits meanwhile. The samples remain for what sums cannot say: that the disk has something which the moment lacks, and so is no stranger's.
+A page has the sum of its last acknowledged change, and of one that is under way. The second is durable before a write over the first begins, so the right target has one of the two after any crash. A disk must have every page,
+[also one with the same identity](bug-long-fill-goes-on-over-a-target-that-lost-writes.md). The samples remain for what sums cannot say: that the disk has something which the moment lacks, and so is no stranger's.
 
 ## Cost
 
-A write to a new range takes three syncs for two, and an overwrite three for one. Requests that wait together share them. Overwrites of 4 KiB, with the development build on a busy machine, in two runs of 3 s:
+A write to a new range takes [four syncs](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) for two, and an overwrite three for one. Requests that wait together share them. Overwrites of 4 KiB, with the development build on a busy machine, in two runs of 3 s:
 
 | Requests in flight | Before | After |
 | --- | --- | --- |
 | 1 | 365 and 309 a second | 198 and 147 |
 | 16 | 3,561 and 3,689 | 1,416 and 1,477 |
 
-A fill that goes on with another identity first reads all that its clients wrote. The state folder has a new file.
+A fill that goes on first reads all that its clients wrote. The state folder has a new file.
 
 Some changes leave no sum: the earlier of two in different parts of one page, a page with two changes under way at a crash, a zeroing beyond its first 32 MiB, and all before the state folder's disk ran full. Another disk passes only if it lacks nothing but those.
 A power cut that tears a page which was being overwritten makes the fill ask at a terminal.

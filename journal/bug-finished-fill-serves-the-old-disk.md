@@ -18,7 +18,7 @@ Without a sample of a client's write, any one sample of the moment was taken for
 | Compare the whole disk with the moment | It downloads the volume again, and the moment may have expired |
 | **Let the moment's samples only speak against a disk** | Built. Proof is [the same identity or lasting name](bug-unwritten-fill-overwrites-another-disk.md), or a client's write that the moment lacks |
 
-A disk is also refused if it has other bytes at a sample of the moment that no client has changed. That catches an old disk which has all of a replayed log, if its damage is wide.
+The samples proved too few for an old disk that has all of a replayed log, so such a disk is now [compared whole](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md).
 
 ## Cost and test
 

@@ -14,7 +14,6 @@ namespace {
 constexpr SealedKind kPlanKind{"varve fill", 1};
 constexpr size_t kSampleLength = 4 * kKiB;
 constexpr size_t kMostSamples = 256;
-constexpr uint64_t kPagesAgainstAWipe = 4096;  // The application waits while they are read.
 
 }  // namespace
 
@@ -46,27 +45,22 @@ Recognition recognise(const std::filesystem::path& path, const FilledTarget& tar
     return is_all_zero(file.read(sample.range.offset, sample.range.length).view());
   };
   const auto is_missing = [&](const ContentSample& sample) { return sample.is_sure && !is_there(sample); };
-  const auto lacks_a_write = [&](uint64_t enough) {
-    return std::ranges::any_of(target.written, is_missing) || !sums.are_in(file, enough);
+  const auto lacks_a_write = [&] {
+    return std::ranges::any_of(target.written, is_missing) || !sums.are_in(file);
   };
   const bool was_wiped = has_ended && !target.copied.empty() &&
                          std::ranges::all_of(target.copied, is_blank) &&
                          std::ranges::all_of(target.written, is_blank);
   if (!target.identity.empty() && identity_of(path) == target.identity) {
     // Once it has ended, it may have been handed over and written.
-    return was_wiped || (!has_ended && lacks_a_write(kPagesAgainstAWipe)) ? Recognition::kOther
-                                                                          : Recognition::kSame;
+    return was_wiped || (!has_ended && lacks_a_write()) ? Recognition::kOther : Recognition::kSame;
   }
   const bool has_its_name = !target.lasting_name.empty() && lasting_name_of(path) == target.lasting_name;
   if (!has_changes) return has_its_name || file.size() == 0 ? Recognition::kUnknown : Recognition::kOther;
-  // The volume's old disk has most of the moment's bytes too, so those can only speak against a disk.
-  const auto is_damaged = [&](const ContentSample& sample) {
-    return target.sums_follow_copied && !is_there(sample) && !is_blank(sample) && !sums.knows(sample.range);
-  };
-  if (was_wiped || std::ranges::any_of(target.copied, is_damaged) || lacks_a_write(UINT64_MAX))
-    return Recognition::kOther;
-  return has_its_name || std::ranges::any_of(target.written, is_there) ? Recognition::kSame
-                                                                       : Recognition::kOther;
+  if (was_wiped || lacks_a_write()) return Recognition::kOther;
+  if (has_its_name) return Recognition::kSame;
+  // The volume's old disk has most of the moment's bytes too, so those prove nothing.
+  return std::ranges::any_of(target.written, is_there) ? Recognition::kCopy : Recognition::kOther;
 }
 
 }  // namespace varve

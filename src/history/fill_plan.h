@@ -32,7 +32,8 @@ struct FilledTarget {
   std::vector<ContentSample> written;  // By clients. Later writes may have covered any of them.
   std::vector<ContentSample> copied;   // From the moment, once the fill has ended.
   std::string lasting_name;
-  bool sums_follow_copied = false;  // PageSums has heard of every change since those samples.
+  bool has_all_sums = false;         // PageSums has heard of every change since the fill began.
+  std::vector<Range> long_zeroings;  // It keeps no trace of those.
 
   void add_written(ContentSample sample);
 };
@@ -52,6 +53,7 @@ FillPlan open_plan(const Bytes& sealed);
 
 enum class Recognition : uint8_t {
   kSame,
+  kCopy,     // Another disk, which has all that the clients wrote.
   kUnknown,  // It is empty or the same device, and no client has written: it can be filled anew.
   kOther,    // Nothing shows that it is the target.
 };

@@ -22,6 +22,8 @@ constexpr Duration kPauseInOutage = 2s;
 constexpr Duration kSampleEvery = 1s;
 constexpr size_t kSamplesOfMoment = 32;
 constexpr size_t kSamplesFollowed = 16;
+constexpr uint64_t kPage = 4 * kKiB;
+constexpr uint64_t kComparedAtOnce = 4 * kMiB;
 
 std::string log_name(const std::string& volume) { return volume + ".changed"; }
 
@@ -80,6 +82,7 @@ Task<> Filling::begin(const Paths& paths, const Questions& ask) {
     Descriptor(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
     co_await state_.save(PageSums::beside(log_name(name)), {});
     co_await state_.save(log_name(name), {});
+    plan_.targets[name].has_all_sums = true;
   }
 }
 
@@ -103,8 +106,11 @@ Task<> Filling::go_on(const Questions& ask) {
       continue;
     }
     const FilledTarget target = co_await telling_samples(name);
-    const Recognition found = co_await offload(
+    Recognition found = co_await offload(
         Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
+    if (found == Recognition::kCopy && plan_.has_ended && target.has_all_sums) {
+      if (!co_await has_the_moment(name, sums)) found = Recognition::kOther;
+    }
     if (found == Recognition::kOther) ask.is_the_same_target(path);
     if (found == Recognition::kUnknown || is_resized) unknown[name] = path;
     co_await offload(Pool::kBlocking,
@@ -135,6 +141,12 @@ std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
 
 // A write that covers a sample is sampled too. That is saved first, so the target has the one or the other.
 Task<> Filling::note_change(std::string volume, Range range, Bytes content) {
+  std::vector<Range>& zeroings = plan_.targets.at(volume).long_zeroings;
+  const auto covers_it = [&](Range earlier) { return range.within(earlier) == range; };
+  if (range.length > PageSums::kLongestSummed && std::ranges::none_of(zeroings, covers_it)) {
+    zeroings.push_back(range);
+    co_await save_plan();
+  }
   Sampling& sampling = sampling_[volume];
   const size_t covered = std::erase_if(
       sampling.intact, [&](const ContentSample& sample) { return !sample.range.within(range).empty(); });
@@ -162,6 +174,36 @@ Task<FilledTarget> Filling::telling_samples(std::string volume) {
   co_return target;
 }
 
+// Wherever no client has changed it. After a log replay, nothing else tells the damaged old disk from a copy.
+Task<bool> Filling::has_the_moment(std::string volume, PageSums& sums) {
+  const Descriptor file(paths_.at(volume), O_RDONLY);
+  spdlog::info("{} is not known as the target that was filled, so it is first compared with the moment",
+               file.path().string());
+  RangeSet zeroed;
+  for (const Range& range : plan_.targets.at(volume).long_zeroings) zeroed.add(range);
+  const uint64_t size = size_of(volume);
+  bool has_it = true;
+  const auto compare = [&](size_t step) -> Task<> {
+    if (!has_it) co_return;
+    const Range range = Range{step * kComparedAtOnce, kComparedAtOnce}.within({0, size});
+    const Bytes wanted =
+        co_await moment_.read(id_of(volume), range.offset, range.length, Fetching::kLeastBytes);
+    const bool is_equal = co_await offload(Pool::kBlocking, [&] {
+      const Bytes found = file.read(range.offset, range.length);
+      if (found.size() != wanted.size()) return false;
+      for (uint64_t at = 0; at < range.length; at += kPage) {
+        const Range page{range.offset + at, std::min(kPage, range.length - at)};
+        if (found.slice(at, page.length) == wanted.slice(at, page.length)) continue;
+        if (!sums.knows(page) && zeroed.parts_in(page).empty()) return false;
+      }
+      return true;
+    });
+    has_it = has_it && is_equal;
+  };
+  co_await parallel_for((size + kComparedAtOnce - 1) / kComparedAtOnce, kSamplesFollowed, compare);
+  co_return has_it;
+}
+
 // A target that an earlier run has finished, and that has lost its mark, has been handed over. It may have
 // been left behind since, whatever a client writes to it now.
 Task<> Filling::mark_targets() {
@@ -182,7 +224,6 @@ Task<> Filling::note_end() {
       if (const auto sample = ContentSample::of(extents[i].offset, content)) samples.push_back(*sample);
     }
     plan_.targets.at(volume.name).copied = std::move(samples);
-    plan_.targets.at(volume.name).sums_follow_copied = true;
   }
   plan_.has_ended = true;
   co_await save_plan();

@@ -50,6 +50,7 @@ class Filling {
   Task<> go_on(const Questions& ask);
   Task<> note_change(std::string volume, Range range, Bytes content);
   Task<FilledTarget> telling_samples(std::string volume);
+  Task<bool> has_the_moment(std::string volume, PageSums& sums);
   Task<> mark_targets();
   Task<> note_end();
   Task<> save_plan();

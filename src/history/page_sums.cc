@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
-#include <optional>
 
 #include "base/io/zeroing.h"
 #include "base/util/error.h"
@@ -18,27 +17,23 @@ constexpr uint64_t kPage = 4096;
 constexpr uint64_t kSlotSize = 16;
 constexpr uint64_t kSlotsPerBlock = kPage / kSlotSize;
 
-// A write is no longer than this. A zeroing may cover the whole volume, and only its start gets sums.
-constexpr uint64_t kLongestSummed = 32 * kMiB;
-
 // From the lowest bit: 12 for the part's place in its page, 12 for its length less one, 39 of its checksum,
 // and one that is always set.
 uint64_t sum_of(uint64_t offset, const Bytes& part) {
   return (uint64_t{1} << 63) | (checksum(part) << 24) | ((part.size() - 1) << 12) | (offset % kPage);
 }
 
-// The part of the page that `sum` speaks of, if the target has it.
-std::optional<Bytes> find(const Descriptor& target, uint64_t page, uint64_t sum) {
-  if (sum == 0) return std::nullopt;
+bool holds(const Descriptor& target, uint64_t page, uint64_t sum) {
+  if (sum == 0) return false;
   const uint64_t offset = (page * kPage) + (sum % kPage);
   const Bytes part = target.read(offset, ((sum >> 12) % kPage) + 1);
-  return !part.empty() && sum_of(offset, part) == sum ? std::optional(part) : std::nullopt;
+  return !part.empty() && sum_of(offset, part) == sum;
 }
 
 }  // namespace
 
 PageSums::PageSums(const std::filesystem::path& path) : file_(path, O_RDWR | O_CREAT) {
-  file_.sync();  // A kill may have left a notice unsynced.
+  file_.sync();  // A kill may have left an expected sum unsynced.
 }
 
 PageSums::Change PageSums::expect(Range range, const Bytes& content) {
@@ -52,32 +47,29 @@ PageSums::Change PageSums::expect(Range range, const Bytes& content) {
     at += length;
   }
   const std::lock_guard lock(editing_);
+  change.serial = ++changes_;
   std::vector<Slot> slots = read(change.first_page, change.sums.size());
   for (size_t i = 0; i < slots.size(); ++i) {
-    if (slots[i].settled != 0) ++notices_;
+    newest_[change.first_page + i] = change.serial;
     // With two changes under way, a page may have any of three versions.
     slots[i] = {slots[i].expected == 0 ? slots[i].settled : 0, change.sums[i]};
   }
   write(change.first_page, slots);
   const uint64_t rest = at / kPage * kSlotSize;
   const uint64_t rest_end = std::min((range.end() + kPage - 1) / kPage * kSlotSize, file_.size());
-  if (at < range.end() && rest < rest_end) {
-    zero_range(file_, {rest, rest_end - rest}, false);
-    ++notices_;
-  }
-  change.notice = notices_;
+  if (at < range.end() && rest < rest_end) zero_range(file_, {rest, rest_end - rest}, false);
   return change;
 }
 
 // One sync serves all the changes that are queued.
 void PageSums::permit(const Change& change) {
   std::unique_lock lock(editing_);
-  if (durable_notices_ >= change.notice) return;
-  const uint64_t notices = notices_;
+  if (durable_changes_ >= change.serial) return;
+  const uint64_t changes = changes_;
   lock.unlock();
   file_.sync();
   lock.lock();
-  durable_notices_ = std::max(durable_notices_, notices);
+  durable_changes_ = std::max(durable_changes_, changes);
 }
 
 void PageSums::settle(const std::vector<Change>& changes) {
@@ -85,6 +77,9 @@ void PageSums::settle(const std::vector<Change>& changes) {
     const std::lock_guard lock(editing_);
     std::vector<Slot> slots = read(change.first_page, change.sums.size());
     for (size_t i = 0; i < slots.size(); ++i) {
+      const auto newest = newest_.find(change.first_page + i);
+      if (newest == newest_.end() || newest->second != change.serial) continue;
+      newest_.erase(newest);
       if (slots[i].expected == change.sums[i]) slots[i] = {change.sums[i], 0};
     }
     write(change.first_page, slots);
@@ -92,15 +87,12 @@ void PageSums::settle(const std::vector<Change>& changes) {
   if (!changes.empty()) file_.sync();
 }
 
-bool PageSums::are_in(const Descriptor& target, uint64_t enough) {
+bool PageSums::are_in(const Descriptor& target) {
   const std::lock_guard lock(editing_);
   bool has_all = true;
   visit_while([&](uint64_t page, Slot slot) {
-    if (slot.settled == 0) return true;
-    std::optional<Bytes> part = find(target, page, slot.settled);
-    if (!part) part = find(target, page, slot.expected);
-    has_all = part.has_value();
-    return part && (is_all_zero(part->view()) || --enough > 0);
+    has_all = slot.settled == 0 || holds(target, page, slot.settled) || holds(target, page, slot.expected);
+    return has_all;
   });
   return has_all;
 }
@@ -117,8 +109,12 @@ void PageSums::forget_missing(const Descriptor& target, bool looks_at_all) {
   const std::lock_guard lock(editing_);
   visit_while([&](uint64_t page, Slot slot) {
     if (slot.expected == 0 && !looks_at_all) return true;
-    const bool is_there = find(target, page, slot.settled).has_value();
-    if (!is_there || slot.expected != 0) write(page, {{is_there ? slot.settled : 0, 0}});
+    if (slot.settled == 0) return true;
+    if (!holds(target, page, slot.settled)) {
+      write(page, {{0, slot.settled}});  // It proves nothing, but the page has been changed.
+    } else if (slot.expected != 0) {
+      write(page, {{slot.settled, 0}});
+    }
     return true;
   });
   file_.sync();
@@ -147,7 +143,7 @@ void PageSums::write(uint64_t first_page, const std::vector<Slot>& slots) {
     if (error.code() != ErrorCode::kNoSpace) throw;
     spdlog::warn("{}: only later writes will tell the target from another disk", error.what());
     file_.truncate(0);
-    ++notices_;
+    file_.sync();
   }
 }
 

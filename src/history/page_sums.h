@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/io/descriptor.h"
 
@@ -10,10 +11,13 @@ namespace varve {
 
 class PageSums {
  public:
+  // A write is no longer than this. A zeroing may cover the whole volume, and only its start gets sums.
+  static constexpr uint64_t kLongestSummed = 32 * kMiB;
+
   struct Change {
+    uint64_t serial = 0;
     uint64_t first_page = 0;
     std::vector<uint64_t> sums;
-    uint64_t notice = 0;  // How many notices must be durable before it begins.
   };
 
   static std::filesystem::path beside(std::filesystem::path log) { return log.replace_extension(".sums"); }
@@ -28,10 +32,9 @@ class PageSums {
   // They are durable, so from now on their pages must have them.
   void settle(const std::vector<Change>& changes);
 
-  // It stops after finding `enough` pages that are not blank.
-  bool are_in(const Descriptor& target, uint64_t enough = UINT64_MAX);
+  bool are_in(const Descriptor& target);
 
-  // Whether it has a sum for a page of `range`.
+  // Whether a change has ever begun in a page of `range`, other than a long zeroing.
   bool knows(Range range);
 
   // Gives up the sums that `target` lacks. Without `looks_at_all`, only where a change was interrupted.
@@ -48,9 +51,10 @@ class PageSums {
   void visit_while(const std::function<bool(uint64_t page, Slot slot)>& goes_on) const;
 
   Descriptor file_;
-  std::mutex editing_;    // Guards the file's content, and the next two.
-  uint64_t notices_ = 0;  // Edits that withdraw a settled sum.
-  uint64_t durable_notices_ = 0;
+  std::mutex editing_;  // Guards the file's content, and the rest.
+  uint64_t changes_ = 0;
+  uint64_t durable_changes_ = 0;         // So many are known to be expected after a power cut too.
+  std::map<uint64_t, uint64_t> newest_;  // For each page with changes under way, the serial of the last.
 };
 
 }  // namespace varve

@@ -152,8 +152,39 @@ def test_a_disk_that_lacks_one_write_amid_a_log_replay_is_refused(lab, folder):
             fill.content[: page * 4096] + b"old!" * 1024 + fill.content[(page + 1) * 4096 :]
         )
         assert "does not look like the target" in fill.refusal()
+    for harm in (bytes(4), b"BAD!"):  # It got all of them, and was then damaged.
+        fill.target.write_bytes(fill.content[:-4] + harm)
+        assert "does not look like the target" in fill.refusal()
     fill.target.write_bytes(fill.content)
     assert fill.finish() == 0
+
+
+def test_its_own_target_must_have_the_last_of_many_writes(uncached_lab, folder):
+    fill = Fill(uncached_lab, folder)
+    fill.begin()
+    client = fill.server.client("g/v")
+    client.pwrite(os.urandom(20 * MiB), 0)
+    snapshot = fill.target.read_bytes()
+    client.pwrite(b"last", 22 * MiB)
+    fill.server.kill()
+    uncached_lab.set_store(bandwidth="400MB/s")
+    fill.target.write_bytes(snapshot)
+    assert "does not look like the target" in fill.refusal()
+
+
+def test_a_copy_of_a_finished_target_passes_after_a_long_zeroing(lab, folder):
+    lab.create_group("g")
+    lab.primary("g/v").write_bytes(os.urandom(MiB) * 40)
+    lab.protect("g/v")
+    target = folder / "v.img"
+    fill = (lab.bookmark("g", "b"), "--fill", f"v={target}", "--state", folder / "state")
+    server = lab.serve(*fill)
+    wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
+    server.client("g/v").zero(36 * MiB, 1000)
+    server.client("g/v").pwrite(b"mine", 39 * MiB)
+    server.kill()
+    shutil.copy(target.rename(folder / "moved"), target)
+    assert lab.serve(*fill).client("g/v").pread(4, 39 * MiB) == b"mine"
 
 
 def test_a_fill_that_no_client_has_written_takes_no_other_disk(uncached_lab, folder):

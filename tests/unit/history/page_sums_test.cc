@@ -79,6 +79,15 @@ TEST_F(FillSums, TwoWritesUnderWayNeverFailTheTarget) {
   EXPECT_FALSE(passes_after_a_restart());
 }
 
+TEST_F(FillSums, AWriteDoesNotSettleALaterOneWithTheSameBytes) {
+  const PageSums::Change first = announce(0, pages_of('a'));
+  announce(0, pages_of('b'));
+  announce(0, pages_of('a'));
+  sums.settle({first});
+  target.write(0, {pages_of('b')});
+  EXPECT_TRUE(passes_after_a_restart());
+}
+
 TEST_F(FillSums, ALongZeroingEndsTheSumsThatItCoversAndNoOthers) {
   for (const uint64_t offset : {kPage, 99 * kMiB, 100 * kMiB}) write(offset, pages_of('a'));
   const PageSums::Change zeroing = sums.expect({100, (100 * kMiB) - 100}, {});
@@ -97,6 +106,8 @@ TEST_F(FillSums, TheCopyMayOverwriteAnInterruptedWrite) {
   target.write(0, {pages_of('b')});
   sums.forget_missing(target, false);
   target.write(4, {pages_of('o')});
+  EXPECT_TRUE(sums.knows({0, kPage}));
+  EXPECT_FALSE(sums.knows({kPage, kPage}));
   EXPECT_TRUE(passes_after_a_restart());
 }
 
