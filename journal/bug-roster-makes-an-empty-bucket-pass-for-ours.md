@@ -47,11 +47,15 @@ A catalogue can land in the empty bucket in the same way, so a commit with new o
 but etcd had the commit, and the group waited for objects that the real bucket never had. Moving it before the commit brought a loss that `Bucket.NorIsAnythingOfABacklog` caught:
 a base that was seen in the empty bucket was remembered, since the label's error passed for the base's. A base is now remembered only once the bucket is proven.
 
+The simulator then had two nodes each store one label again at the same moment, so that neither could prove the other, and shipping waited for `adopt`. Two unproven labels now count beside etcd's roster,
+which is published only beside a proven one.
+
 `adopt` starts over on an empty bucket that has such a stray label or roster.
 
 ## What is left
 
 The label that begins an era has no stamp. Several nodes may store it at a cluster's first start, and one of those uploads would have to land in the empty bucket after the real one had been used.
+The same goes for a network that delivers a label's upload a second time.
 
 ## Tests and cost
 

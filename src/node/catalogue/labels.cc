@@ -30,9 +30,11 @@ bool proves(const std::optional<Label>& label, const Owner& owner) {
 }
 
 Task<bool> has_proven_label(Kv& kv, const Bucket& bucket, uint32_t era) {
-  const std::optional<Label> label = co_await find_label(bucket, label_key(era));
-  if (!label || label->stamp == 0) co_return label.has_value();
-  co_return proves(label, (co_await load_owner(kv)).value);
+  for (const std::string& key : {label_key(era), spare_label_key(era)}) {
+    const std::optional<Label> label = co_await find_label(bucket, key);
+    if (label && (label->stamp == 0 || proves(label, (co_await load_owner(kv)).value))) co_return true;
+  }
+  co_return false;
 }
 
 Task<std::optional<uint64_t>> mend_labels(const Bucket& bucket, const Owner& owner, std::optional<Label> main,

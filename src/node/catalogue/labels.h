@@ -18,7 +18,7 @@ Task<std::optional<Label>> find_label(const Bucket& bucket, std::string key);
 // Whether only the real bucket of `owner` can have it.
 bool proves(const std::optional<Label>& label, const Owner& owner);
 
-// It asks etcd only about a label that was stored again.
+// Either of the two. As a rule it takes one GET, and asks etcd nothing.
 Task<bool> has_proven_label(Kv& kv, const Bucket& bucket, uint32_t era);
 
 // Takes what was just read, of which one label proves. If the other does not, it returns a stamp for

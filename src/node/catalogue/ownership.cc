@@ -49,8 +49,8 @@ std::vector<std::string> joined(const std::vector<std::string>& names, const std
   return {all.begin(), all.end()};
 }
 
-// For a bucket with no label that can be read, and that never got a spare one. A new one has no roster and no
-// history, and ours has the one that etcd has.
+// For a bucket whose labels do not tell. A new one has no roster and no history, and ours has the one that
+// etcd has.
 Task<bool> roster_shows_it_is_ours(Kv& kv, const Bucket& bucket, const Owner& owner) {
   const Series series = roster_series(bucket);
   const Series::Survey stored = co_await series.survey();
@@ -118,6 +118,14 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   // On a new bucket, another node may have written the label meanwhile, and then rosters.
   if (!ours && !is_ours && !owner.labelled) ours = co_await read_label(bucket, owner.era);
   is_ours = is_ours || proves(ours, owner) || proves(spare, owner);
+  // Two nodes may each have stored one label again. A roster is published only beside a proven one, so an
+  // empty bucket would have had to get all three while they were on their way.
+  std::optional<uint64_t> stamp;
+  if (!is_ours && ours && spare && ours->cluster == owner.cluster && spare->cluster == owner.cluster &&
+      co_await roster_shows_it_is_ours(kv, bucket, owner)) {
+    is_ours = true;
+    stamp = ours->stamp;
+  }
   if (ours ? ours->cluster != owner.cluster : !is_ours && !owner.labelled) {
     throw Error(ErrorCode::kFailed,
                 "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
@@ -125,7 +133,6 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   }
   if (!is_ours && unreadable && !successor && !owner.is_outdated) throw Error(*unreadable);
   const uint32_t era = owner.era;
-  std::optional<uint64_t> stamp;
   const auto verdict = [&, is_fenced = successor.has_value()](Owner& recorded) {
     if (recorded.era != era) return;
     if (stamp) add_stamp(recorded, *stamp);
@@ -136,7 +143,7 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
   const Bytes before = encode(owner);
   const bool was_labelled = owner.labelled;
   verdict(owner);
-  if (!trouble_of(owner)) {
+  if (!trouble_of(owner) && !stamp) {
     if (!ours && !proves(spare, owner)) co_await write_label(bucket, era, ours.emplace(owner.cluster));
     try {
       stamp = co_await mend_labels(bucket, owner, ours, spare);
@@ -172,7 +179,7 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
     if (roster.sequence > 0 && !stored.has(roster.sequence)) {
       // The bucket may have been emptied since it was confirmed. Only a start over on an empty bucket labels
       // it last.
-      if (!co_await has_object(bucket, label_key(era)) && !(co_await load_owner(kv)).value.is_starting_over)
+      if (!co_await has_proven_label(kv, bucket, era) && !(co_await load_owner(kv)).value.is_starting_over)
         throw Error(ErrorCode::kUnavailable, "the bucket has just lost this cluster's label");
       co_await series.publish(roster.sequence, encode(roster));
       co_await series.supersede(roster.sequence);

@@ -1,4 +1,5 @@
 // The store runs without its disk, and a group has no stored writes whose absence would give that away.
+#include "stored/catalogue/layout.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -113,6 +114,19 @@ TEST(EmptyBucket, DoesNotPassForOursWithEveryCatalogueAndRosterAndCanBeStartedOv
       EXPECT_EQ(store.objects().count("owners/1"), 1U);
     });
   }
+}
+
+TEST(EmptyBucket, IsNotSuspectedIfBothLabelsWereStoredAgainAtOnce) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.ship("g");
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    const uint64_t cluster = (co_await read_label(bucket, 0)).value().cluster;
+    co_await write_label(bucket, 0, {cluster, 1});
+    co_await write_label_at(bucket, spare_label_key(0), {cluster, 3});
+    co_await site.expect_exact(co_await site.fill("g", 1));
+  });
 }
 
 TEST(EmptyBucket, IsNotSuspectedHoweverOftenOneLabelIsLost) {
