@@ -307,6 +307,10 @@ Task<Timestamp> time_ago(Source& source, Duration ago) {
   co_return state.time - ago;
 }
 
+void check_counted_back(const Source& source, Timestamp time) {
+  check_clock(source.group(), Duration(), time, source.newest_state());
+}
+
 Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   const GroupState& state = source.newest_state();
   Caveats caveats;

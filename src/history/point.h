@@ -48,6 +48,10 @@ Task<bool> names_begun(Source& source, Point point, Begun begun);
 // The time that lies so long ago, by the clock that resolve_point() would use. It need not be a point.
 Task<Timestamp> time_ago(Source& source, Duration ago);
 
+// For a resolved `time` that came from that, perhaps of another group. Throws kNotRetained if this group's
+// clock has stepped since.
+void check_counted_back(const Source& source, Timestamp time);
+
 // What the user must know of the `time` that `point` was resolved to.
 struct Caveats {
   bool is_held_back = false;  // It is `latest`, but later moments are refused.

@@ -165,6 +165,7 @@ class ManyRestore {
   Task<Timestamp> resolve(size_t place, Source& source) {
     const std::string& asked = groups_[place].point;
     Point point = parse_point(asked);
+    const bool counts_back = std::holds_alternative<Duration>(point);
     if (const auto* ago = std::get_if<Duration>(&point)) {
       if (!times_ago_.contains(asked)) {
         const Timestamp time = co_await time_ago(source, *ago);
@@ -184,7 +185,10 @@ class ManyRestore {
         if (error.code() != ErrorCode::kInGap && error.code() != ErrorCode::kNotRetained) throw;
       }
     }
-    co_return co_await resolve_point(source, std::move(point));
+    const Timestamp time = co_await resolve_point(source, std::move(point));
+    const bool was_checked = job.earlier && job.earlier->group == group && job.earlier->time == time;
+    if (counts_back && !was_checked) check_counted_back(source, time);
+    co_return time;
   }
 
   Task<> copy(size_t place, Moment& moment, RestoreNote& note) {
