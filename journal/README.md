@@ -6,10 +6,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 84 |
-| [Wrong answers](#wrong-answers) | 2 | 78 |
+| [Wrong answers](#wrong-answers) | 2 | 80 |
 | [Access](#access) | 0 | 24 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 61 |
-| [The rest](#the-rest) | 1 | 43 |
+| [The rest](#the-rest) | 1 | 44 |
 
 ## Lost data
 
@@ -112,7 +112,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bug-change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
-| [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
+| [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed |
 | [clocks-wrong-in-two-steps-mislabel-history](bug-clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
@@ -151,6 +151,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
+| [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [paused-node-replays-a-passed-drill](bug-paused-node-replays-a-passed-drill.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
@@ -172,6 +173,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [running-old-splitter-becomes-latest-at-failback](bug-running-old-splitter-becomes-latest-at-failback.md) | Fixed |
 | [second-clock-jump-unrefuses-wrong-times](bug-second-clock-jump-unrefuses-wrong-times.md) | Fixed |
 | [serve-misses-a-gap-after-a-failover](bug-serve-misses-a-gap-after-a-failover.md) | Fixed |
+| [several-groups-count-a-clock-correction](bug-several-groups-count-a-clock-correction.md) | Fixed |
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
@@ -309,6 +311,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
+| [paused-machine-makes-a-later-groups-times-refused](bug-paused-machine-makes-a-later-groups-times-refused.md) | Fixed |
 | [pinning-needs-the-store](bug-pinning-needs-the-store.md) | Fixed |
 | [pins-at-once-refuse-each-other](bug-pins-at-once-refuse-each-other.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |

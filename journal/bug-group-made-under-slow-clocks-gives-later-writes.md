@@ -13,7 +13,7 @@ A node remembered only steps forward for the logs that it would open. A step bac
 ## The fix
 
 It remembers its last step of either direction, and tells a log whose last record is older. Counting each group's creation as [an upset](bug-clocks-wrong-in-two-steps-mislabel-history.md) was the other option, but any step in a group's first day would then refuse all of its times.
-So a group is still not told of a step that its first leader did not see.
+That left a group whose first leader did not see the step, which [the store's clock](bug-clocks-wrong-across-a-restart-mislabel-history.md#the-second-fix-witnesses-from-outside) now shows (`StoreClock.ShowsThatAGroupWasMadeUnderWrongClocks`).
 
 ## Test and cost
 

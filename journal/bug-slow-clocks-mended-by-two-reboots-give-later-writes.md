@@ -16,4 +16,5 @@ An epoch whose leader has started since the log's last record counts as [a resta
 
 ## Test and cost
 
-`Log.SlowClocksThatRebootsMendAreRefusedWhoeverLeadsNext`. Such an epoch within a day of a step refuses the times in between. Clocks that were fast can still escape, if the leader has run for less than their error when the epoch opens, and the log is no longer ahead.
+`Log.SlowClocksThatRebootsMendAreRefusedWhoeverLeadsNext`. Such an epoch within a day of a step refuses the times in between. Clocks that were fast could still escape, if the leader had run for less than their error when the epoch opened, and the log was no longer ahead.
+[The store's clock](bug-clocks-wrong-across-a-restart-mislabel-history.md#the-second-fix-witnesses-from-outside) is now heeded at every epoch, restart or not. No test has exactly that timing.

@@ -1,5 +1,6 @@
 #include "lab/store/encoding.h"
 
+#include <date/date.h>
 #include <openssl/hmac.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -37,6 +38,10 @@ std::string hmac_sha256(std::string_view key, std::string_view message) {
 }
 
 std::string to_hex(std::string_view bytes) { return boost::algorithm::hex_lower(std::string(bytes)); }
+
+std::string http_date(std::chrono::system_clock::time_point time) {
+  return date::format("%a, %d %b %Y %T GMT", std::chrono::floor<std::chrono::seconds>(time));
+}
 
 std::string base64(std::string_view bytes) {
   std::string text((bytes.size() * 2) + 4, '\0');

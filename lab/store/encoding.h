@@ -4,6 +4,7 @@
 
 #include <openssl/evp.h>
 
+#include <chrono>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -25,6 +26,7 @@ class Digest {
 std::string hmac_sha256(std::string_view key, std::string_view message);
 std::string to_hex(std::string_view bytes);
 std::string base64(std::string_view bytes);
+std::string http_date(std::chrono::system_clock::time_point time);
 
 // Escapes all but RFC 3986's unreserved characters and those in `keep`.
 std::string percent_encode(std::string_view text, std::string_view keep = "");

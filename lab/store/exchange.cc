@@ -114,6 +114,7 @@ uint64_t Exchange::send_header(unsigned status, const Headers& headers, uint64_t
   if (lose_reply_) return 0;
   http::response<http::empty_body> reply;
   reply.result(status);
+  reply.set(http::field::date, http_date(std::chrono::system_clock::now()));
   for (const auto& [name, value] : headers) reply.set(name, value);
   if (status != 204) reply.content_length(length);
   reply.keep_alive(promises_keep_alive());

@@ -46,12 +46,10 @@ void get_object(const Operation& operation) {
   if (!object && operation.dials.forbid_list) throw S3Error(403, "AccessDenied", "Access denied.");
   if (!object) throw S3Error(404, "NoSuchKey", "The key does not exist.");
   const ObjectInfo& info = object->info;
-  Headers headers = {
-      {"ETag", info.etag},
-      {"Accept-Ranges", "bytes"},
-      {"Content-Type", "application/octet-stream"},
-      {"Last-Modified",
-       date::format("%a, %d %b %Y %T GMT", std::chrono::floor<std::chrono::seconds>(info.modified))}};
+  Headers headers = {{"ETag", info.etag},
+                     {"Accept-Ranges", "bytes"},
+                     {"Content-Type", "application/octet-stream"},
+                     {"Last-Modified", http_date(info.modified)}};
   if (const auto range = parse_range(exchange.headers()["range"], info.size)) {
     headers["Content-Range"] =
         fmt::format("bytes {}-{}/{}", range->offset, range->offset + range->length - 1, info.size);

@@ -37,6 +37,7 @@ struct NodeHealth {
   Contact etcd = Contact::kUnknown;
   Contact store = Contact::kUnknown;
   std::optional<Duration> last_release_age;  // Of any log that it has a copy of.
+  Duration steady_time{};                    // Its monotonic clock, which holds for one `life`.
 
   // To keep a copy, and to lead, which takes shipping too.
   bool is_fit() const { return !disk_failed && !disk_slow && !disk_full && !loses_packets; }

@@ -12,6 +12,7 @@
 #include "base/runtime/task.h"
 #include "base/util/bytes.h"
 #include "base/util/range.h"
+#include "base/util/time.h"
 
 namespace varve {
 
@@ -22,6 +23,12 @@ struct ListedObject {
   std::string key;
   uint64_t size = 0;
   auto operator<=>(const ListedObject&) const = default;
+};
+
+// What the store's clock said in an answer, to within a second.
+struct StoreDate {
+  Timestamp time;
+  Instant at;
 };
 
 class ObjectStore {
@@ -40,6 +47,9 @@ class ObjectStore {
 
   // May be late, so nothing right depends on it.
   virtual Task<std::vector<ListedObject>> list(std::string prefix) = 0;
+
+  // Of the last prompt answer that had one. It asks nothing.
+  virtual std::optional<StoreDate> last_date() const { return std::nullopt; }
 };
 
 }  // namespace varve

@@ -53,6 +53,7 @@ class S3Store::Session {
   const std::string& bucket() const { return bucket_; }
   Duration lock_period() const { return options_.lock; }
   Timestamp time() const { return runtime().wall_time() + clock_error_; }
+  const std::optional<StoreDate>& last_date() const { return last_date_; }
   HttpClient& http() { return http_; }
   StoreTraffic traffic() const;
 
@@ -61,6 +62,7 @@ class S3Store::Session {
   Task<bool> is_refused_alone(const S3Call& call);
   HttpRequest prepare(const S3Call& call, unsigned stalls) const;
   void judge(const S3Call& call, const HttpResponse& response);
+  void note_date(const HttpResponse& response, Instant asked);
 
   S3Options options_;
   std::string scheme_;
@@ -73,6 +75,7 @@ class S3Store::Session {
   bool wants_md5_ = false;  // A bucket with Object Lock refuses a PUT without it. Others need not pay for it.
   bool may_ask_before_sending_ = true;  // Some proxies refuse "Expect: 100-continue".
   uint64_t requests_ = 0;
+  std::optional<StoreDate> last_date_;
   Instant last_silence_ = Instant::min();  // When a request last got no answer at all.
   std::set<std::string> refused_;          // Keys that are not worth a call's whole patience.
 

@@ -210,4 +210,6 @@ Task<> S3Store::lock(VersionName version, Timestamp until, bool is_governance) {
 
 Timestamp S3Store::time() const { return session_->time(); }
 
+std::optional<StoreDate> S3Store::last_date() const { return session_->last_date(); }
+
 }  // namespace varve

@@ -112,7 +112,7 @@ void Protection::report_check() {
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
   const Checked checked{reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until,
-                        replica_.sentry.first_changes().take_news()};
+                        replica_.sentry.first_changes().take_news(), runtime().wall_time()};
   const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
   const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
     co_await log.wait_until_saved(write);

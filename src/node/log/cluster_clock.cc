@@ -1,6 +1,10 @@
 #include "node/log/cluster_clock.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "base/util/units.h"
 
 namespace varve {
 namespace {
@@ -23,6 +27,10 @@ constexpr Duration kLongestWait = 1min;
 // A survey calls every node, so those that follow each other come further and further apart.
 constexpr Duration kLongestBetweenSurveys = 1min;
 
+// Two monotonic clocks part by less than one part in this many.
+constexpr int kDriftBound = 1000;
+constexpr size_t kStandstillsKept = 16;
+
 Duration own_offset() { return runtime().wall_time().time_since_epoch() - now().time_since_epoch(); }
 
 // A tie goes to the earlier clock: a log never comes back from the future.
@@ -33,8 +41,8 @@ Duration median_of(std::vector<Duration> offsets) {
 
 }  // namespace
 
-ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc)
-    : self_(std::move(self)), directory_(directory), rpc_(rpc), offset_(own_offset()) {
+ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, const ObjectStore* store)
+    : self_(std::move(self)), directory_(directory), rpc_(rpc), store_clock_(store), offset_(own_offset()) {
   tasks_.spawn(run());
 }
 
@@ -62,6 +70,7 @@ Task<> ClusterClock::run() {
 Task<std::vector<ClusterClock::Reading>> ClusterClock::read_clocks(std::vector<NodeName> nodes) {
   std::erase(nodes, self_);
   std::vector<Reading> readings;
+  std::map<NodeName, Lead> leads;
   co_await parallel_for(nodes.size(), kReadingsAtOnce, [&](size_t index) -> Task<> {
     try {
       const Instant asked = now();
@@ -71,12 +80,45 @@ Task<std::vector<ClusterClock::Reading>> ClusterClock::read_clocks(std::vector<N
       if (took > kLongestUsefulReading) co_return;
       // That clock was read at some time in the round trip, so it moves ours only as far as it proves.
       const Duration most = health.wall_time.time_since_epoch() - asked.time_since_epoch();
-      readings.push_back({nodes[index], std::clamp(offset_, most - took, most)});
+      Reading& reading = readings.emplace_back(Reading{nodes[index], std::clamp(offset_, most - took, most)});
+      const Lead lead{health.life, health.steady_time - asked.time_since_epoch() - lost_, time() - took};
+      leads[reading.node] = lead;
+      const auto last = leads_.find(reading.node);
+      if (last == leads_.end() || last->second.life != lead.life) co_return;
+      reading.last_read = last->second.read_at;
+      reading.gain = lead.most - took - last->second.most - (lead.read_at - reading.last_read) / kDriftBound;
     } catch (const Error&) {  // The other clocks decide.
     }
   });
+  const Duration lost_before = lost_;
+  make_up_for_standstill(readings);
+  for (auto& [node, lead] : leads) {
+    lead.most -= lost_ - lost_before;
+    lead.read_at += lost_ - lost_before;
+    leads_[node] = lead;
+  }
   readings.push_back({self_, own_offset()});
   co_return readings;
+}
+
+// A monotonic clock loses time far more easily than it gains any, so one other node is enough if no more
+// answer. It counts only as far as that node's wall clock bears it out.
+void ClusterClock::make_up_for_standstill(const std::vector<Reading>& readings) {
+  std::vector<Duration> losses;
+  Timestamp from;
+  for (const Reading& reading : readings) {
+    if (!reading.gain) continue;
+    losses.push_back(std::min(*reading.gain, reading.offset - offset_));
+    if (losses.back() > kLargeClockStep) from = std::max(from, reading.last_read);
+  }
+  if (!checked_ || losses.empty()) return;
+  const Duration lost = median_of(std::move(losses));
+  if (lost <= kLargeClockStep) return;
+  spdlog::warn("this machine's clocks have stood still for {}", format_rough_duration(lost));
+  for (Duration* offset : {&offset_, &surveyed_offset_, &lost_}) *offset += lost;
+  if (standstills_.size() == kStandstillsKept) standstills_.erase(standstills_.begin());
+  // No later record is labelled earlier than its end.
+  standstills_.push_back({from, time() - kLargestNudge});
 }
 
 // Returns whether they bear the time out.
@@ -136,12 +178,20 @@ void ClusterClock::move_to(Duration offset) {
   const Timestamp before = time();
   const Duration own = own_offset();
   offset_ = std::chrono::abs(own - offset) <= kAgreement ? own : offset;
-  if (checked_ && abs(time() - before) > kLargeClockStep) last_step_ = ClockStep{before, time()};
+  if (abs(time() - before) <= kLargeClockStep) return;
+  leads_.clear();  // The step may have made up for a standstill.
+  if (checked_) last_step_ = ClockStep{before, time()};
+}
+
+ClockReading ClusterClock::read() const {
+  ClockReading reading{.time = time(), .is_disputed = dispute_.has_value(), .standstills = standstills_};
+  if (const auto offset = store_clock_.offset()) reading.store_lead = *offset - offset_;
+  return reading;
 }
 
 ClockReading ClusterClock::read_since(Duration& offset) const {
-  const Duration moved = offset_ - std::exchange(offset, offset_);
-  ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
+  const Duration moved = this->offset() - std::exchange(offset, this->offset());
+  ClockReading reading = read();
   if (abs(moved) > kLargeClockStep) reading.step = {reading.time - moved, reading.time};
   // An idle log hears of it late.
   if (moved > kLargeClockStep && last_step_ &&
@@ -151,7 +201,7 @@ ClockReading ClusterClock::read_since(Duration& offset) const {
 }
 
 ClockReading ClusterClock::read_after(Timestamp last_record) const {
-  ClockReading reading{.time = time(), .is_disputed = dispute_.has_value()};
+  ClockReading reading = read();
   if (last_step_ && last_record < last_step_->to - kLargeClockStep &&
       reading.time >= last_step_->to - kLargeClockStep)
     reading.step = last_step_;

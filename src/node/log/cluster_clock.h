@@ -2,10 +2,13 @@
 // clock. A minority of wrong clocks, this node's included, does not move it.
 //
 // A few witnesses are read each second, and may only nudge it. It steps once most of all nodes prove that.
+//
+// The monotonic clock of a machine that is paused stands still. Those of the other nodes show for how long.
 #pragma once
 
 #include "clients/net/rpc.h"
 #include "node/log/mistiming.h"
+#include "node/log/store_clock.h"
 #include "protocol/directory.h"
 #include "protocol/health.h"
 
@@ -13,15 +16,15 @@ namespace varve {
 
 class ClusterClock {
  public:
-  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc);
+  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, const ObjectStore* store = nullptr);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
 
   // Returns once other nodes' clocks have been compared. Until then time() is this node's word alone.
   Task<> wait_until_checked();
 
-  // From the monotonic clock.
-  Duration offset() const { return offset_; }
+  // From the monotonic clock, had that never stood still.
+  Duration offset() const { return offset_ - lost_; }
 
   // For a log whose last record this node made, at `offset`. It brings that up to date.
   ClockReading read_since(Duration& offset) const;
@@ -30,7 +33,7 @@ class ClusterClock {
   ClockReading read_after(Timestamp last_record) const;
 
   // If not, this node was down for some of the time since, and may have missed a step.
-  bool has_run_since(Timestamp moment) const { return time() - (now() - started_) <= moment; }
+  bool has_run_since(Timestamp moment) const { return time() - (now() - started_) - lost_ <= moment; }
 
   // This node's wall clock, less the cluster's. In a dispute, less the one that is furthest from it.
   Duration own_error() const;
@@ -39,10 +42,21 @@ class ClusterClock {
   struct Reading {
     NodeName node;
     Duration offset;
+    std::optional<Duration> gain;  // At least, of its monotonic clock on ours, since it was last read.
+    Timestamp last_read;
+  };
+
+  // Of another node's monotonic clock.
+  struct Lead {
+    uint64_t life = 0;
+    Duration most{};  // Over ours, had that never stood still.
+    Timestamp read_at;
   };
 
   Task<> run();
   Task<std::vector<Reading>> read_clocks(std::vector<NodeName> nodes);
+  void make_up_for_standstill(const std::vector<Reading>& readings);
+  ClockReading read() const;
   Task<bool> nudge_by_witnesses();
   Task<> survey();
   void choose_witnesses(std::vector<Reading> readings);
@@ -51,6 +65,7 @@ class ClusterClock {
   NodeName self_;
   Directory& directory_;
   RpcClient& rpc_;
+  StoreClock store_clock_;
   Duration offset_;
   Duration surveyed_offset_{};
   Instant started_ = now();
@@ -59,6 +74,9 @@ class ClusterClock {
   std::vector<NodeName> witnesses_;
   std::optional<ClockStep> last_step_;  // Of the large ones.
   std::optional<Duration> dispute_;     // See own_error().
+  std::map<NodeName, Lead> leads_;
+  Duration lost_{};  // By the monotonic clock, in all standstills.
+  std::vector<Outage> standstills_;
   Signal adjusted_;
   Scope tasks_;
 };

@@ -23,7 +23,7 @@ struct LogContext {
   Copies copies{journal};
   Paths paths{rpc.network()};
   Peers peers{directory, rpc};
-  ClusterClock clock{self, directory, rpc};
+  ClusterClock clock{self, directory, rpc, bucket ? &bucket->store : nullptr};
   Semaphore repair_turn{1};
   StoreAccess* store = nullptr;
 

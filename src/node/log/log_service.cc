@@ -215,7 +215,8 @@ class RunningLogService : public LogService {
                       .disk_full = context_.journal.lacks_disk_space(),
                       .etcd = context_.etcd_contact(),
                       .store = context_.store_contact(),
-                      .last_release_age = context_.copies.last_release_age()};
+                      .last_release_age = context_.copies.last_release_age(),
+                      .steady_time = now().time_since_epoch()};
     for (const auto& leader : leaders) health.led_rate += leader->write_rate();
     return health;
   }

@@ -24,6 +24,13 @@ constexpr ptrdiff_t kMaxUpsetsOfKind = 16;
 // A new leader's clock may be a step behind the last one's, and move the log on by this much.
 constexpr Duration kHandOverSlack = 1min;
 
+// Readings of the store's clock may be two seconds apart, so neither verdict comes and goes.
+constexpr Duration kAgreesWithStore = 2s;
+constexpr Duration kDiffersFromStore = 4s;
+
+// A new group's leader has heard the store's clock by then.
+constexpr Duration kFirstStoreReading = 1min;
+
 using enum ClockUpset::Kind;
 
 std::vector<Outage> with(std::vector<Outage> stretches, Outage added) {
@@ -63,6 +70,13 @@ std::optional<ClockStep> step_in(const GroupState& log, const ClockReading& cloc
 
 bool outruns_dispute(const GroupState& log, const ClockReading& clock) {
   return clock.is_disputed && !is_covered(log, log.time, std::max(log.time, clock.time) + kLargeClockStep);
+}
+
+const Outage* standstill_in(const GroupState& log, const ClockReading& clock) {
+  const auto found = std::ranges::find_if(clock.standstills, [&](const Outage& each) {
+    return each.contains(log.time) && !is_covered(log, each.from, *each.to - 1ns);
+  });
+  return found == clock.standstills.end() ? nullptr : &*found;
 }
 
 void refuse_for_good(GroupState& log, const Outage& times) {
@@ -113,15 +127,60 @@ void note_step(GroupState& log, const ClockStep& step, bool was_seen) {
   log.mistimed = with(std::move(log.mistimed), {step.to, end});
 }
 
+bool is_store_news(const GroupState& log, const ClockReading& clock) {
+  if (!clock.store_lead || clock.is_disputed) return false;
+  const auto& odds = log.clock_odds;
+  if (!odds) return abs(*clock.store_lead) > kDiffersFromStore;
+  return odds->may_be_mended || abs(*clock.store_lead) < kAgreesWithStore ||
+         abs(*clock.store_lead - odds->store_lead) > kAgreesWithStore;
+}
+
+// The clock may have gone wrong at the last upset, before the store was heard.
+Timestamp start_of_odds(const GroupState& log) {
+  Timestamp since = log.time;
+  for (const ClockUpset& upset : log.clock_upsets) {
+    if (upset.expires >= log.time) since = upset.from;
+  }
+  if (log.first_point && since < *log.first_point + kFirstStoreReading)
+    since = std::min(since, *log.first_point);
+  return since - 1ns;
+}
+
+void note_store(GroupState& log, const ClockReading& clock) {
+  const Duration lead = clock.store_lead.value();
+  const auto odds = std::exchange(log.clock_odds, std::nullopt);
+  if (abs(lead) >= kAgreesWithStore) {
+    log.clock_odds = {odds ? odds->since : start_of_odds(log), lead};
+  } else if (odds && odds->may_be_mended && abs(odds->store_lead) > kDiffersFromStore && log.first_point) {
+    refuse_for_good(log, {std::max(odds->since, *log.first_point - 1ns), odds->may_be_mended});
+  }
+}
+
+bool does_a_host_side_with_store(const GroupState& log, const ClockOdds& odds) {
+  return std::ranges::any_of(log.volumes, [&](const auto& entry) {
+    const VolumeState& volume = entry.second;
+    return volume.clean_at > odds.since && abs(volume.host_lead) >= kAgreesWithStore &&
+           abs(volume.host_lead - odds.store_lead) <= kAgreesWithStore;
+  });
+}
+
 }  // namespace
 
 bool is_clock_news(const GroupState& log, const ClockReading& clock) {
-  return clock.step || (log.first_point && (step_in(log, clock) || outruns_dispute(log, clock)));
+  if (clock.step || is_store_news(log, clock)) return true;
+  return log.first_point &&
+         (step_in(log, clock) || outruns_dispute(log, clock) || standstill_in(log, clock) != nullptr);
 }
 
 void note_clock(GroupState& log, const ClockReading& clock) {
   if (!is_clock_news(log, clock)) return;
-  if (const auto step = step_in(log, clock)) note_step(log, *step, clock.step.has_value());
+  if (const Outage* standstill = standstill_in(log, clock); standstill != nullptr && log.first_point)
+    refuse_for_good(log, *standstill);
+  if (const auto step = step_in(log, clock)) {
+    note_step(log, *step, clock.step.has_value());
+    if (log.clock_odds) log.clock_odds->may_be_mended = std::max(log.time + 1ns, step->to);
+  }
+  if (is_store_news(log, clock)) note_store(log, clock);
   if (log.first_point && outruns_dispute(log, clock))
     refuse_for_good(log, {log.time, std::max(log.time, clock.time) + kDisputeMargin});
 }
@@ -136,6 +195,8 @@ void note_clock_of_new_epoch(GroupState& log, ClockReading clock, bool after_res
     const auto mended = note_upset(log, kRestart, log.time, clock.time);
     if (mended && log.first_point) refuse_for_good(log, {*mended, std::max(log.time + 1ns, clock.time)});
   }
+  if (log.clock_odds && does_a_host_side_with_store(log, *log.clock_odds))
+    log.clock_odds->may_be_mended = std::max(log.time + 1ns, clock.time);
   note_clock(log, clock);
 }
 

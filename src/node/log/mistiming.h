@@ -6,7 +6,13 @@
 // A step back also refuses the times that it went back over. Only those of them become usable again that the
 // clock has not shown since, or a minute in 1970 would cost all of history. All that it takes to judge this
 // is in the log, so it outlasts restarts and changes of leader.
+//
+// The store's clock shows longer spells, and those that no step ended. That it differs proves nothing. But if
+// the cluster's clock then comes over to it, all since they parted is refused. A step shows which of the two
+// has moved. Across a new epoch it takes a host whose clock sided with the store's.
 #pragma once
+
+#include <span>
 
 #include "stored/format/group_state.h"
 
@@ -26,6 +32,9 @@ struct ClockReading {
   Timestamp time;
   std::optional<ClockStep> step;  // A large one since the log's last record.
   bool is_disputed = false;       // The nodes' clocks disagree, and no majority backs any.
+  // This node's clocks stood still within each, so what it labelled there may be from any time up to its end.
+  std::span<const Outage> standstills;
+  std::optional<Duration> store_lead;  // The store's clock less `time`, to within a second.
 };
 
 // Whether note_clock() may have anything to do.

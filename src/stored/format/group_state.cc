@@ -145,6 +145,12 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
   volume.awaits_repair = false;
 }
 
+std::chrono::seconds lead_of(Timestamp host, Timestamp log) {
+  using std::chrono::seconds;
+  constexpr seconds kMost = std::chrono::years(50);
+  return std::clamp(floor<seconds>(host) - floor<seconds>(log), -kMost, kMost);
+}
+
 Lapse lapse_of(const Record& record) {
   return record.payload.empty() ? Lapse{} : decode<Lapse>(record.payload);
 }
@@ -321,6 +327,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       const auto checked = decode<Checked>(record.payload);
       volume.noted = checked.noted;
       volume.synced = checked.synced;
+      if (checked.host_time) volume.host_lead = lead_of(*checked.host_time, record.time);
       volume.succession.hear(checked.overwritten);
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));

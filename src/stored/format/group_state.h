@@ -85,9 +85,10 @@ struct VolumeState {
   std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
   bool is_replaced = false;    // As in the last Detach, until the next attachment.
   Succession succession;
-  Timestamp silent_from;      // Its splitter's last silence that was long enough to matter,
-  Timestamp silent_until;     // between two of its records.
-  Timestamp withdrawn_until;  // The latest of any Checked.
+  Timestamp silent_from;             // Its splitter's last silence that was long enough to matter,
+  Timestamp silent_until;            // between two of its records.
+  Timestamp withdrawn_until;         // The latest of any Checked.
+  std::chrono::seconds host_lead{};  // Its host's clock less the log's, as of the last Checked.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -147,6 +148,14 @@ struct ClockSetback {
   std::vector<Outage> mistimed_anyway;
 };
 
+// The cluster's clock and the store's differ.
+struct ClockOdds {
+  Timestamp since;
+  Duration store_lead{};
+  // The cluster's may have moved then, and the store has not been heard since.
+  std::optional<Timestamp> may_be_mended;
+};
+
 // The one of `outages`, which are in order and disjoint, that contains `time`; or null.
 inline const Outage* find_outage(const std::vector<Outage>& outages, Timestamp time) {
   const auto later = std::ranges::lower_bound(outages, time, {}, &Outage::from);
@@ -188,9 +197,10 @@ struct GroupState {
   std::optional<NotedClockStep> unused_clock_step;
   std::optional<Outage> unused_restart;
 
-  // These two are what a later step of the clock is judged by: see node/log/mistiming.h.
+  // These three are what a later step of the clock is judged by: see node/log/mistiming.h.
   std::vector<ClockUpset> clock_upsets;
   std::optional<ClockSetback> clock_setback;
+  std::optional<ClockOdds> clock_odds;
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);

@@ -125,6 +125,7 @@ struct Checked {
   Position synced;  // The primary durably holds every change up to here.
   Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
   std::vector<Overwritten> overwritten;  // For the volume's Succession.
+  std::optional<Timestamp> host_time;
 };
 
 // Someone else has changed the primary, or put another in its place.

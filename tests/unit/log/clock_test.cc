@@ -275,6 +275,63 @@ TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
   }
 }
 
+Task<> stand_still(sim::Process& process, Duration span) {
+  process.pause();
+  co_await sleep_for(span);
+  process.hold_steady_clock_back(span);
+  process.shift_wall_clock(-span);
+  process.resume();
+}
+
+TEST(Log, ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly) {
+  int early_labels = 0;  // It may find out before the write arrives.
+  with_spells([&](Spells& test) -> Task<> {
+    const LogStatus log = co_await test.cluster.status();
+    for (const NodeName& node : test.nodes) {
+      if (std::ranges::count(log.copies, node) == 0) test.cluster.kill(node);
+    }
+    const Timestamp earlier = co_await test.pass();
+    const Timestamp paused = test.cluster.world.true_time();
+    sim::Process& follower = test.cluster.machine(log.copies.at(log.copies[0] == log.leader ? 1 : 0)).process;
+    co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
+      if (part == 0) co_return co_await stand_still(test.cluster.machine(log.leader).process, 15s);
+      co_await sleep_for(14900ms);
+      if (part == 1) co_return co_await test.host.write();
+      follower.pause();  // So the write arrives before its clock is read.
+      co_await sleep_for(500ms);
+      follower.resume();
+    });
+    const Timestamp later = co_await test.pass();
+    EXPECT_LT(std::chrono::abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()),
+              20ms);
+    std::vector<Record> records = co_await test.cluster.read_all();
+    const bool has_early_label = std::ranges::any_of(records, [&](const Record& record) {
+      return record.kind == RecordKind::kWrite && record.time > paused - 1ms && record.time < paused + 14s;
+    });
+    early_labels += has_early_label ? 1 : 0;
+    for (const Duration into : {Duration(200ms), Duration(3s), Duration(14s)}) {
+      const bool is_refused = co_await test.refuses(paused + into);
+      EXPECT_TRUE(is_refused || !has_early_label);
+    }
+    for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+  });
+  EXPECT_GT(early_labels, 0);
+}
+
+TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
+  with_spells([](Spells& test) -> Task<> {
+    for (const NodeName& node : test.nodes) {
+      co_await stand_still(test.cluster.machine(node).process, 4s);
+      co_await sleep_for(3s);
+      test.cluster.machine(node).process.shift_wall_clock(4s);
+      co_await sleep_for(3s);
+    }
+    co_await test.cluster.add_group("new");
+    EXPECT_TRUE((co_await test.cluster.status("new")).state.clock_upsets.empty());
+    EXPECT_TRUE((co_await test.cluster.status()).state.mistimed.empty());
+  });
+}
+
 class ClusterOf : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Log, ClusterOf, testing::Values(3, 4, 5));
 

@@ -33,6 +33,8 @@ class Model {
     record({});
   }
 
+  void heed_store() { heeds_store_ = true; }
+
   bool refuses(Timestamp time) const { return find_outage(log_.mistimed, time) != nullptr; }
 
   // Past times that name other records than those that had been made by then.
@@ -56,7 +58,9 @@ class Model {
   Timestamp clock() const { return now_ + error_; }
 
   void record(std::optional<ClockStep> step) {
-    note_clock(log_, {clock(), step});
+    ClockReading reading{clock(), step};
+    if (heeds_store_) reading.store_lead = -error_;
+    note_clock(log_, reading);
     log_.time = std::max(clock(), log_.time + 1ns);
     made_.push_back(now_);
     labels_.push_back(log_.time);
@@ -64,6 +68,7 @@ class Model {
 
   Timestamp now_ = kStart;
   Duration error_{};
+  bool heeds_store_ = false;
   GroupState log_{.time = kStart, .first_point = kStart};
   std::vector<Timestamp> made_;
   std::vector<Timestamp> labels_;
@@ -133,6 +138,22 @@ TEST(Mistiming, AStepReachesBackForADay) {
   model.step_to(0s);
   EXPECT_TRUE(model.refuses(wrong));
   EXPECT_FALSE(model.refuses(between));
+}
+
+TEST(Mistiming, TheStoresClockShowsASpellOfOverADay) {
+  for (const Duration error : {-10s, 10s}) {
+    Model model;
+    model.heed_store();
+    model.run(100s);
+    model.step_to(error);
+    model.run(25h);
+    model.step_to(0s);
+    model.run(100s);
+    EXPECT_TRUE(
+        std::ranges::all_of(model.wrong_times(), [&](Timestamp time) { return model.refuses(time); }));
+    for (const Timestamp right : {Model::kStart + 150s, model.now() - 50s})
+      EXPECT_FALSE(model.refuses(right));
+  }
 }
 
 }  // namespace

@@ -106,6 +106,11 @@ class HookedStore : public ObjectStore, Hooked {
   Task<std::vector<ListedObject>> list(std::string prefix) override {
     return around("list " + prefix, store_->list(prefix));
   }
+  std::optional<StoreDate> last_date() const override {
+    return clock ? std::optional(StoreDate{clock(), now()}) : std::nullopt;
+  }
+
+  std::function<Timestamp()> clock;
 
  private:
   std::unique_ptr<ObjectStore> store_;

@@ -161,7 +161,8 @@ class Site {
 
   Key key;
   Interceptor hook;
-  uint64_t rebuild_memory = 512 * kMiB;  // Of each node, from its next start.
+  uint64_t rebuild_memory = 512 * kMiB;    // Of each node, from its next start.
+  std::function<Timestamp()> store_clock;  // The same.
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -178,6 +179,7 @@ class Site {
     HookedKv etcd(kv.attach(name), name, hook);
     HookedStore bucket((machine.other_store != nullptr ? *machine.other_store : store_).attach(name), name,
                        hook);
+    bucket.clock = store_clock;
     const auto node = co_await Node::start(
         {.self = {name, name + ":1"},
          .network = *links,

@@ -1,0 +1,123 @@
+// The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+struct Errors {
+  Duration nodes{};
+  Duration store{};
+  Duration host{};
+};
+
+class Witnesses {
+ public:
+  Witnesses(Site& site, sim::World& world) : site_(site), world_(world) {
+    site.store_clock = [this] { return world_.true_time() + errors_.store; };
+  }
+
+  void step_to(Errors errors) {
+    for (auto& [name, machine] : site_.machines)
+      machine.process.shift_wall_clock(errors.nodes - errors_.nodes);
+    errors_ = errors;
+  }
+
+  Task<> restart_with(Errors errors) {
+    for (const auto& [name, machine] : site_.machines) site_.kill(name);
+    co_await sleep_for(30s);
+    step_to(errors);
+    for (const auto& [name, machine] : site_.machines) site_.start(name);
+    co_await sleep_for(5s);
+  }
+
+  // Returns the true time in the middle of it.
+  Task<Timestamp> work(Duration span = 40s) {
+    const Timestamp began = world_.true_time();
+    while (world_.true_time() < began + span) {
+      co_await site_.write("g", 0, noise(100, runtime().random()));
+      const Checked checked{.host_time = world_.true_time() + errors_.host};
+      co_await site_.save("g", make_record(RecordKind::kChecked, encode(checked)));
+      co_await sleep_for(2s);
+    }
+    co_return began + span / 2;
+  }
+
+  Task<GroupState> state() {
+    co_return (co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience)).state;
+  }
+  Task<bool> refuses(Timestamp time) { co_return find_outage((co_await state()).mistimed, time) != nullptr; }
+
+  // The nodes start with these clocks, and the group is made under them.
+  Task<> begin(Errors errors = {}) {
+    co_await restart_with(errors);
+    co_await site_.create("g");
+  }
+
+ private:
+  Site& site_;
+  sim::World& world_;
+  Errors errors_;
+};
+
+void with_witnesses(const std::function<Task<>(Witnesses&)>& body) {
+  simulate([&](Site& site, sim::SimStore&, sim::World& world) -> Task<> {
+    Witnesses test(site, world);
+    co_await body(test);
+    for (const auto& [name, machine] : site.machines) site.kill(name);
+  });
+}
+
+TEST(StoreClock, ShowsASpellThatOneRestartBeganAndAnotherEnded) {
+  for (const Duration error : {15s, -15s}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      const Timestamp before = co_await test.work(90s);
+      co_await test.restart_with({.nodes = error});
+      const Timestamp wrong = co_await test.work();
+      co_await test.restart_with({});
+      const Timestamp after = co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      for (const Timestamp right : {before, after}) EXPECT_FALSE(co_await test.refuses(right));
+    });
+  }
+}
+
+TEST(StoreClock, ShowsThatAGroupWasMadeUnderWrongClocks) {
+  for (const bool is_step_seen : {true, false}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      // A step shows which clock has moved, even if the host's was as wrong.
+      co_await test.begin({.nodes = -10s, .host = is_step_seen ? -10s : 0s});
+      const Timestamp wrong = co_await test.work();
+      if (is_step_seen) test.step_to({});
+      if (!is_step_seen) co_await test.restart_with({});
+      const Timestamp after = co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_FALSE(co_await test.refuses(after));
+    });
+  }
+}
+
+TEST(StoreClock, ThatIsWrongRefusesNothingAndNorDoesAHosts) {
+  with_witnesses([](Witnesses& test) -> Task<> {
+    co_await test.begin({.store = 15s});
+    for (const Errors errors : {Errors{},
+                                {.store = -1min},
+                                {},
+                                {.host = 15s},
+                                {},
+                                {.store = 15s, .host = 15s},
+                                {.store = 15s, .host = 15s}}) {
+      co_await test.work();
+      co_await test.restart_with(errors);
+    }
+    co_await test.work();
+    test.step_to({});  // The nodes run on, so it is not their clocks that have moved.
+    co_await test.work();
+    const GroupState state = co_await test.state();
+    EXPECT_TRUE(state.mistimed.empty());
+    EXPECT_FALSE(state.clock_odds);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
