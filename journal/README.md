@@ -5,10 +5,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed |
 | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 84 |
-| [Wrong answers](#wrong-answers) | 2 | 80 |
+| [Lost data](#lost-data) | 1 | 85 |
+| [Wrong answers](#wrong-answers) | 2 | 81 |
 | [Access](#access) | 0 | 24 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 61 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 62 |
 | [The rest](#the-rest) | 1 | 44 |
 
 ## Lost data
@@ -55,6 +55,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
+| [long-fill-goes-on-over-a-target-that-lost-writes](bug-long-fill-goes-on-over-a-target-that-lost-writes.md) | Fixed |
 | [longer-keep-all-drops-thinned-points](bug-longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bug-lost-state-directory-drops-saved-writes.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bug-maintenance-page-is-taken-for-an-upload.md) | Fixed |
@@ -126,6 +127,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed |
 | [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
 | [finished-fill-serves-the-old-disk](bug-finished-fill-serves-the-old-disk.md) | Fixed |
+| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
@@ -234,6 +236,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
 | [failed-rollbacks-use-up-the-promises](bug-failed-rollbacks-use-up-the-promises.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
+| [fill-refuses-its-own-target-after-repeated-writes](bug-fill-refuses-its-own-target-after-repeated-writes.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Fixed |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | Fixed |
