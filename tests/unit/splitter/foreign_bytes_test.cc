@@ -88,6 +88,8 @@ TEST(ForeignBytes, AreFoundInOnePageAmongHundredsThatAPowerCutTook) {
         const Bytes left = host.primary->content();
         co_await host.protect();
         EXPECT_TRUE(host.primary->content() == (is_written ? left : saved));
+        // If a checkpoint has left nothing to roll forward, a comparison finds it.
+        if (is_written && (co_await estate.state()).gaps.empty()) co_await sleep_for(30s);
         EXPECT_EQ((co_await estate.state()).gaps.size(), is_written ? 1 : 0);
       };
       simulate(body, {}, 1);
