@@ -69,7 +69,8 @@ Task<> RevocationArchive::keep_exchanging() {
   const auto is_revoked = [](const auto& entry) { return entry.second.revoked; };
   do {
     co_await known_.changed().wait_for(kLookEvery);
-  } while (has_listed_ && kept_.empty() && std::ranges::none_of(known_.all(), is_revoked));
+  } while (has_listed_ && kept_.empty() && unreadable_.empty() &&
+           std::ranges::none_of(known_.all(), is_revoked));
   co_await sleep_for(Duration(runtime().random() % kLongestDeference.count()));
 }
 
@@ -109,6 +110,7 @@ Task<> RevocationArchive::read_newest() {
     kept_.clear();
     has_listed_ = false;
   }
+  for (const uint64_t number : std::set(unreadable_)) co_await read(number);
   if (!has_listed_) co_await read_listed();
   for (uint64_t step = 1; step > 0;) {
     const bool is_there = co_await read(newest_ + step);
@@ -142,16 +144,19 @@ Task<> RevocationArchive::read_listed() {
 
 Task<bool> RevocationArchive::read(uint64_t number) {
   const std::string key = key_of(number);
-  unreadable_.erase(number);
   try {
     const std::optional<Bytes> stored = co_await bucket_.store.get(key, Urgency::kMetadata);
-    if (!stored) co_return false;
+    if (!stored) {
+      unreadable_.erase(number);
+      co_return false;
+    }
     for (const auto& [id, credential] :
          decode<std::map<std::string, Credential>>(unwrap(bucket_.key, key, *stored)))
       merge(kept_, credential);
+    unreadable_.erase(number);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged && dynamic_cast<const ObjectRefused*>(&error) == nullptr) throw;
-    unreadable_.insert(number);
+    if (!unreadable_.insert(number).second) co_return true;
     spdlog::error("{} cannot be read, so check `varve credentials list` if etcd has been recovered: {}", key,
                   error.what());
   }

@@ -82,6 +82,27 @@ TEST(RevocationArchive, DoesWithoutListingsAndTriesThemAgain) {
   });
 }
 
+TEST(RevocationArchive, AListThatWasWithheldIsReadOnceItIsBack) {
+  for (const bool has_older : {false, true}) {
+    sim::World world;
+    sim::SimStore bucket(world);
+    world.run([&]() -> Task<> {
+      const auto store = bucket.attach();
+      {
+        Keeper first(world, *store);
+        if (has_older) co_await first.revoke("1");
+        co_await first.revoke("2");
+      }
+      bucket.faults().archived.insert(bucket.objects().rbegin()->first);
+      const Keeper recovered(world, *store);
+      co_await sleep_for(10min);
+      bucket.faults().archived.clear();
+      co_await sleep_for(2min);
+      EXPECT_TRUE(co_await recovered.is_revoked("2"));
+    });
+  }
+}
+
 TEST(RevocationArchive, AListThatCannotBeReadIsStoredAgain) {
   for (const bool is_refused : {true, false}) {
     sim::World world;
