@@ -7,8 +7,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 85 |
 | [Wrong answers](#wrong-answers) | 2 | 81 |
-| [Access](#access) | 0 | 24 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 62 |
+| [Access](#access) | 0 | 25 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 63 |
 | [The rest](#the-rest) | 1 | 44 |
 
 ## Lost data
@@ -218,6 +218,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rolling-lock-leaves-objects-unlocked](bug-rolling-lock-leaves-objects-unlocked.md) | Fixed |
 | [token-outlives-its-maker](bug-token-outlives-its-maker.md) | Fixed |
+| [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | Fixed |
 
 ## Hangs and outages
 
@@ -225,6 +226,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
+| [adopt-refuses-a-rotten-label-without-its-spare](bug-adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
 | [dead-rollback-keeps-clients-out-while-time-stands-still](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) | Fixed |

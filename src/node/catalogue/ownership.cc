@@ -131,7 +131,9 @@ Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
                 "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
                 "with `varve adopt`");
   }
-  if (!is_ours && unreadable && !successor && !owner.is_outdated) throw Error(*unreadable);
+  if (!is_ours && unreadable && !successor && !owner.is_outdated)
+    throw Error(unreadable->code(), "{}. If the bucket is the right one, run `varve adopt`",
+                unreadable->what());
   const uint32_t era = owner.era;
   const auto verdict = [&, is_fenced = successor.has_value()](Owner& recorded) {
     if (recorded.era != era) return;

@@ -31,10 +31,12 @@ constexpr Duration kCommittedUnawares = 60s;
 Task<bool> is_unlabelled(Kv& kv, Bucket bucket, const Owner& owner) {
   if (!owner.labelled || owner.is_outdated || owner.adopting) co_return false;
   if (co_await read_label(bucket, owner.era + 1)) co_return false;
-  const std::optional<Label> label = co_await read_label(bucket, owner.era);
-  if (label && (label->cluster != owner.cluster || proves(label, owner))) co_return false;
   const Series series = roster_series(bucket);
   const auto stored = (co_await series.survey()).readable;
+  // Only a roster that our key opens tells a rotten label from a stranger's.
+  const std::optional<Label> label =
+      co_await (stored ? find_label(bucket, label_key(owner.era)) : read_label(bucket, owner.era));
+  if (label && (label->cluster != owner.cluster || proves(label, owner))) co_return false;
   if (!stored) co_return owner.era == 0 || !co_await read_label(bucket, 0);
   if (owner.stamps.empty() || proves(co_await find_label(bucket, spare_label_key(owner.era)), owner))
     co_return false;

@@ -38,6 +38,19 @@ TEST(Ownership, ABucketWithoutLabelsOrRosterIsNoNewOneAndCanBeAdopted) {
   }
 }
 
+TEST(Ownership, AdoptMendsABucketWhoseTwoLabelsHaveRotted) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const KnownPoint before = co_await site.fill("g", 1);
+    store.damage("owners/0");
+    store.damage("catalogues/roster/owner-0");
+    co_await sleep_for(1min);
+    EXPECT_EQ((co_await adopt(site)).found, AdoptReport::Found::kUnlabelled);
+    co_await site.expect_exact(co_await site.fill("g", 2));
+    co_await site.expect_exact(before);
+  });
+}
+
 TEST(StartOver, KeepsTheOldHistoryOfABusyGroupThatHasLostItsNewestObjects) {
   for (const size_t lost : {1, 2, 3, 4, 6}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
