@@ -241,6 +241,10 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
     co_await check_against(source, *catalogue, *time, catalogue->state, false);
     co_return *time;
   }
+  // A gap is final. A leader only knows better where it ends.
+  if (time && *time <= catalogue->state.time && find_outage(catalogue->state.gaps, *time) != nullptr &&
+      !co_await source.ask_leader_for_gaps(kWaitForLeader))
+    co_await check_against(source, *catalogue, *time, catalogue->state, false);
   GroupState state = (co_await source.status()).state;
   const auto* ago = std::get_if<Duration>(&point);
   time = time.value_or(state.time - (ago == nullptr ? 0s : *ago));

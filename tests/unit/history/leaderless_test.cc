@@ -33,6 +33,9 @@ void expect_gap_is_known(const Fault& earlier, const Fault& later, bool is_known
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
+    TestHost other(estate, kMiB, "other");
+    other.volume_name = "w";
+    co_await other.protect();
     const Timestamp before = co_await Estate::moment();
     co_await host.stop();
     co_await sleep_for(5s);
@@ -45,6 +48,7 @@ void expect_gap_is_known(const Fault& earlier, const Fault& later, bool is_known
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
     estate.store.faults().down = true;
+    co_await other.make(make_write(0, unique_bytes(estate.world, 64 * kKiB)));  // The gap ships behind it.
     co_await earlier(estate, nodes);
     co_await host.protect();
     EXPECT_NE(find_outage((co_await estate.state()).gaps, inside), nullptr);
@@ -99,6 +103,14 @@ TEST(Leaderless, ANodeThatRestartsHasItFromEtcd) {
 
 TEST(Leaderless, AReaderWarnsIfAllThatCouldKnowOfAGapAreDown) {
   expect_gap_is_known(cut_third_off, stop_etcd_and_copies, false);
+}
+
+TEST(Leaderless, AGapThatIsShippedIsRefusedAsOne) {
+  expect_gap_is_known(no_fault, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
+    estate.store.faults().down = false;
+    co_await estate.ship();
+    co_await stop_copies(estate, nodes);
+  });
 }
 
 TEST(Leaderless, AnOpenMomentLearnsOfAGapJustAfterAFailover) {
