@@ -6,10 +6,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed |
 | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 85 |
-| [Wrong answers](#wrong-answers) | 2 | 81 |
+| [Wrong answers](#wrong-answers) | 2 | 82 |
 | [Access](#access) | 0 | 25 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 63 |
-| [The rest](#the-rest) | 1 | 44 |
+| [The rest](#the-rest) | 0 | 46 |
 
 ## Lost data
 
@@ -163,6 +163,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
+| [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
 | [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
@@ -294,7 +295,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | Open |
 | [adopt-fails-on-a-refused-label](bug-adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
@@ -313,6 +313,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [mount-hides-a-hybrid-iso](bug-mount-hides-a-hybrid-iso.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
+| [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
@@ -335,6 +336,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-without-etcd-blames-the-store](bug-rollback-without-etcd-blames-the-store.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [shipped-gap-needs-a-leader](bug-shipped-gap-needs-a-leader.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bug-untrue-words-in-the-manual.md) | Fixed |

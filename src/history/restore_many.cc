@@ -142,6 +142,7 @@ class ManyRestore {
       co_await source.load_for([&]() -> Task<> {
         moment.reset();
         co_await source.catalogue();
+        jobs_[place].has_history = true;  // If the leader has another group of this name, that one may.
         jobs_[place].has_history = co_await has_history(source);
         note.time = co_await resolve(place, source);
         co_await source.hold(note.time);

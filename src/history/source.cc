@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/units.h"
+#include "protocol/deleted_groups.h"
 #include "protocol/noted_refusals.h"
 
 namespace varve {
@@ -19,6 +20,43 @@ constexpr Duration kCatalogueLasts = 10s;
 constexpr Duration kLookPatience = 500ms;
 constexpr Duration kPauseAfterSilence = 5s;
 constexpr Duration kLastLookPatience = 3s;
+
+constexpr Duration kMemoryPatience = 1s;
+
+// A node that knows that the group has been deleted, if one answers.
+Task<std::optional<Address>> find_witness_of_deletion(ClusterClient& cluster, GroupInfo group) {
+  std::set<Address> known(cluster.nodes().begin(), cluster.nodes().end());
+  try {
+    const Location hints = co_await cluster.call_any(LocateRequest{group.name}, kMemoryPatience);
+    known.insert(hints.nodes.begin(), hints.nodes.end());
+  } catch (const Error&) {  // The nodes of the configuration will do.
+  }
+  const std::vector nodes(known.begin(), known.end());
+  std::optional<Address> witness;
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      const auto deleted = co_await cluster.rpc().call(nodes[index], DeletedGroupsRequest{}, kMemoryPatience);
+      if (deleted.contains(group.id)) witness = nodes[index];
+    } catch (const Error&) {  // It is down.
+    }
+  });
+  co_return witness;
+}
+
+// A node without etcd goes by the names that it last heard of, so it may give the catalogue of a deleted
+// group.
+Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, CatalogueRequest request, GroupId known) {
+  constexpr int kTries = 3;
+  for (int tries = 0; tries < kTries; ++tries) {
+    Catalogue loaded = co_await cluster.call_any(request, kPatience);
+    if (!loaded.may_lack_bookmarks || loaded.group.id == known) co_return loaded;
+    const std::optional<Address> witness = co_await find_witness_of_deletion(cluster, loaded.group);
+    if (!witness) co_return loaded;
+    cluster.prefer(*witness);
+  }
+  throw Error(ErrorCode::kUnavailable,
+              "{} has been deleted, and it takes etcd to tell whether it was made again", request.group);
+}
 
 }  // namespace
 
@@ -68,7 +106,7 @@ Task<Catalogue> Source::ask_and_hold() {
   if (points.empty()) points.emplace_back();
   Catalogue loaded;
   for (const std::optional<Timestamp>& point : points) {
-    loaded = co_await cluster_->call_any(CatalogueRequest{group_, pin_, point}, kPatience);
+    loaded = co_await ask_for_catalogue(*cluster_, {group_, pin_, point}, id_);
     if (loaded.may_lack_bookmarks) break;
   }
   if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;

@@ -1,3 +1,4 @@
+#include "node/admin/messages.h"
 #include "node/log/placement.h"
 #include "stored/catalogue/envelope.h"
 #include "unit/history/reader.h"
@@ -108,11 +109,40 @@ TEST(WithoutEtcd, AMomentAfterARestartThatIsNotShippedIsRestored) {
     for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
     co_await host.scribble(3);
     co_await estate.wait_until_protected();
+    co_await sleep_for(2s);  // The log may move while the nodes find each other.
     estate.etcd.faults().down = true;
     estate.store.faults().down = false;
     co_await host.scribble(3);
     EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == host.primary->content());
   });
+}
+
+TEST(WithoutEtcd, ANodeThatMissedADeletionDoesNotHideTheGroupThatWasMadeAgain) {
+  for (const bool is_down_for_all : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost old(estate);
+      co_await old.protect();
+      co_await old.stop();
+      co_await estate.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+      co_await estate.ship();
+      const GroupInfo first = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).group;
+      estate.etcd.cut("n3");
+      co_await sleep_for(30s);
+      estate.admin.prefer("n1:1");
+      co_await estate.admin.call_any(DeleteGroupRequest{first}, 10s);
+      const GroupInfo second{{estate.world.random()}, "g"};
+      co_await estate.admin.call_any(CreateGroupRequest{second}, 10s);
+      co_await sleep_for(5s);
+      estate.etcd.faults().down = is_down_for_all;
+
+      ClusterClient client(estate.admin_rpc, {"n3:1"});
+      Archive archive({*estate.admin_store, {}}, kMiB);
+      Source source(archive, "g", &client);
+      EXPECT_EQ((co_await source.catalogue())->group.id, second.id);
+      client.prefer("n3:1");
+      EXPECT_EQ((co_await source.reload())->group.id, second.id);
+    });
+  }
 }
 
 TEST(WithoutEtcd, ThatMomentWaitsForTheStoreThroughAFailoverAndWritesDoNot) {
