@@ -10,12 +10,19 @@ constexpr uint64_t kBlock = 32 * kKiB;
 constexpr int kWrites = 480;
 constexpr int kFirstEncrypted = 301;
 
+// A few random blocks in a million do not look random by their sample.
+Bytes encrypted_block(sim::World& world) {
+  while (true) {
+    if (Bytes block = unique_bytes(world, kBlock); looks_random(block.view())) return block;
+  }
+}
+
 // Enough commits to close several spans. Returns a moment after each write.
 Task<std::vector<Timestamp>> write_plain_then_encrypted(Estate& estate, TestHost& host) {
   std::vector<Timestamp> moments;
   for (int i = 0; i < kWrites; ++i) {
     const Bytes content =
-        i < kFirstEncrypted ? Bytes(std::string(kBlock, 'x')) : unique_bytes(estate.world, kBlock);
+        i < kFirstEncrypted ? Bytes(std::string(kBlock, 'x')) : encrypted_block(estate.world);
     co_await host.make(make_write(i % 64 * kBlock, content));
     moments.push_back(co_await Estate::moment());
     if (i % 3 == 2) co_await estate.ship();
