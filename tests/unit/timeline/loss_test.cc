@@ -102,7 +102,11 @@ TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
     const TimelineBudget impatient{.span_segments = 0, .block_entries = 2};
     const GroupState& state = rig.log.state();
     const Mending mending = co_await mend_timeline(
-        rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, impatient, rig.timeline, state);
+        rig.bucket,
+        [&] {
+          return ObjectId{7, ++rig.serial};
+        },
+        impatient, rig.timeline, state);
     mended += mending.timeline ? 1 : 0;
     rig.timeline = mending.timeline.value_or(rig.timeline);
     Picture expected = rig.log.at(state.time);
@@ -130,7 +134,11 @@ Task<Mending> mend_without_last_segment(TimelineRig& rig, GroupState state, size
   auto away = rig.store.objects().extract(timeline_key(rig.timeline.open.segments.back().id));
   const TimelineBudget budget{.span_segments = span_segments, .block_entries = 64};
   Mending mending = co_await mend_timeline(
-      rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, budget, rig.timeline, state);
+      rig.bucket,
+      [&] {
+        return ObjectId{7, ++rig.serial};
+      },
+      budget, rig.timeline, state);
   rig.store.objects().insert(std::move(away));
   co_return mending;
 }
@@ -159,6 +167,19 @@ TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack
   });
 }
 
+// Fails: journal/bug-mend-spoils-points-though-the-object-returns.md.
+TEST(LostTimelineObject, DISABLED_ACheckpointThatCouldNotWaitForTheLastSegmentIsWholeOnceThatIsBack) {
+  TimelineRig rig(1);
+  rig.world.run([&]() -> Task<> {
+    rig.timeline = co_await rig.extended(rig.log.grow(30));
+    rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
+    rig.replace_writer();
+    rig.timeline = co_await rig.extended(rig.log.grow(1));
+    const Picture found = co_await rig.picture_at({rig.timeline.end.time});
+    EXPECT_TRUE(found == rig.log.at(rig.timeline.end.time));
+  });
+}
+
 // One object of the present after another is away while a checkpoint is made, and then all of them return.
 TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinned) {
   size_t fallbacks = 0;
@@ -184,8 +205,11 @@ TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinne
             timeline_key(is_layer ? open.base.layers[rig.world.below(open.base.layers.size())].root.object
                                   : open.segments[rig.world.below(open.segments.size() - 1)].id)));
         const Mending mending = co_await mend_timeline(
-            rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, {.span_segments = 1, .block_entries = 2},
-            rig.timeline, rig.log.state());
+            rig.bucket,
+            [&] {
+              return ObjectId{7, ++rig.serial};
+            },
+            {.span_segments = 1, .block_entries = 2}, rig.timeline, rig.log.state());
         rig.timeline = mending.timeline.value();
         rig.budget.span_segments = 3;
         co_await commit(8);
