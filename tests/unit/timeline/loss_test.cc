@@ -102,11 +102,7 @@ TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
     const TimelineBudget impatient{.span_segments = 0, .block_entries = 2};
     const GroupState& state = rig.log.state();
     const Mending mending = co_await mend_timeline(
-        rig.bucket,
-        [&] {
-          return ObjectId{7, ++rig.serial};
-        },
-        impatient, rig.timeline, state);
+        rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, impatient, rig.timeline, state);
     mended += mending.timeline ? 1 : 0;
     rig.timeline = mending.timeline.value_or(rig.timeline);
     Picture expected = rig.log.at(state.time);
@@ -134,11 +130,7 @@ Task<Mending> mend_without_last_segment(TimelineRig& rig, GroupState state, size
   auto away = rig.store.objects().extract(timeline_key(rig.timeline.open.segments.back().id));
   const TimelineBudget budget{.span_segments = span_segments, .block_entries = 64};
   Mending mending = co_await mend_timeline(
-      rig.bucket,
-      [&] {
-        return ObjectId{7, ++rig.serial};
-      },
-      budget, rig.timeline, state);
+      rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, budget, rig.timeline, state);
   rig.store.objects().insert(std::move(away));
   co_return mending;
 }
@@ -205,11 +197,8 @@ TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinne
             timeline_key(is_layer ? open.base.layers[rig.world.below(open.base.layers.size())].root.object
                                   : open.segments[rig.world.below(open.segments.size() - 1)].id)));
         const Mending mending = co_await mend_timeline(
-            rig.bucket,
-            [&] {
-              return ObjectId{7, ++rig.serial};
-            },
-            {.span_segments = 1, .block_entries = 2}, rig.timeline, rig.log.state());
+            rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, {.span_segments = 1, .block_entries = 2},
+            rig.timeline, rig.log.state());
         rig.timeline = mending.timeline.value();
         rig.budget.span_segments = 3;
         co_await commit(8);
