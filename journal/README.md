@@ -1,21 +1,31 @@
 # The journal
 
 Each file here tells of one design decision or one bug: what was tried, what was measured, and why it ended as it did.
-This page lists the bugs. The [README](../README.md#known-issues) says how to avoid the open ones.
+This page lists the bugs. The [README](../README.md#known-issues) says how to avoid the open ones, and what is left of those that are fixed in part.
 
-| Kind | Open | Fixed |
-| --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 85 |
-| [Wrong answers](#wrong-answers) | 2 | 82 |
-| [Access](#access) | 0 | 25 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 63 |
-| [The rest](#the-rest) | 0 | 46 |
+| Kind | Open | Fixed in part | Fixed |
+| --- | --- | --- | --- |
+| [Lost data](#lost-data) | 1 | 10 | 75 |
+| [Wrong answers](#wrong-answers) | 2 | 16 | 66 |
+| [Access](#access) | 0 | 6 | 19 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 55 |
+| [The rest](#the-rest) | 0 | 3 | 43 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | Open |
+| [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |
@@ -26,7 +36,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
 | [bisect-begun-without-etcd-loses-its-range](bug-bisect-begun-without-etcd-loses-its-range.md) | Fixed |
-| [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | Fixed |
 | [client-slips-into-a-rollback](bug-client-slips-into-a-rollback.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
@@ -42,7 +51,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [failed-write-back-is-taken-for-an-outside-write](bug-failed-write-back-is-taken-for-an-outside-write.md) | Fixed |
 | [fill-is-stranded-by-a-handover](bug-fill-is-stranded-by-a-handover.md) | Fixed |
 | [fill-takes-the-old-disk-for-its-target](bug-fill-takes-the-old-disk-for-its-target.md) | Fixed |
-| [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [fill-undoes-writes-of-a-client-that-reconnects](bug-fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
 | [filled-device-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [finished-fill-cuts-a-grown-volume](bug-finished-fill-cuts-a-grown-volume.md) | Fixed |
@@ -50,26 +58,21 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gc-takes-a-pinned-bookmark-behind-an-absent-segment](bug-gc-takes-a-pinned-bookmark-behind-an-absent-segment.md) | Fixed |
 | [grown-device-is-not-rolled-forward](bug-grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bug-hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
-| [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | Fixed |
 | [interrupted-unpin-undoes-an-operators-pin](bug-interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bug-io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bug-late-adopt-as-of-hides-new-history.md) | Fixed |
-| [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
 | [long-fill-goes-on-over-a-target-that-lost-writes](bug-long-fill-goes-on-over-a-target-that-lost-writes.md) | Fixed |
 | [longer-keep-all-drops-thinned-points](bug-longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bug-lost-state-directory-drops-saved-writes.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bug-maintenance-page-is-taken-for-an-upload.md) | Fixed |
-| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | Fixed |
 | [mount-replays-the-live-journal](bug-mount-replays-the-live-journal.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bug-move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bug-new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bug-node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bug-node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
-| [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | Fixed |
 | [old-nodes-join-a-cluster-that-never-listed-them](bug-old-nodes-join-a-cluster-that-never-listed-them.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bug-one-node-ships-to-the-old-bucket.md) | Fixed |
 | [onto-asks-before-it-warns](bug-onto-asks-before-it-warns.md) | Fixed |
-| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [paused-etcd-member-needs-no-witness](bug-paused-etcd-member-needs-no-witness.md) | Fixed |
 | [paused-node-replays-an-old-command](bug-paused-node-replays-an-old-command.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bug-power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
@@ -84,11 +87,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restoring-a-host-voids-a-pinned-bookmark](bug-restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bug-retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bug-retire-voids-other-hosts-shipped-writes.md) | Fixed |
-| [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bug-rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
 | [rollback-loses-its-target-at-its-question](bug-rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bug-rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
-| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed |
 | [shrink-beside-a-stopped-gap-host](bug-shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-does-not-wait-for-a-comparison](bug-shrink-does-not-wait-for-a-comparison.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bug-shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
@@ -96,7 +97,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [start-over-discards-a-busy-groups-history](bug-start-over-discards-a-busy-groups-history.md) | Fixed |
 | [start-over-drops-writes-of-a-host-that-is-off](bug-start-over-drops-writes-of-a-host-that-is-off.md) | Fixed |
 | [switch-to-gap-lets-a-snapshot-void-points](bug-switch-to-gap-lets-a-snapshot-void-points.md) | Fixed |
-| [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [unpin-in-a-script-drops-the-point](bug-unpin-in-a-script-drops-the-point.md) | Fixed |
 | [unwritten-fill-overwrites-another-disk](bug-unwritten-fill-overwrites-another-disk.md) | Fixed |
 | [writes-shipped-to-a-briefly-empty-store-are-lost](bug-writes-shipped-to-a-briefly-empty-store-are-lost.md) | Fixed |
@@ -108,16 +108,30 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
+| [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bug-bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bug-bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bug-change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
-| [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | Fixed |
 | [clocks-wrong-in-two-steps-mislabel-history](bug-clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
 | [console-picks-another-moment](bug-console-picks-another-moment.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
-| [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bug-deposed-leader-hides-a-gap-from-readers.md) | Fixed |
 | [diff-leaves-out-ranges](bug-diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
@@ -127,22 +141,17 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed |
 | [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
 | [finished-fill-serves-the-old-disk](bug-finished-fill-serves-the-old-disk.md) | Fixed |
-| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
 | [group-made-under-slow-clocks-gives-later-writes](bug-group-made-under-slow-clocks-gives-later-writes.md) | Fixed |
-| [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [grown-devices-last-page-parts-from-history](bug-grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bug-half-rolled-back-primary-is-served.md) | Fixed |
-| [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | Fixed |
 | [lag-forgets-writes-lost-with-journals](bug-lag-forgets-writes-lost-with-journals.md) | Fixed |
 | [lag-stays-zero-after-clocks-were-ahead](bug-lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bug-latest-is-an-earlier-runs-moment.md) | Fixed |
-| [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | Fixed, [but for what leaves no evidence](../README.md#without-a-known-fix) |
 | [live-leader-without-etcd-hides-its-gap](bug-live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [lone-start-and-a-clock-step-hide-the-gap](bug-lone-start-and-a-clock-step-hide-the-gap.md) | Fixed |
-| [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [lost-rollback-goes-to-another-moment](bug-lost-rollback-goes-to-another-moment.md) | Fixed |
 | [moment-before-power-cut-called-lost](bug-moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bug-mount-calls-damage-no-file-system.md) | Fixed |
@@ -153,23 +162,17 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bug-outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
-| [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [paused-node-replays-a-passed-drill](bug-paused-node-replays-a-passed-drill.md) | Fixed |
 | [point-served-without-etcd-changes-later](bug-point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [readers-ignore-a-withheld-moment](bug-readers-ignore-a-withheld-moment.md) | Fixed |
-| [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
-| [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
-| [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
-| [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-does-not-wait-for-a-comparison](bug-rollback-does-not-wait-for-a-comparison.md) | Fixed |
-| [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | Fixed |
 | [rollback-keeps-a-regrown-devices-leftovers](bug-rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
 | [rollback-keeps-foreign-bytes](bug-rollback-keeps-foreign-bytes.md) | Fixed |
 | [rollback-tears-a-group](bug-rollback-tears-a-group.md) | Fixed |
@@ -180,12 +183,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
-| [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
-| [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | Fixed |
-| [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
 | [waiting-client-is-told-of-an-empty-volume](bug-waiting-client-is-told-of-an-empty-volume.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
@@ -195,11 +195,15 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
-| [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | Fixed |
-| [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | Fixed |
 | [gc-accept-loss-is-not-audited](bug-gc-accept-loss-is-not-audited.md) | Fixed |
 | [host-calls-reach-other-groups](bug-host-calls-reach-other-groups.md) | Fixed |
 | [host-voids-old-history](bug-host-voids-old-history.md) | Fixed |
@@ -207,19 +211,15 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
 | [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
-| [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
 | [refused-revocation-list-stops-revoke-and-adopt](bug-refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
-| [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | Fixed |
 | [restore-spills-into-tmpdir](bug-restore-spills-into-tmpdir.md) | Fixed |
 | [revocation-in-a-store-outage-is-forgotten](bug-revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bug-revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
 | [revoked-name-still-gets-in](bug-revoked-name-still-gets-in.md) | Fixed |
-| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [rolling-lock-leaves-objects-unlocked](bug-rolling-lock-leaves-objects-unlocked.md) | Fixed |
 | [token-outlives-its-maker](bug-token-outlives-its-maker.md) | Fixed |
-| [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | Fixed |
 
 ## Hangs and outages
 
@@ -227,6 +227,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
+| [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [adopt-refuses-a-rotten-label-without-its-spare](bug-adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |
@@ -242,23 +250,18 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [fill-refuses-its-own-target-after-repeated-writes](bug-fill-refuses-its-own-target-after-repeated-writes.md) | Fixed |
 | [freeze-ends-after-its-thaw](bug-freeze-ends-after-its-thaw.md) | Fixed |
 | [freeze-outlives-its-crashed-splitter](bug-freeze-outlives-its-crashed-splitter.md) | Fixed |
-| [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bug-full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bug-full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
-| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [group-deleted-in-a-rollback-keeps-clients-out](bug-group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |
 | [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Fixed |
-| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | Fixed |
-| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
-| [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [new-group-waits-for-a-leader-without-etcd](bug-new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bug-one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
@@ -279,13 +282,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [small-zstd-files-take-gigabytes](bug-small-zstd-files-take-gigabytes.md) | Fixed |
 | [splitter-takes-orders-from-a-deposed-leader](bug-splitter-takes-orders-from-a-deposed-leader.md) | Fixed |
 | [start-over-in-a-rollback-never-serves-again](bug-start-over-in-a-rollback-never-serves-again.md) | Fixed |
-| [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | Fixed |
 | [store-outage-fails-a-running-fills-reads](bug-store-outage-fails-a-running-fills-reads.md) | Fixed |
 | [store-refuses-and-the-volume-is-left-out](bug-store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
-| [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bug-thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
-| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | Fixed, [with a remainder](../README.md#what-some-fixes-leave) |
 | [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
 | [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
 | [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Fixed |
@@ -295,6 +295,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [adopt-fails-on-a-refused-label](bug-adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
@@ -311,9 +314,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [mount-hides-a-hybrid-iso](bug-mount-hides-a-hybrid-iso.md) | Fixed |
-| [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | Fixed |
 | [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
-| [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | Fixed |
 | [one-serve-stops-all-expiry](bug-one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bug-operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bug-pack-from-an-empty-store-is-needed.md) | Fixed |
@@ -330,7 +331,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restore-all-without-etcd-fails-on-a-deleted-group](bug-restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bug-restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [restore-onto-two-names-of-a-file-cuts-it](bug-restore-onto-two-names-of-a-file-cuts-it.md) | Fixed |
-| [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | Fixed, [with a remainder](../README.md#without-a-known-fix) |
 | [revoked-node-shows-healthy](bug-revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bug-rollback-refused-after-a-device-grew.md) | Fixed |
 | [rollback-without-etcd-blames-the-store](bug-rollback-without-etcd-blames-the-store.md) | Fixed |

@@ -1,6 +1,7 @@
 # Tests that changed with a fix
 
 A fix may replace a test that asserts the old behaviour, but only with one as strict. A model that had written none of them read every line that was taken out of a test since 0.2.0, and four older changes.
+A second read those since 2f0e5a74, and ran nothing. It compared the names of all tests before and after the files were split, and none was lost.
 The judges have [a file of their own](judges.md).
 
 ## Weaker than they had to be
@@ -10,6 +11,9 @@ The judges have [a file of their own](judges.md).
 | `Restart.ACleanStopLeavesNothingToDoAndNoGap` | It restored the newest settled moment instead of the present, which is right only in a `gap` group. Any old moment would have passed | A `slow` group must restore the present again, and a `gap` group the stop |
 | `test_a_restore_onto_the_primary_after_a_crash_stands` | It waits 4 s, so that the file's time counts. No real file was restored onto at once any more | A second test does that. The restore must stand, and the moment after it be refused or suspect |
 | `Proof.AHostThatWentBackStaysBack` | It had been given a second write and a pause of 0.3 s, after one seed failed | The write is gone again, and 280 runs pass. The pause is the manual's limit: a snapshot that lacks less passes for a power cut |
+| `test_every_promise_holds_under_faults` has four shares, not three | No failure was behind it, and each kind of fault still runs. But every seed has other faults now, and the aftermath follows a quarter of them, not a third | Not mended. A second share should run the aftermath |
+| `lab/promises` draws the pause before a change to a primary | The short pauses are new and stricter. With them it does not ask that an earlier moment stays a point, so a seed may never ask that | Not mended. It should meddle twice: after 2 s, and after the drawn pause |
+| `WithoutEtcd.AMomentAfterARestartThatIsNotShippedIsRestored` | It waits 2 s before etcd fails, since seed 27 met [an open bug](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Not mended. The wait should go |
 
 ## The old one was wrong, or the new one is as strict
 
@@ -26,3 +30,15 @@ The judges have [a file of their own](judges.md).
 | `PackQueue.EveryNodeHollows...` | It restored a moment that had expired. It now pins it |
 | `Refresh.NodesMergeRemnants...` allows 18 packs, where a draft had 8 | A refresh begins at 16 remnants, so 15 may rightly wait |
 | The attention tests wait until all surfaces are clear at once | Each look asks the nodes anew. It would not notice a cause that comes and goes, which `late-store-news-shows-green` is about |
+| `Restart` and `Blackout`: a start reads only the pages that it changes | That can be more than the sample, which was [the bug](bug-roll-forward-over-a-direct-write.md). It is nothing if no page changes |
+| `Rollback` and `Proof`, split into several files | The assertions, faults and waits are the same |
+| `Leaderless` cuts the third node off, and lets another host write first | Otherwise that node, or the store, would know the gap, and etcd and the copies would go untested |
+| `EmptyBucket.IsNotTakenForOursByANewGroup`, `LogCluster`, `read_the_configs` | The set-up follows the product, and the assertions are the same |
+| `Activity` and `Bisect` draw a block again if it does not look random | They assumed that each does. The counts and seeds are the same |
+| `test_a_write_that_crawls...` | It shares its helper, and keeps its rate and its limit |
+| `test_doctor_passes_no_kit...` copies the bucket with the store stopped | It read keys that the cluster was deleting. The assertion is the same |
+| `test_a_killed_stopped_or_revoked_splitter` waits for both groups | Each leader notices by itself. Both must still be named |
+| `test_a_command_goes_on_running...`, `test_a_revoked_node_stops...` | The first also sends SIGTERM, and waits half as long. The second has lost a pause that hid a bug |
+| The simulator accepts [three more outcomes](judges.md) | Each has an end, or needs a gap that the leader shows. Its excuses for lost catalogues and rebuilt packs are narrower |
+| `SimPrimary` syncs nothing for a write without a trace | The sync had moved the device's count, which was a trace |
+| The linter runs beside the last checks, and `Sampler` takes two samples | The linter still fails the run, and a rate needs two |
