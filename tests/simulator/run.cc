@@ -164,6 +164,7 @@ class Run {
         return away.insert(object).second;
       return loses_ledger && key.starts_with("ledger/");
     });
+    for (const auto& [key, content] : away) estate_.excuses.note_away(key);
     spdlog::info("FAULT: {} packs are away{}", away.size(), loses_ledger ? ", and the ledger is lost" : "");
     ++estate_.tally.faults;
     for (uint64_t rounds = 1 + world_.below(3); rounds > 0; --rounds) {
