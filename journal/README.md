@@ -5,7 +5,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 10 | 75 |
+| [Lost data](#lost-data) | 1 | 10 | 76 |
 | [Wrong answers](#wrong-answers) | 2 | 16 | 66 |
 | [Access](#access) | 0 | 6 | 19 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 8 | 55 |
@@ -40,6 +40,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
 | [copies-stay-in-one-rack](bug-copies-stay-in-one-rack.md) | Fixed |
+| [crash-in-a-resize-hides-a-direct-write](bug-crash-in-a-resize-hides-a-direct-write.md) | Fixed |
 | [dead-clients-late-proof-lands-over-a-standbys](bug-dead-clients-late-proof-lands-over-a-standbys.md) | Fixed |
 | [dead-clients-write-lands-over-a-later-one](bug-dead-clients-write-lands-over-a-later-one.md) | Fixed |
 | [dead-clients-write-lands-over-a-standbys-in-a-fill](bug-dead-clients-write-lands-over-a-standbys-in-a-fill.md) | Fixed |

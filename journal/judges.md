@@ -92,6 +92,18 @@ The log of that run also gave a wrong reason for the copy, which led to [a bug](
 
 All 452 seeds with absent objects among the first 3,000 passed with these.
 
+## What the next sweeps found
+
+They covered over 16,000 runs of the first 10,000 seeds, on three builds, as other fixes landed and shifted them. No one build has run all 10,000.
+
+| Seed | Cause |
+| --- | --- |
+| 908, 5083 | Both labels were stored again at once, and [neither counted](bug-roster-makes-an-empty-bucket-pass-for-ours.md) |
+| 1185 | [A bug](bug-hollowed-pack-goes-to-an-empty-store.md) that could lose a pack |
+| 6031 | [A bug](bug-switch-to-gap-lets-a-snapshot-void-points.md) that voided points |
+| 8927 | [A bug](bug-crash-in-a-resize-hides-a-direct-write.md) that overwrote another program's write |
+| 9952 | The judge. A late duplicate brought a pack's first version back, its second was then away, and a collection stored that again. Either content has all that is needed. The other faults that take packs away allowed this already |
+
 ## Two seeds that failed once
 
 168 and 1078 had each failed once, and nobody had kept the message or the commit. At `2f0e5a74` each gave one trace in 16 runs, with freed memory overwritten and the allocator tuned differently.

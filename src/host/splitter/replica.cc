@@ -235,7 +235,10 @@ Task<RangeSet> Replica::changed_after(Position since, const std::optional<Journa
 
 Task<bool> Replica::has_foreign_bytes(const std::optional<JournalTail>& tail, ReadVolumeRequest changes,
                                       Duration patience) {
-  if (ledger.note().ahead || ledger.note().resizing_to) co_return false;
+  const Note& note = ledger.note();
+  if (note.ahead) co_return false;
+  // A shrink that was cut short may have dropped the rest.
+  if (note.resizing_to) changes.end = std::min(changes.end, *note.resizing_to);
   const Position floor = proof_.durable_until();
   std::optional<RangeSet> after_floor;
   if (floor > (tail ? tail->since() : changes.since))

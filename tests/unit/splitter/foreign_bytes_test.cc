@@ -45,6 +45,31 @@ TEST(ForeignBytes, AreNotWhatAPowerCutLeavesOfVersionsOnBothSidesOfARestart) {
   });
 }
 
+TEST(ForeignBytes, AreFoundAfterACrashInAResize) {
+  for (const bool is_written_directly : {true, false}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      const Bytes saved = estate.noise(4 * kKiB);
+      co_await host.volume().write(kHot, saved);
+      const auto until_it_is_noted = [&]() -> Task<> {
+        while (!open_note((co_await host.state.load("g@v.note")).value()).resizing_to)
+          co_await sleep_for(10us);
+      };
+      OrderStatus status;
+      const Order order{.kind = OrderKind::kResize, .size = 2 * kSize};
+      co_await race(dynamic_cast<Volume&>(host.volume()).carry_out(order, status), until_it_is_noted());
+      host.power_cut();
+      const Bytes right = is_written_directly ? estate.noise(4 * kKiB) : saved;
+      if (is_written_directly) host.primary->tamper(make_write(kHot, right));
+      co_await host.start();
+      EXPECT_TRUE(host.primary->peek({kHot, 4 * kKiB}) == right);
+      co_await host.expect_mirrored();
+      EXPECT_EQ((co_await estate.state()).gaps.empty(), !is_written_directly);
+    });
+  }
+}
+
 TEST(ForeignBytes, ThatWereCopiedAreNotFoundAgainAfterAPowerCut) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
