@@ -39,4 +39,20 @@ The same method, after about sixty more fixes.
 The restore is now slower in every run, by 0.8 s in the median. We have not traced which fix costs that, nor whether it grows with the volume.
 The other ranges overlap. Their medians are worse by 2% for all three kinds of write, 9% for lone reads, and 0.4 s for shipping.
 
+## The latest fixes
+
+The same method, after about fifty more.
+
+| | 619139f | a6d6a68 |
+| --- | --- | --- |
+| Random writes of 4 KiB, one at a time, a second | 1,466, 1,295, 1,151 | 1,343, 1,352, 1,253 |
+| Random writes of 8 KiB, 32 at a time | 13,611, 19,881, 17,505 | 17,883, 20,164, 19,108 |
+| Random reads of 4 KiB, one at a time | 8,747, 9,433, 9,029 | 8,769, 8,990, 8,281 |
+| Writes of 256 KiB, 8 at a time | 1,858, 1,605, 1,781 | 1,822, 1,890, 1,593 |
+| Until all is shipped, in s | 4.8, 4.6, 4.2 | 4.9, 6.0, 4.5 |
+| The restore, in s | 2.7, 2.8, 2.7 | 3.2, 3.2, 3.0 |
+| CPU seconds of the whole run | 100, 88, 89 | 95, 99, 92 |
+
+The restore is still slower in every run, now by 0.4 s in the median. The other ranges overlap. The medians are worse by 3% for lone reads, 0.3 s for shipping and 7% for CPU.
+
 Not measured: a rollback, which now [reads back what it overwrites](bug-rollback-over-damaged-history-cannot-be-undone.md); writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
