@@ -11,9 +11,9 @@ The judges have [a file of their own](judges.md).
 | `Restart.ACleanStopLeavesNothingToDoAndNoGap` | It restored the newest settled moment instead of the present, which is right only in a `gap` group. Any old moment would have passed | A `slow` group must restore the present again, and a `gap` group the stop |
 | `test_a_restore_onto_the_primary_after_a_crash_stands` | It waits 4 s, so that the file's time counts. No real file was restored onto at once any more | A second test does that. The restore must stand, and the moment after it be refused or suspect |
 | `Proof.AHostThatWentBackStaysBack` | It had been given a second write and a pause of 0.3 s, after one seed failed | The write is gone again, and 280 runs pass. The pause is the manual's limit: a snapshot that lacks less passes for a power cut |
-| `test_every_promise_holds_under_faults` has four shares, not three | No failure was behind it, and each kind of fault still runs. But every seed has other faults now, and the aftermath follows a quarter of them, not a third | Not mended. A second share should run the aftermath |
-| `lab/promises` draws the pause before a change to a primary | The short pauses are new and stricter. With them it does not ask that an earlier moment stays a point, so a seed may never ask that | Not mended. It should meddle twice: after 2 s, and after the drawn pause |
-| `WithoutEtcd.AMomentAfterARestartThatIsNotShippedIsRestored` | It waits 2 s before etcd fails, since seed 27 met [an open bug](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Not mended. The wait should go |
+| `test_every_promise_holds_under_faults` has four shares, not three | No failure was behind it, and each kind of fault still runs. But every seed has other faults now, and the aftermath follows a quarter of them, not a third | Two shares run the aftermath |
+| `lab/promises` draws the pause before a change to a primary | The short pauses are new and stricter. With them it does not ask that an earlier moment stays a point, so a seed may never ask that | A revert waits 2 s again. A write is made twice: after 2 s, and after the drawn pause |
+| `WithoutEtcd.AMomentAfterARestartThatIsNotShippedIsRestored` | It waits 2 s before etcd fails, since seed 27 met [an open bug](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | The wait is gone. Seed 27, which runs only on request, shows that bug |
 
 ## The old one was wrong, or the new one is as strict
 

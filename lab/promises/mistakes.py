@@ -27,7 +27,7 @@ RUNNING, STOPPED, FLUSHED, KILLED = "running", "stopped", "killed after a flush"
 CLOCK_ERROR = 2
 
 # From a splitter's end to a change. A script takes no time, and a change is dated otherwise after 3 s.
-PAUSES = (0, 0.3, CLOCK_ERROR, 2 * CLOCK_ERROR)
+PAUSES = (0, 0.3, 2 * CLOCK_ERROR)
 
 
 def clone_host(v: Victims) -> Iterator[str]:
@@ -80,7 +80,7 @@ def revert_disks(v: Victims) -> Iterator[str]:
 
     # Without the record of a clean stop or a flush, a revert may pass for a power cut.
     is_evident = how == STOPPED or (how == FLUSHED and copies[0] not in chosen)
-    _meddle(v, how, put_back, is_evident)
+    _meddle(v, how, put_back, is_evident, CLOCK_ERROR)
     shutil.rmtree(copies[0][1].parent)
     yield f"{' and '.join(path.name for path, _ in chosen)}, {how}"
 
@@ -94,14 +94,14 @@ def write_primary(v: Victims) -> Iterator[str]:
             file.seek(v.rng.randrange(primary.stat().st_size - len(data)))
             file.write(data)
 
-    _meddle(v, how, write, is_evident=how != KILLED)
+    for pause in [0] if how == RUNNING else [CLOCK_ERROR, v.rng.choice(PAUSES)]:
+        _meddle(v, how, write, how != KILLED, pause)
     yield f"{VOLUME}, {how}"
 
 
-def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool) -> None:
+def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool, pause: float) -> None:
     """An evident change must be kept as it is. Otherwise saved writes may be rolled forward over it."""
     editor, primary = v.editors[MEDDLED], v.lab.primary(VOLUME)
-    pause = 0 if how == RUNNING else v.rng.choice(PAUSES)
     with editor.turn:
         if how == FLUSHED:
             editor.client.flush()

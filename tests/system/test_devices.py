@@ -247,9 +247,9 @@ def test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt(make_lab
     host.stop()
     lab.varve("restore", good, "--onto", f"v={new}", "--yes")
     write_and_stop(protect_anew(new), b"on the new one")
-    time.sleep(3)  # The mark must be later than that write by more than the log takes to answer.
 
     for _ in range(2):
+        time.sleep(3)  # The mark must be later than the last write by more than the log takes to answer.
         lab.varve("restore", good, "--onto", f"v={old}", "--yes")
         host = protect_anew(old)
         assert (lab.restore("g@latest") / "v.img").read_bytes() == content

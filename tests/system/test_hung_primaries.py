@@ -35,6 +35,7 @@ def restart_with(host, volume):
     assert host.stop() == 0
     host.command = [*host.command, volume]
     host.start()
+    assert_serves(host.client(host.volumes[0]))
 
 
 def assert_serves(client):

@@ -29,7 +29,7 @@ def test_every_promise_holds_under_faults(share):
         "run",
         *options,
         *kinds,
-        *(["--no-aftermath"] if share else []),
+        *(["--no-aftermath"] if share > 1 else []),
         cwd=Path(__file__).parents[2],
         timeout=1700,
     )

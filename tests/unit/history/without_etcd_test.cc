@@ -109,7 +109,6 @@ TEST(WithoutEtcd, AMomentAfterARestartThatIsNotShippedIsRestored) {
     for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
     co_await host.scribble(3);
     co_await estate.wait_until_protected();
-    co_await sleep_for(2s);  // The log may move while the nodes find each other.
     estate.etcd.faults().down = true;
     estate.store.faults().down = false;
     co_await host.scribble(3);
