@@ -94,7 +94,7 @@ def write_primary(v: Victims) -> Iterator[str]:
             file.seek(v.rng.randrange(primary.stat().st_size - len(data)))
             file.write(data)
 
-    for pause in [0] if how == RUNNING else [CLOCK_ERROR, v.rng.choice(PAUSES)]:
+    for pause in (0,) if how == RUNNING else (CLOCK_ERROR, v.rng.choice(PAUSES)):
         _meddle(v, how, write, how != KILLED, pause)
     yield f"{VOLUME}, {how}"
 
