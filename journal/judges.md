@@ -104,6 +104,8 @@ They covered over 16,000 runs of the first 10,000 seeds, on three builds, as oth
 | 8927 | [A bug](bug-crash-in-a-resize-hides-a-direct-write.md) that overwrote another program's write |
 | 9952 | The judge. A late duplicate brought a pack's first version back, its second was then away, and a collection stored that again. Either content has all that is needed. The other faults that take packs away allowed this already |
 
+At `4fef447a`, 1,999 of the first 2,000 seeds pass. **1662 fails, and is not traced**: with no fault left, `gc` does not end within two minutes. It first waits for an earlier collection, which takes 61 s for 6 MB, so it may be slow and not stuck.
+
 ## Two seeds that failed once
 
 168 and 1078 had each failed once, and nobody had kept the message or the commit. At `2f0e5a74` each gave one trace in 16 runs, with freed memory overwritten and the allocator tuned differently.
