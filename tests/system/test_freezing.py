@@ -1,7 +1,7 @@
 """Freeze commands that outlive their time, or their splitter."""
 
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import psutil
 import pytest
@@ -68,9 +68,9 @@ def test_thaw_follows_the_freeze_of_a_splitter_that_was_killed(shared_lab, folde
         assert ("1" in trace.read_text()) == has_ended
 
 
-def config_with_hooks(lab, group, freeze, thaw):
+def config_with_hooks(lab, group, freeze, thaw, timeout="5m"):
     config = lab.root / f"hooks-{group}.toml"
-    hooks = f'[hooks.{group}]\nfreeze = "{freeze}"\nthaw = "{thaw}"\ntimeout = "5m"\n'
+    hooks = f'[hooks.{group}]\nfreeze = "{freeze}"\nthaw = "{thaw}"\ntimeout = "{timeout}"\n'
     config.write_text(f"{lab.host_config.read_text()}\n{hooks}")
     return config
 
@@ -112,3 +112,27 @@ def test_a_thaw_that_outlives_its_splitter_cannot_end_the_next_freeze(shared_lab
         host.start()
         wait_until(lambda: trace.exists() and trace.read_text(), "the second thaw")
         assert trace.read_text().split() == ["0"]
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_thaw_that_is_killed_leaves_the_server_that_it_waits_for(shared_lab, folder, crashes):
+    lab, group, pid, trace = shared_lab, f"server{crashes:d}", folder / "pid", folder / "trace"
+    server = f"setsid sh -c 'echo $$ > {pid}; exec sleep 600' & wait"
+    thaw = f"if [ -s {pid} ]; then {count_living(pid, trace)}; else {server}; fi"
+    lab.create_group(group)
+    config = config_with_hooks(lab, group, "true", thaw, "2m" if crashes else "10s")
+    with lab.protect(f"{group}/v", config=config, state=folder / "state") as host:
+        with lab.start_varve("bookmark", "create", group, "b", "--freeze"):
+            number = int(wait_until(lambda: pid.exists() and pid.read_text().strip(), "the server"))
+            try:
+                if crashes:
+                    marker = folder / "state" / f"{group}.frozen"
+                    shell = psutil.Process(number).ppid()
+                    wait_until(lambda: marker.read_text().startswith(f"{shell} "), "the thaw's name")
+                    host.kill()
+                    host.start()
+                wait_until(lambda: trace.exists() and trace.read_text(), "the second thaw")
+                assert trace.read_text().split()[0] == "1"
+            finally:
+                with suppress(psutil.NoSuchProcess):
+                    psutil.Process(number).kill()

@@ -21,6 +21,8 @@
 namespace varve {
 namespace {
 
+constexpr const char* kSparing = " session";
+
 std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
@@ -76,7 +78,9 @@ std::string name_of(pid_t process) {
 // have founded, which bear their founders' numbers.
 class Family {
  public:
-  explicit Family(pid_t founder) : numbers_{founder} {}
+  Family(pid_t founder, bool spares_sessions) : numbers_{founder} {
+    if (spares_sessions) only_session_ = founder;
+  }
 
   // All are stopped first, since the child of one that is killed can no longer be traced to it.
   void kill() {
@@ -108,6 +112,7 @@ class Family {
     std::set<pid_t> borne;
     for (bool has_grown = true; std::exchange(has_grown, false);) {
       for (const auto& [pid, facts] : all) {
+        if (only_session_ && facts.session != only_session_) continue;
         for (const pid_t number : {pid, facts.parent, facts.group, facts.session}) {
           if (!numbers_.contains(number)) continue;
           members.emplace(pid, facts);
@@ -121,11 +126,12 @@ class Family {
   }
 
   std::set<pid_t> numbers_;
+  std::optional<pid_t> only_session_;
 };
 
 // Unless it `kills`, it waits only for those that someone else has killed.
-Task<> end_family(pid_t founder, bool kills) {
-  const auto family = std::make_shared<Family>(founder);
+Task<> end_family(Family members, bool kills) {
+  const auto family = std::make_shared<Family>(std::move(members));
   if (kills) co_await in_background([family] { family->kill(); });
   for (Duration pause = 5ms; co_await in_background([=] { return family->is_alive(!kills); });
        pause = std::min<Duration>(2 * pause, 500ms)) {
@@ -136,7 +142,7 @@ Task<> end_family(pid_t founder, bool kills) {
 }  // namespace
 
 Child::Child(std::vector<std::string> words, const ChildOptions& options)
-    : has_session_(options.has_session) {
+    : has_session_(options.has_session), spares_sessions_(options.spares_sessions) {
   posix_spawn_file_actions_t files;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&files);
@@ -171,8 +177,8 @@ Child::~Child() {
   if (code_) return;
   if (!has_session_) ::kill(-pid_, SIGKILL);
   // It may be stuck on a request that this loop has yet to serve, so another thread waits for it.
-  runtime().submit(Pool::kBlocking, [pid = pid_, has_session = has_session_] {
-    if (has_session) Family(pid).kill();
+  runtime().submit(Pool::kBlocking, [pid = pid_, has_session = has_session_, spares = spares_sessions_] {
+    if (has_session) Family(pid, spares).kill();
     ::waitpid(pid, nullptr, 0);
   });
 }
@@ -193,18 +199,20 @@ Task<int> Child::wait() {
 
 Task<> Child::kill() {
   if (code_) co_return;
-  co_await end_family(pid_, true);
+  co_await end_family({pid_, spares_sessions_}, true);
   co_await wait();
 }
 
-std::string Child::name() const { return name_of(pid_); }
+std::string Child::name() const { return name_of(pid_) + (spares_sessions_ ? kSparing : ""); }
 
 // If it is gone, its number may be another's by now. Waiting for those that someone has killed harms nobody.
 Task<> Child::kill_named(std::string name) {
   pid_t pid = 0;
   if (!(std::istringstream(name) >> pid) || pid <= 1) co_return;
+  const bool spares_sessions = name.ends_with(kSparing);
+  if (spares_sessions) name.erase(name.rfind(kSparing));
   const bool is_running = facts_of(fmt::format("/proc/{}", pid)).is_alive && name_of(pid) == name;
-  co_await end_family(pid, is_running);
+  co_await end_family({pid, spares_sessions}, is_running);
 }
 
 }  // namespace varve

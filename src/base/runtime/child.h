@@ -18,6 +18,9 @@ struct ChildOptions {
 
   // Then it has no terminal, and destroying it kills as much as kill() does.
   bool has_session = false;
+
+  // With that: what has left the session is never killed, even while its parent still waits for it.
+  bool spares_sessions = false;
 };
 
 // Another program, in a process group of its own. Destroying this kills the group, unless
@@ -46,6 +49,7 @@ class Child {
 
  private:
   bool has_session_;
+  bool spares_sessions_;
   pid_t pid_ = 0;
   std::optional<int> code_;
 };

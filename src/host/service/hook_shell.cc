@@ -23,7 +23,8 @@ Task<> run_in_shell(splitter::ShellCommand command) {
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
   const auto input = Descriptor::adopt(ends[0], "a pipe");
   const auto gate = Descriptor::adopt(ends[1], "a pipe");
-  Child shell({"/bin/sh", "-c", kGate, "sh", command.text}, {.input = input->number(), .has_session = true});
+  Child shell({"/bin/sh", "-c", kGate, "sh", command.text},
+              {.input = input->number(), .has_session = true, .spares_sessions = command.may_start_daemons});
   if (command.before_start) co_await command.before_start(shell.name());
   if (!command.kill.settled() && ::write(gate->number(), "\n", 1) != 1) throw_errno("cannot start it");
   while (!shell.poll() && !command.kill.settled()) co_await sleep_for(5ms);

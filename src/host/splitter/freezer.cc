@@ -121,7 +121,7 @@ Task<> Freezer::run(const std::string& command) {
     fail(fmt::format("the {} command of {} timed out", is_thaw ? "thaw" : "freeze", group_));
     kill.set();
   });
-  ShellCommand call{.text = command, .kill = kill, .leftover = leftover_};
+  ShellCommand call{.text = command, .kill = kill, .leftover = leftover_, .may_start_daemons = is_thaw};
   Scope naming;
   call.before_start = [&](std::string name) -> Task<> {
     Task<> save = state_.save(marker_, Bytes(std::move(name)));

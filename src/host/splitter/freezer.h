@@ -18,6 +18,8 @@ struct ShellCommand {
 
   // Such a name, of an earlier splitter's command. What is left of that one is ended first.
   std::string leftover;
+
+  bool may_start_daemons = false;  // As a thaw does that starts the application. Those are never killed.
 };
 
 // Throws unless the command succeeds. Cancelling it kills the command.
