@@ -5,16 +5,17 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 10 | 76 |
-| [Wrong answers](#wrong-answers) | 2 | 16 | 66 |
+| [Lost data](#lost-data) | 2 | 10 | 76 |
+| [Wrong answers](#wrong-answers) | 8 | 16 | 66 |
 | [Access](#access) | 0 | 6 | 19 |
 | [Hangs and outages](#hangs-and-outages) | 2 | 8 | 55 |
-| [The rest](#the-rest) | 0 | 3 | 43 |
+| [The rest](#the-rest) | 4 | 3 | 43 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
+| [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | Open |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | Open |
 | [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -108,7 +109,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
+| [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Open |
+| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Open |
+| [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Open |
+| [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Open |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
+| [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Open |
+| [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Open |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -296,6 +303,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | Open |
+| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Open |
+| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Open |
+| [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Open |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | [Fixed in part](../README.md#without-a-known-fix) |

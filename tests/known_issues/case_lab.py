@@ -9,11 +9,13 @@ import pathlib
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 
@@ -142,6 +144,22 @@ class Lab:
             for name in names
         ]
         assert not any([start.wait() for start in starts]), f"{names} did not start"
+
+    def set_clock(self, name, seconds):
+        """Puts a wall clock ahead by whole seconds, for the processes that run with clock_env(NAME)."""
+        (self.dir / f"{name}.clock").touch()
+        overwrite(self.dir / f"{name}.clock", struct.pack("q", seconds))
+
+    def clock_env(self, name):
+        if not (self.dir / f"{name}.clock").exists():
+            self.set_clock(name, 0)
+        return {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(self.dir / f"{name}.clock")}
+
+    def own_clocks(self, *names):
+        """Restarts them with clocks that set_clock() moves."""
+        self.kill(*names)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda name: self.start(name, env=self.clock_env(name)), names))
 
     def snapshot(self, *names):
         running = [name for name in names if self.processes()[name]["pid"]]
