@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 2 | 10 | 76 |
 | [Wrong answers](#wrong-answers) | 8 | 16 | 66 |
 | [Access](#access) | 0 | 6 | 19 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 55 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 56 |
 | [The rest](#the-rest) | 4 | 3 | 43 |
 
 ## Lost data
@@ -294,6 +294,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [store-refuses-and-the-volume-is-left-out](bug-store-refuses-and-the-volume-is-left-out.md) | Fixed |
 | [stuck-log-reader-stops-every-volume](bug-stuck-log-reader-stops-every-volume.md) | Fixed |
 | [thaw-after-a-crash-waits-for-its-own-splitter](bug-thaw-after-a-crash-waits-for-its-own-splitter.md) | Fixed |
+| [timed-out-thaw-kills-the-database-that-it-started](bug-timed-out-thaw-kills-the-database-that-it-started.md) | Fixed |
 | [trim-fails-when-descriptors-are-short](bug-trim-fails-when-descriptors-are-short.md) | Fixed |
 | [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
 | [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Fixed |
