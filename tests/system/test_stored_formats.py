@@ -150,6 +150,7 @@ class OldEstate:
         lab.varve("check", "--read-data")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("archive", FIXTURES, ids=lambda path: path.name)
 def test_an_earlier_estate_carries_on(archive, make_lab, folder):
     old = OldEstate(archive, make_lab, folder / "old")
