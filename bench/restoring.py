@@ -59,14 +59,23 @@ class Restic:
         self.call("init")
         self.call("backup", self.image.name)
 
-    def call(self, *arguments: object, connections: int = 32) -> None:
+    def call(self, *arguments: object, connections: int = 32) -> float:
+        """Returns the start of the try that worked: restic gives up if a fault meets its first HEAD."""
         options = ("--no-cache", "-o", "s3.region=us-east-1", "-o", f"s3.connections={connections}")
-        run("restic", *options, *arguments, env=self.env, cwd=self.image.parent, timeout=3000)
+        command = ("restic", *options, *arguments)
+        for expect in (None, None, 0):
+            start = time.monotonic()
+            if (
+                run(*command, env=self.env, cwd=self.image.parent, timeout=3000, expect=expect).returncode
+                == 0
+            ):
+                break
+        return start
 
     def restore(self, expected: bytes, connections: int) -> float:
         """With the sync at the end that Varve makes too."""
-        to, start = self.lab.fresh_path("restic"), time.monotonic()
-        self.call("restore", "latest", "--no-lock", "--target", to, connections=connections)
+        to = self.lab.fresh_path("restic")
+        start = self.call("restore", "latest", "--no-lock", "--target", to, connections=connections)
         run("sync", to / self.image.name)
         seconds = time.monotonic() - start
         check(to / self.image.name, expected)

@@ -42,3 +42,8 @@ The judges have [a file of their own](judges.md).
 | The simulator accepts [three more outcomes](judges.md) | Each has an end, or needs a gap that the leader shows. Its excuses for lost catalogues and rebuilt packs are narrower |
 | `SimPrimary` syncs nothing for a write without a trace | The sync had moved the device's count, which was a trace |
 | The linter runs beside the last checks, and `Sampler` takes two samples | The linter still fails the run, and a rate needs two |
+
+## A yardstick that gave up
+
+The short run of `bench.restore` failed once. The lab's store had answered the HEAD of `restic init` with one of its drawn faults, 400 RequestTimeout, which restic does not try again.
+Varve had no part in it. restic's command now gets three tries, and only the one that works is timed. The store's faults are as they were.
