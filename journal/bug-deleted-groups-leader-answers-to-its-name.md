@@ -23,3 +23,5 @@ Holders that lack etcd and that the deleting node cannot reach either, all of th
 ## Test and cost
 
 `Sessions.HoldersWithoutEtcdDoNotAnswerForADeletedGroup`. There is one new call between nodes, and a deletion waits up to 2 s for a silent holder.
+
+`KnownIssue.DeletedGroupsLeaderAnswersToItsName` shows what is left, and is expected to fail.

@@ -24,3 +24,5 @@ The pipe is armed only just before etcd is run, so that a start that fails keeps
 ## Test and cost
 
 `test_an_etcd_member_does_not_outlive_the_process_that_keeps_the_revoked_out`. The death of that process now restarts one member. etcd's log then says only that it got the signal. A process that is paused is not noticed.
+
+[A case](../tests/known_issues/access/etcd-member-without-its-companion-admits-the-revoked.py) shows that, and is expected to fail.

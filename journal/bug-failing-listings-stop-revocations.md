@@ -17,3 +17,5 @@ A listing gets 3 s, and the search goes on without it. It is tried again each mi
 ## Test and cost
 
 `RevocationArchive.DoesWithoutListingsAndTriesThemAgain`. While listings fail, `revoke` takes 3 s longer.
+
+`KnownIssue.FailingListingsStopRevocations` shows what is left, and is expected to fail.

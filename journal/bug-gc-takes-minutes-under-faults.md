@@ -37,3 +37,5 @@ The three changes were measured only together. What is left is the work that a f
 
 `Promptness.AnOrderedCollectionGoesOnElsewhereSoonAfterItsNodeFails` allows 7.5 s from the fault to the next node's first step. It took 9 to 20 s before. `ANodeThatHasLostItsTurnStopsItsWork` is the other.
 Two older tests had leant on the 8 s: one for a bookmark to ship, and one for a woken collector to run on. A turn is now renewed each second instead of every two. A collection whose node cannot renew for 3 s while an order waits is lost.
+
+`KnownIssue.GcTakesMinutesUnderFaults` shows what is left, and is expected to fail. With the collecting node killed after each 3 s of work, `gc` has not ended in three minutes.

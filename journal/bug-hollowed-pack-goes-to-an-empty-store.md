@@ -28,3 +28,5 @@ A rebuild also deletes after an upload, but only a version that it has found dam
 ## Test and cost
 
 `PackQueue.AVersionThatWentToAnEmptyStoreReplacesNothing`, which loses the pack without the fix. Two GETs of one byte for each pack that is hollowed.
+
+`KnownIssue.HollowedPackGoesToAnEmptyStore` shows what is left, and is expected to fail. It takes the new version away between the second look and the deletion, as those two losses of the disk would.

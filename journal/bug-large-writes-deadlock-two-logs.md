@@ -43,3 +43,5 @@ A write of over 2 MiB, and of over 1/4,096 of a journal, waits for one more roun
 hears nothing for 8 s still sends again.
 
 Smaller writes get no room beforehand. To fill two journals of 64 MiB with those, some sixty groups would have to write 2 MiB in the same millisecond. A failover also copies its tail without asking first.
+
+`KnownIssue.LargeWritesDeadlockTwoLogs` shows what is left, and is expected to fail.

@@ -45,3 +45,5 @@ Points that 0.2.0 spoiled have no fallback, and stay spoiled. `check` names them
 
 The timeline's root has one more field. One more point is retained, and listed, until those ranges have been rewritten in every retained moment. If the object returns before a host has sent them, that may be long.
 Until then each collection scans a part of one moment's map. While a large volume is copied again, its open span grows to four times its usual length.
+
+`KnownIssue.MendSpoilsPointsThoughTheObjectReturns` shows what is left, and is expected to fail.

@@ -28,3 +28,5 @@ The old streams are then earlier epochs that no span names, and the node drops t
 ## Cost
 
 A new field of the placement, and larger numbers in `group show`. A log that an earlier release adopted keeps its low counts, so there an old disk must still be emptied. So must one whose log had over a million epochs in its era.
+
+`KnownIssue.OldJournalOpensAFalseGapAfterAdopt` shows what is left, and is expected to fail.

@@ -29,3 +29,5 @@ The lists are not among the objects whose Object Lock is renewed: that set is al
 ## Test and cost
 
 `RevocationArchive.ALostListHidesNoLaterOne`. One listing at each start of a node, which [at first had to succeed](bug-failing-listings-stop-revocations.md).
+
+`KnownIssue.OneLostObjectForgetsEveryRevocation` shows what is left, and is expected to fail.

@@ -60,3 +60,5 @@ The same goes for a network that delivers a label's upload a second time.
 ## Tests and cost
 
 `EmptyBucket` has a test for each way. One more small object, one more field in the label and in etcd, and one more GET with each commit of writes and each confirmation. If both labels are lost at once, shipping waits for `varve adopt`, which gives nothing up.
+
+`KnownIssue.RosterMakesAnEmptyBucketPassForOurs` shows what is left, and is expected to fail. It also takes a group that has shipped nothing: with one commit, that commit's absence gave the bucket away.

@@ -17,3 +17,5 @@ Each list that could not be read is tried again about once a minute, for as long
 ## Test and cost
 
 `RevocationArchive.AListThatWasWithheldIsReadOnceItIsBack`. One read a minute from each node for each such list. While the store withholds a list and etcd has forgotten it, its revocations do not hold, as in any outage of the store at a recovery.
+
+`KnownIssue.WithheldRevocationListIsNeverReadAgain` shows what is left, and is expected to fail.

@@ -7,6 +7,7 @@
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -289,7 +290,11 @@ Task<KnownPoint> make_sparse_packs(Site& site) {
     co_await site.ship("g");
   }
   co_await sleep_for(3s);
-  co_return co_await site.ship("g");
+  KnownPoint point = co_await site.ship("g");
+  const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
+  point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
+  co_await site.ship("g");
+  co_return point;
 }
 
 bool puts_a_version(const Request& request) {
@@ -299,10 +304,7 @@ bool puts_a_version(const Request& request) {
 TEST(PackQueue, AVersionThatWentToAnEmptyStoreReplacesNothing) {
   std::string lost;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    KnownPoint point = co_await make_sparse_packs(site);
-    const CreateBookmarkRequest pin{.name = "b", .pinned = true};
-    point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
-    co_await site.ship("g");
+    const KnownPoint point = co_await make_sparse_packs(site);
     site.hook = [&](Request request) -> Task<> {
       if (!puts_a_version(request)) co_return;
       const std::string key = request.what.substr(request.what.find(' ') + 1);
@@ -319,13 +321,31 @@ TEST(PackQueue, AVersionThatWentToAnEmptyStoreReplacesNothing) {
   });
 }
 
+// The store is without its disk for the upload and for the look at the new version, and has it for the look
+// at the old one and for the deletion. So the new version is there until the old one goes.
+TEST(KnownIssue, HollowedPackGoesToAnEmptyStore) {
+  expect_known_issue("it is missing from the store", [](bool loses_disk_twice) {
+    std::string uploaded;
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      const KnownPoint point = co_await make_sparse_packs(site);
+      site.hook = [&](Request request) -> Task<> {
+        if (puts_a_version(request) && uploaded.empty()) uploaded = request.what.substr(4);
+        if (loses_disk_twice && request.what == "remove " + uploaded.substr(0, uploaded.find('.')))
+          store.objects().erase(uploaded);
+        co_return;
+      };
+      co_await failure_of(site.collect());
+      site.hook = nullptr;
+      EXPECT_FALSE(uploaded.empty());
+      co_await site.expect_exact(point);
+    });
+  });
+}
+
 TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {
   Gate gate;
   simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    KnownPoint point = co_await make_sparse_packs(site);
-    const CreateBookmarkRequest pin{.name = "b", .pinned = true};  // Or it may expire meanwhile.
-    point.time = (co_await site.admin.call_leader("g", pin, kPatience)).time;
-    co_await site.ship("g");
+    const KnownPoint point = co_await make_sparse_packs(site);
     std::set<std::string> hollowers;
     site.hook = gate.hook([&](const Request& request) {
       return puts_a_version(request) && hollowers.insert(request.node).second && hollowers.size() == 2;

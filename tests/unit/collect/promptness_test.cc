@@ -1,5 +1,6 @@
 #include "node/collect/turn.h"
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -58,6 +59,36 @@ TEST(Promptness, ANodeThatHasLostItsTurnStopsItsWork) {
     co_await second.take(0s);
     EXPECT_FALSE(co_await with_timeout(3s, "stopping", kept.get()));
     EXPECT_EQ((co_await load<NodeName>(*kv, "turn")).value, "n2");
+  });
+}
+
+// Whichever node has the turn is killed after 3 s of work, and started again.
+TEST(KnownIssue, GcTakesMinutesUnderFaults) {
+  expect_known_issue("gc has not ended", [](bool do_nodes_fail) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      Scope tasks;
+      co_await keep_busy(site, store, tasks);
+      co_await sleep_for(10s);
+      const auto kv = site.kv.attach();
+      bool has_ended = false;
+      std::string doing;
+      Scope command;
+      command.spawn([&]() -> Task<> {
+        co_await await_job(site.admin, CollectRequest{}, kPatience,
+                           [&](const std::string& step) { doing = step; });
+        has_ended = true;
+      });
+      for (const Instant deadline = now() + 3min; !has_ended && now() < deadline;) {
+        co_await sleep_for(100ms);
+        if (!do_nodes_fail || doing.empty() || doing == "waiting for its turn") continue;
+        co_await sleep_for(3s);
+        const NodeName node = (co_await load<NodeName>(*kv, "collection/turn")).value;
+        site.kill(node);
+        doing.clear();
+        site.start(node);
+      }
+      EXPECT_TRUE(has_ended) << "gc has not ended";
+    });
   });
 }
 

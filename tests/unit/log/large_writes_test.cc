@@ -1,5 +1,6 @@
 // Writes that each take much of a journal.
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -48,10 +49,14 @@ TEST(LargeWrites, NorThreeWithThreeCopies) {
   simulate([](LogCluster& cluster) { return write_on_every_node(cluster, 3, 3, 24 * kMiB); }, 1);
 }
 
-// The known issue large-writes-deadlock-two-logs: writes of this size reserve no room.
-TEST(LargeWrites, DISABLED_NorDozensWithSmallerWrites) {
-  simulate([](LogCluster& cluster) { return write_on_every_node(cluster, 2, 2, 2 * kMiB - 4 * kKiB, 24); }, 3,
-           Journal::kMinCapacity);
+// Writes of this size reserve no room.
+TEST(KnownIssue, LargeWritesDeadlockTwoLogs) {
+  expect_known_issue("answered", [](bool are_dozens) {
+    const auto body = [&](LogCluster& cluster) {
+      return write_on_every_node(cluster, 2, 2, 2 * kMiB - 4 * kKiB, are_dozens ? 24 : 1);
+    };
+    simulate(body, 1, Journal::kMinCapacity);
+  });
 }
 
 }  // namespace

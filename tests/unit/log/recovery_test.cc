@@ -1,5 +1,6 @@
 // Every copy of the open epoch has restarted, with its own, an old or an empty disk.
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -334,8 +335,9 @@ void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
     TestHost host(cluster);
     co_await host.attach();
     cluster.kill("n1");
-    EXPECT_EQ(co_await failure_of(host.write()), std::nullopt);
+    const auto failure = co_await failure_of(host.write());
     EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
+    EXPECT_EQ(failure, std::nullopt);
   });
 }
 
@@ -343,9 +345,11 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
   fail_over_to_a_disk_from_before_an_adoption(1);
 }
 
-// The known issue old-journal-opens-a-false-gap-after-adopt: earlier releases gave a placement no era.
-TEST(Recovery, DISABLED_NorDoesItIfAnEarlierReleaseAdoptedTheGroup) {
-  fail_over_to_a_disk_from_before_an_adoption(0);
+// Earlier releases gave a placement no era.
+TEST(KnownIssue, OldJournalOpensAFalseGapAfterAdopt) {
+  expect_known_issue("gaps.empty()", [](bool is_of_earlier_release) {
+    fail_over_to_a_disk_from_before_an_adoption(is_of_earlier_release ? 0 : 1);
+  });
 }
 
 TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {

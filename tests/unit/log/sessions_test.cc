@@ -1,4 +1,5 @@
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -168,23 +169,31 @@ TEST(Sessions, ANewGroupBeginsThoughTheNodeThatShouldLeadItHasLostEtcd) {
   });
 }
 
-TEST(Sessions, HoldersWithoutEtcdDoNotAnswerForADeletedGroup) {
-  simulate([](LogCluster& cluster) -> Task<> {
+void delete_group_whose_holders_lack_etcd(bool are_out_of_reach) {
+  simulate([&](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(4);
     TestHost host(cluster);
     co_await host.attach();
     const LogStatus old = co_await cluster.status();
     std::set<NodeName> others = {"n1", "n2", "n3", "n4"};
+    for (const NodeName& node : old.copies) others.erase(node);
     for (const NodeName& node : old.copies) {
       cluster.etcd.cut(node);
-      others.erase(node);
+      if (are_out_of_reach) cluster.network.cut(*others.begin(), node);
     }
     co_await cluster.machine(*others.begin()).running->logs->delete_group(old.group, {});
     const LogStatusRequest quick{.group = old.group.id, .quick = true};
-    EXPECT_EQ(co_await failure_of(cluster.admin_rpc.call(old.leader + ":1", quick, 1s)),
-              ErrorCode::kNotLeader);
-    EXPECT_TRUE((co_await failure_of(with_timeout(20s, "a write", host.write()))).has_value());
+    const auto refusal = co_await failure_of(cluster.admin_rpc.call(old.leader + ":1", quick, 1s));
+    EXPECT_TRUE((co_await failure_of(with_timeout(20s, "a write", host.write()))).has_value())
+        << "a write was saved";
+    EXPECT_EQ(refusal, ErrorCode::kNotLeader);
   });
+}
+
+TEST(Sessions, HoldersWithoutEtcdDoNotAnswerForADeletedGroup) { delete_group_whose_holders_lack_etcd(false); }
+
+TEST(KnownIssue, DeletedGroupsLeaderAnswersToItsName) {
+  expect_known_issue("a write was saved", delete_group_whose_holders_lack_etcd);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "clients/s3/forwarding_store.h"
 #include "node/access/credential_list.h"
 #include "world/failure.h"
+#include "world/known_issue.h"
 #include "world/sim_kv.h"
 #include "world/sim_store.h"
 
@@ -122,6 +123,46 @@ TEST(RevocationArchive, AListThatCannotBeReadIsStoredAgain) {
       EXPECT_TRUE(co_await with_timeout(1min, "the archive", recovered.is_revoked("1")));
     });
   }
+}
+
+// Two are revoked, and etcd is recovered. `harm` comes in between, if there is a trigger.
+void expect_revocation_to_be_forgotten(const std::function<void(sim::SimStore&, Unlisted&)>& harm) {
+  expect_known_issue("is_revoked", [&](bool is_harmed) {
+    sim::World world;
+    sim::SimStore bucket(world);
+    world.run([&]() -> Task<> {
+      const auto direct = bucket.attach();
+      Unlisted store(*direct);
+      store.fails = false;
+      {
+        Keeper first(world, store);
+        co_await first.revoke("1");
+        co_await first.revoke("2");
+      }
+      if (is_harmed) harm(bucket, store);
+      const Keeper recovered(world, store);
+      co_await sleep_for(10min);
+      EXPECT_TRUE(co_await recovered.is_revoked("2"));
+    });
+  });
+}
+
+TEST(KnownIssue, OneLostObjectForgetsEveryRevocation) {
+  expect_revocation_to_be_forgotten(
+      [](sim::SimStore& bucket, Unlisted&) { bucket.objects().erase(std::prev(bucket.objects().end())); });
+}
+
+TEST(KnownIssue, WithheldRevocationListIsNeverReadAgain) {
+  expect_revocation_to_be_forgotten([](sim::SimStore& bucket, Unlisted&) {
+    bucket.faults().archived.insert(bucket.objects().rbegin()->first);
+  });
+}
+
+TEST(KnownIssue, FailingListingsStopRevocations) {
+  expect_revocation_to_be_forgotten([](sim::SimStore& bucket, Unlisted& store) {
+    bucket.objects().erase(bucket.objects().begin());
+    store.fails = true;
+  });
 }
 
 }  // namespace

@@ -27,7 +27,15 @@ struct Fixture {
   std::vector<StoredFile> files;
 };
 
-class StoredCodecs : public Estate {};
+class StoredCodecs : public Estate {
+ protected:
+  Task<> expect_files_in_store(const Fixture& fixture) {
+    for (const StoredFile& stored : fixture.files) {
+      PackReader reader(*store_, key_, 64 * kMiB);
+      EXPECT_EQ(checksum(flatten(co_await reader.read(stored.pieces))), stored.checksum) << stored.codec;
+    }
+  }
+};
 
 TEST_F(StoredCodecs, EachFixtureGivesBackItsFiles) {
   size_t files = 0;
@@ -36,18 +44,15 @@ TEST_F(StoredCodecs, EachFixtureGivesBackItsFiles) {
     const auto fixture = decode<Fixture>(Bytes(Content(std::istreambuf_iterator<char>(file), {})));
     world_.run([&]() -> Task<> {
       for (const auto& [key, object] : fixture.objects) co_await store_->put(key, {object}, Urgency::kData);
-      for (const StoredFile& stored : fixture.files) {
-        PackReader reader(*store_, key_, 64 * kMiB);
-        EXPECT_EQ(checksum(flatten(co_await reader.read(stored.pieces))), stored.checksum) << stored.codec;
-      }
+      co_await expect_files_in_store(fixture);
     });
     files += fixture.files.size();
   }
   EXPECT_GE(files, 16);
 }
 
-// Run it with --gtest_also_run_disabled_tests, and name the file after the release.
-TEST_F(StoredCodecs, DISABLED_Capture) {
+// VARVE_CAPTURE=RELEASE keeps it as that release's fixture.
+TEST_F(StoredCodecs, SoDoesOneThatIsMadeToday) {
   world_.run([&]() -> Task<> {
     Fixture fixture;
     effort_ = kHighestEffort;
@@ -68,7 +73,9 @@ TEST_F(StoredCodecs, DISABLED_Capture) {
     append(mixed, text);
     const Content file = deflated(kGzip, 6)(mixed);
     co_await add("GzipWithStoredBlocks", file, (70 * kKiB) + (file.size() / 10));
-    std::ofstream(kFolder / "new") << Bytes(encode(fixture)).text();
+    co_await expect_files_in_store(fixture);
+    if (const char* release = std::getenv("VARVE_CAPTURE"))
+      std::ofstream(kFolder / release) << Bytes(encode(fixture)).text();
   });
 }
 

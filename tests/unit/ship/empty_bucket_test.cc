@@ -1,6 +1,7 @@
 // The store runs without its disk, and a group has no stored writes whose absence would give that away.
 #include "stored/catalogue/layout.h"
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -171,6 +172,20 @@ TEST(EmptyBucket, APackThatItTookAndNoPointNeedsIsNoLoss) {
     co_await site.expect_exact(second);
     EXPECT_TRUE((co_await site.check()).damage.empty());
     EXPECT_EQ((co_await site.collect()).problems, std::vector<std::string>());
+  });
+}
+
+// Of the label that began the era, one more upload lands when the store has just lost its disk.
+TEST(KnownIssue, RosterMakesAnEmptyBucketPassForOurs) {
+  expect_known_issue("WaitShippedRequest", [](bool does_label_land) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("earlier");
+      co_await site.ship("earlier");
+      Objects disk = std::exchange(store.objects(), {});
+      if (does_label_land) store.objects().insert(*disk.find("owners/0"));
+      co_await site.create("g");
+      co_await expect_first_write_to_wait(site, store, std::move(disk));
+    });
   });
 }
 

@@ -2,6 +2,7 @@
 #include "stored/timeline/mend.h"
 #include "stored/timeline/objects.h"
 #include "unit/timeline/model.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -159,16 +160,19 @@ TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack
   });
 }
 
-// Fails: journal/bug-mend-spoils-points-though-the-object-returns.md.
-TEST(LostTimelineObject, DISABLED_ACheckpointThatCouldNotWaitForTheLastSegmentIsWholeOnceThatIsBack) {
-  TimelineRig rig(1);
-  rig.world.run([&]() -> Task<> {
-    rig.timeline = co_await rig.extended(rig.log.grow(30));
-    rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
-    rig.replace_writer();
-    rig.timeline = co_await rig.extended(rig.log.grow(1));
-    const Picture found = co_await rig.picture_at({rig.timeline.end.time});
-    EXPECT_TRUE(found == rig.log.at(rig.timeline.end.time));
+// A checkpoint that could not wait for the last segment should be whole once that is back.
+TEST(KnownIssue, MendSpoilsPointsThoughTheObjectReturns) {
+  expect_known_issue("found == rig.log.at", [](bool was_away) {
+    TimelineRig rig(1);
+    rig.world.run([&]() -> Task<> {
+      rig.timeline = co_await rig.extended(rig.log.grow(30));
+      if (was_away)
+        rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
+      rig.replace_writer();
+      rig.timeline = co_await rig.extended(rig.log.grow(1));
+      const Picture found = co_await rig.picture_at({rig.timeline.end.time});
+      EXPECT_TRUE(found == rig.log.at(rig.timeline.end.time));
+    });
   });
 }
 
