@@ -25,7 +25,9 @@ class Taint {
       tail = co_await frames_.tail(range.pack);
       entries = tail->directory.frames_of(range);
     } catch (const PackError&) {
-      co_return verdict_ == Unreadable::kMayTouch;
+      if (verdict_ == Unreadable::kClean) co_return false;
+      packs_.insert(range.pack);  // Or it would be asked for again, for each of its pieces.
+      co_return true;
     }
     for (const FrameEntry& entry : entries) {
       const std::pair frame(entry.content, depth);
