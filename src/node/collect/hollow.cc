@@ -2,6 +2,7 @@
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "node/catalogue/continuity.h"
 #include "node/collect/trace.h"
 
 namespace varve {
@@ -67,6 +68,16 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
     co_return false;
   }
   co_return true;
+}
+
+// A store that ran without its disk may have taken the upload. Only the real one has the old version, so that
+// is asked for first.
+Task<> confirm_replacement(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
+  for (const uint32_t version : {old, made}) {
+    const std::string key = pack_key(pack, version);
+    if (!co_await has_object(bucket, key))
+      throw Error(ErrorCode::kUnavailable, "the store lacks {} just after the upload", key);
+  }
 }
 
 // A lower version may have landed again, late. It is swept before the pack is hollowed any further.

@@ -17,6 +17,10 @@ inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);
 
+// Call it between storing version `made` of a pack and deleting version `old`. Throws kUnavailable unless the
+// real store has both.
+Task<> confirm_replacement(Bucket bucket, PackId pack, uint32_t old, uint32_t made);
+
 class HollowPack {
  public:
   // Nothing if that version is not in the store, or a higher one is. Throws PackError if it is damaged.

@@ -1,6 +1,5 @@
 #include "node/collect/pack_queue.h"
 
-#include "node/catalogue/continuity.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
 #include "node/collect/versions.h"
@@ -129,13 +128,7 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job) {
       is_sent = true;
       co_await store.put(pack_key(job.pack, allotment.version), hollowed, Urgency::kBackground);
     }
-    // A store that ran without its disk may have taken it. Only the real one has the old version, so that is
-    // asked for first.
-    for (const uint32_t version : {job.version, allotment.version}) {
-      const std::string key = pack_key(job.pack, version);
-      if (!co_await has_object(parts_.bucket, key))
-        throw Error(ErrorCode::kUnavailable, "the store lacks {} just after the upload", key);
-    }
+    co_await confirm_replacement(parts_.bucket, job.pack, job.version, allotment.version);
     std::vector<std::string> older;
     for (uint32_t version = 0; version < allotment.version; ++version)
       older.push_back(pack_key(job.pack, version));

@@ -189,6 +189,7 @@ class Rebuild {
       co_return true;
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
     }
+    co_await confirm_replacement(parts_.bucket, pack, 0, 1);
     co_await store.remove(std::vector(1, pack_key(pack)));
     co_return true;
   }

@@ -98,6 +98,32 @@ TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {
   }
 }
 
+// The second pack is sound, and is only stored again because it copies from the text of the first.
+TEST(Rebuild, AVersionThatWentToAnEmptyStoreReplacesNothing) {
+  std::string lost;
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.write("g", 0, compressed_log(0));
+    Objects first = co_await added_by(site.ship("g"), store, "packs/");
+    co_await site.write("g", 256 * kKiB, compressed_log(100));
+    const KnownPoint point = co_await site.point("g");
+    const Objects second = co_await added_by(site.ship("g"), store, "packs/");
+    const std::string key = second.begin()->first + ".1";
+    site.hook = [&](Request request) -> Task<> {
+      if (request.is_done && request.what == "put " + key) store.objects().erase(lost = key);
+      co_return;
+    };
+    take_away(store, first);
+    co_await failure_of(site.check());
+    site.hook = nullptr;
+    EXPECT_EQ(lost, key);
+    store.objects().merge(first);
+    EXPECT_TRUE((co_await site.check()).damage.empty());
+    co_await site.collect();
+    co_await site.expect_exact(point);
+  });
+}
+
 // Both groups' writes are in one pack, and those of the second come last.
 TEST(Rebuild, WaitsForATimelineObjectThatMayNameMoreOfThePack) {
   for (const bool pack_comes_back : {true, false}) {
