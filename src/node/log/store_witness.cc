@@ -16,6 +16,8 @@ std::string note_key(GroupId group, Epoch epoch, uint64_t number) {
   return fmt::format("{}-{:016x}-{:08x}", served_key(group), epoch, number);
 }
 
+std::array<std::string, 2> with_copy(const std::string& key) { return {key, key + "-copy"}; }
+
 }  // namespace
 
 const Bucket& StoreWitness::bucket() const {
@@ -42,15 +44,16 @@ Task<> StoreWitness::note_served(Timestamp time) {
 }
 
 Task<> StoreWitness::store_pending() {
-  const std::string key = note_key(leader_->group().id, epoch_, stored_);
-  if (!pending_) {
-    pending_ = Served{leader_->committed().last_news, leader_->committed().time};
-  } else if (co_await get(key)) {
-    co_return;  // The bucket may refuse to have it overwritten.
-  }
-  const Chain note{wrap(bucket().key, key, encode(pending_.value()))};
-  co_await with_timeout(kStorePatience, "writing to the store",
-                        bucket().store.put(key, note, Urgency::kMetadata));
+  const auto keys = with_copy(note_key(leader_->group().id, epoch_, stored_));
+  const bool was_sent = pending_.has_value();
+  if (!was_sent) pending_ = Served{leader_->committed().last_news, leader_->committed().time};
+  co_await parallel_for(keys.size(), keys.size(), [&](size_t index) -> Task<> {
+    const std::string& key = keys.at(index);
+    if (was_sent && co_await get(key)) co_return;  // The bucket may refuse to have it overwritten.
+    const Chain note{wrap(bucket().key, key, encode(pending_.value()))};
+    co_await with_timeout(kStorePatience, "writing to the store",
+                          bucket().store.put(key, note, Urgency::kMetadata));
+  });
 }
 
 std::vector<Outage> StoreWitness::unchecked() const {
@@ -70,19 +73,36 @@ Task<> StoreWitness::check_restarts() {
   });
 }
 
+Task<bool> StoreWitness::has_note(std::string key) {
+  for (const std::string& copy : with_copy(key)) {
+    if (co_await get(copy)) co_return true;
+  }
+  co_return false;
+}
+
 Task<Served> StoreWitness::load_note(std::string key) {
-  const std::optional<Bytes> stored = co_await get(key);
-  co_return stored ? decode<Served>(unwrap(bucket().key, key, *stored)) : Served{};
+  std::optional<Error> damage;
+  for (const std::string& copy : with_copy(key)) {
+    try {
+      if (const auto stored = co_await get(copy))
+        co_return decode<Served>(unwrap(bucket().key, copy, *stored));
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+      damage = error;
+    }
+  }
+  if (damage) throw Error(*damage);
+  co_return Served{};
 }
 
 Task<Served> StoreWitness::load_last_note(Epoch epoch) {
   const auto key = std::bind_front(note_key, leader_->group().id, epoch);
   uint64_t least = 0;  // There are at least so many, and at most `most`.
   uint64_t most = 0;
-  for (; co_await get(key(most)); most = 2 * least) least = most + 1;
+  for (; co_await has_note(key(most)); most = 2 * least) least = most + 1;
   while (least < most) {
     const uint64_t middle = std::midpoint(least, most);
-    if (co_await get(key(middle))) {
+    if (co_await has_note(key(middle))) {
       least = middle + 1;
     } else {
       most = middle;

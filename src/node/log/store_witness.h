@@ -5,7 +5,8 @@
 // become a gap if a reader was given more of them than the disks had kept.
 //
 // A write to the store may land much later, so no note replaces another. Those of an epoch are numbered from
-// zero, and none is begun until the one before it is stored.
+// zero, and none is begun until the one before it is stored. Each is stored twice, since a lost one would
+// hide itself and the later ones.
 #pragma once
 
 #include "node/log/leader.h"
@@ -30,6 +31,7 @@ class StoreWitness {
   const Bucket& bucket() const;
   Task<std::optional<Bytes>> get(std::string key);
   Task<> store_pending();
+  Task<bool> has_note(std::string key);
   Task<Served> load_note(std::string key);
   Task<Served> load_last_note(Epoch epoch);
   Task<Served> load_notes_before(Restart restart);

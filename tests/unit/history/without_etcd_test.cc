@@ -2,6 +2,7 @@
 #include "node/log/placement.h"
 #include "stored/catalogue/envelope.h"
 #include "unit/history/reader.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -76,6 +77,42 @@ TEST(WithoutEtcd, AnOlderNoteThatLandsLateHidesNothing) {
   }
 }
 
+// Each note is lost or damaged in turn. The writes go on before the store is back, and so before it is asked.
+TEST(WithoutEtcd, OneHarmedNoteHidesNoLossAndMakesNoGap) {
+  for (const bool forgets : {true, false}) {
+    for (size_t harmed = 0, notes = 1; harmed < notes; ++harmed) {
+      simulate([&](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        const Given served = co_await serve_and_restart(estate, host, forgets, true, 1);
+        std::vector<std::string> keys;
+        for (const auto& [key, content] : estate.store.objects()) {
+          if (key.starts_with("served/")) keys.push_back(key);
+        }
+        notes = keys.size();
+        SCOPED_TRACE(keys.at(harmed));
+        forgets ? void(estate.store.objects().erase(keys[harmed])) : estate.store.damage(keys[harmed]);
+        estate.store.faults().down = false;
+        EXPECT_EQ(co_await failure_of(estate.restore(served.time)),
+                  forgets ? std::optional(ErrorCode::kInGap) : std::nullopt);
+      });
+    }
+  }
+}
+
+TEST(KnownIssue, LostServedNoteHidesALoss) {
+  expect_known_issue("the moment has changed", [](bool has_trigger) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      const Given served = co_await serve_and_restart(estate, host, true, true);
+      std::erase_if(estate.store.objects(),
+                    [&](const auto& object) { return has_trigger && object.first.starts_with("served/"); });
+      estate.store.faults().down = false;
+      EXPECT_EQ(co_await failure_of(estate.restore(served.time)), ErrorCode::kInGap)
+          << "the moment has changed";
+    });
+  });
+}
+
 TEST(WithoutEtcd, NotesHaveNoHolesAndNoneIsWrittenWithTwoContents) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
@@ -87,7 +124,7 @@ TEST(WithoutEtcd, NotesHaveNoHolesAndNoneIsWrittenWithTwoContents) {
     estate.store.observe([&](const std::string& key, const std::optional<Bytes>& content) {
       if (!key.starts_with("served/")) return;
       const Timestamp time = decode<Served>(unwrap({}, key, content.value())).time;
-      EXPECT_EQ(notes.try_emplace(key, time).first->second, time);
+      EXPECT_EQ(notes.try_emplace(key.substr(0, key.find("-copy")), time).first->second, time);
       EXPECT_THAT(notes.rbegin()->first, testing::EndsWith(fmt::format("-{:08x}", notes.size() - 1)));
     });
     for (int reader = 0; reader < 12; ++reader) {
