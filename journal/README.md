@@ -24,6 +24,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [rebuilt-pack-goes-to-an-empty-store](bug-rebuilt-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -123,6 +124,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [lost-served-note-hides-a-loss](bug-lost-served-note-hides-a-loss.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -243,6 +245,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [absent-base-makes-a-collection-crawl](bug-absent-base-makes-a-collection-crawl.md) | Fixed |
 | [adopt-refuses-a-rotten-label-without-its-spare](bug-adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |

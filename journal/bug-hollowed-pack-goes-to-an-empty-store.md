@@ -23,7 +23,7 @@ An upload that succeeded was taken for an object that is stored (`PackQueue::hol
 
 If either is missing, nothing is deleted, and the version stays allotted, so its key is not used again. To pass both looks wrongly, the store must lose its disk a second time between them, and still have what it took the first time.
 
-A rebuild also deletes after an upload, but only a version that it has found damaged or missing. It was left as it is.
+A rebuild also deletes after an upload. It was first left as it was, and [had the same bug](bug-rebuilt-pack-goes-to-an-empty-store.md).
 
 ## Test and cost
 

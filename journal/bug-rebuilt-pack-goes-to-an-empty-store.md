@@ -1,6 +1,6 @@
 # A rebuilt pack went to an empty store, and a sound one was deleted
 
-**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed.
+**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed in part.
 
 ## How it showed
 

@@ -104,7 +104,7 @@ They covered over 16,000 runs of the first 10,000 seeds, on three builds, as oth
 | 8927 | [A bug](bug-crash-in-a-resize-hides-a-direct-write.md) that overwrote another program's write |
 | 9952 | The judge. A late duplicate brought a pack's first version back, its second was then away, and a collection stored that again. Either content has all that is needed. The other faults that take packs away allowed this already |
 
-At `4fef447a`, 1,999 of the first 2,000 seeds pass. **1662 fails, and is not traced**: with no fault left, `gc` does not end within two minutes. It first waits for an earlier collection, which takes 61 s for 6 MB, so it may be slow and not stuck.
+At `4fef447a`, 1,999 of the first 2,000 seeds pass. In 1662, with no fault left, `gc` does not end within two minutes. That was [a bug](bug-absent-base-makes-a-collection-crawl.md).
 
 ## Two seeds that failed once
 
