@@ -8,6 +8,8 @@ import shutil
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import nbd
 import pytest
@@ -202,8 +204,9 @@ def test_a_successor_that_dies_at_any_moment(shared_lab):
     client = host.client("doomed/v")
 
     def has_state(successor):
-        held = run("ls", "-l", f"/proc/{successor.pid}/fd", expect=None).stdout
-        return f"{state}\n" in held
+        """It takes over some 30 ms later, which is too soon to ask another program."""
+        with suppress(FileNotFoundError):
+            return any(link.readlink() == state for link in Path(f"/proc/{successor.pid}/fd").iterdir())
 
     for how in ("early", "killed", "stopped"):
         with Background(
