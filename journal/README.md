@@ -112,7 +112,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Open |
 | [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Open |
-| [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Open |
+| [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Fixed |
 | [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Open |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Open |

@@ -1,24 +1,34 @@
-# A replacement forgets a program that has the primary open for writing
+# A replacement forgot a program that had the primary open for writing
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
-It gets past the fix of [a rollback that ignored a known writer](bug-rollback-ignores-a-known-writer.md), and is no regression.
+It got past the fix of [a rollback that ignored a known writer](bug-rollback-ignores-a-known-writer.md), and was no regression.
 
-## How it shows
+## How it showed
 
-Another program has the primary open for writing, and `varve status` says so. The splitter is replaced, as by any reload, and the group is `protected` again. The program writes through `mmap` beside a busy client. `rollback` then exits with 0, and a page differs from the bookmark. A shrink exits with 0 too, and cuts that page off.
+Another program had the primary open for writing, and `varve status` said so. The splitter was replaced, as by any reload, and the group was `protected` again. The program wrote through `mmap` beside a busy client. `rollback` then exited with 0, and a page differed from the bookmark. A shrink exited with 0 too, and cut that page off.
 
 ## Cause
 
-The successor inherits the descriptor without checking who else uses the file (`src/host/service/taking.cc`). `WriteAlarm` learns of writers only when they open it, and neither `Inventory` nor `Bequest` carries them.
+`WriteAlarm` learned of a writer only when it opened the file, and a successor inherits its descriptor without the check of a first start.
+
+A plain stop forgot a writer too. If that closed the file before the next start, nobody heard it, and nothing compared what it had written since the last comparison.
 
 ## Options
 
-- Pass the known writers on in the bequest.
-- Have the successor look for writers, as a first start does, and watch them instead of refusing.
+| Option | |
+| --- | --- |
+| Pass the writers on in the bequest | A splitter of an earlier release passes none, and the upgrade is a replacement |
+| Search `/proc` before the handover | It misses an open between the search and the successor's first report |
+| Search while the successor opens its volumes | Clients wait meanwhile |
+| **Search in the background once a volume is protected, and again before a rollback or a shrink** | Built. A splitter and its successor share one locked opening, by which they leave each other out |
 
-Nothing has been tried yet.
+A splitter that stops beside a writer also notes that a comparison is due.
 
-## Test
+We tried to list mappings too, and took that out: the kernel lists them under a lock that a process may hold while it waits for a disk, so one stuck program could stop every search.
 
-[The case](../tests/known_issues/wrong/replacement-forgets-a-known-writer.py) is expected to fail, and passes with `CONTROL=1`.
+## Cost and tests
+
+One walk of all open files at a start, a rollback and a shrink, which volumes that ask together share.
+
+`test_a_writer_is_known_at_once_and_after_a_replacement` and `OtherWriter.ThatWritesBeforeAStopAndClosesAfterItIsFoundOut` fail without the fix.

@@ -137,6 +137,20 @@ def test_a_shrink_and_a_rollback_wait_for_another_program_to_go(shared_lab):
     host.stop()
 
 
+def test_a_writer_is_known_at_once_and_after_a_replacement(shared_lab):
+    lab, group = shared_lab, shared_lab.fresh_path("g").name
+    lab.create_group(group)
+    host = lab.protect(f"{group}/v")
+    rollback = ("rollback", lab.bookmark(group, "good"), "--yes")
+    with lab.primary(f"{group}/v").open("r+b"):
+        assert "open for writing" in lab.varve(*rollback, expect=1).stderr
+        host.replace()
+        wait_until(lambda: "open for writing" in str(lab.group(group)["attention"]), "the status to tell")
+        assert "open for writing" in lab.varve(*rollback, expect=1).stderr
+    lab.varve(*rollback)
+    host.stop()
+
+
 def test_a_file_that_is_replaced_while_it_is_served_needs_attention_and_is_refused(shared_lab, folder):
     lab = shared_lab
     lab.create_group("swap")

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/fanotify.h>
-#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
@@ -15,6 +14,8 @@
 #include <set>
 #include <system_error>
 
+#include "base/io/writers.h"
+
 namespace varve {
 namespace {
 
@@ -25,25 +26,6 @@ struct Heard {
   uint64_t closes = 0;
   std::set<int> openers;  // Since it was last asked for.
 };
-
-// It asks no file system for news, as one of them may be hung.
-bool holds_for_writing(int process, const Descriptor& file) {
-  const auto identify = [](int at, const char* path) {
-    struct statx facts{};
-    ::statx(at, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &facts);
-    return std::tuple(facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino);
-  };
-  const auto ours = identify(file.number(), "");
-  std::error_code gone;
-  for (std::filesystem::directory_iterator open("/proc/" + std::to_string(process) + "/fd", gone), end;
-       open != end; open.increment(gone)) {
-    struct stat link{};  // Its permissions are the way in which the file was opened.
-    if (::lstat(open->path().c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0 &&
-        identify(AT_FDCWD, open->path().c_str()) == ours)
-      return true;
-  }
-  return false;
-}
 
 std::string key_of(const void* file_system, const file_handle& handle) {
   std::string key(static_cast<const char*>(file_system), sizeof(fsid_t));
@@ -151,6 +133,8 @@ WriteAlarm::WriteAlarm(const Descriptor& file) : file_(file), key_(Reports::of_p
 
 WriteAlarm::~WriteAlarm() { Reports::of_process().remove(key_); }
 
+void WriteAlarm::watch(int process) { openers_[process] = Instant::clock::now(); }
+
 WriteAlarm::Reading WriteAlarm::read() {
   const Heard heard = Reports::of_process().take(key_);
   const Instant time = Instant::clock::now();
@@ -160,14 +144,14 @@ WriteAlarm::Reading WriteAlarm::read() {
     if (time < due) {
       ++opener;
     } else if (holds_for_writing(process, file_)) {
-      writer_ = process;
+      writers_.insert(process);
       due = time + kBetweenLooks;
     } else {
-      if (writer_ == process) writer_ = 0;
+      writers_.erase(process);
       opener = openers_.erase(opener);
     }
   }
-  return {heard.writes, heard.closes, writer_};
+  return {heard.writes, heard.closes, writers_.empty() ? 0 : *writers_.begin()};
 }
 
 }  // namespace varve

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/io/descriptor.h"
@@ -27,14 +28,15 @@ class WriteAlarm {
   WriteAlarm& operator=(const WriteAlarm&) = delete;
   ~WriteAlarm();
 
-  // Any thread may call it, one at a time.
+  // Any thread may call these, one at a time. The next reading tells whether `process` is a writer.
+  void watch(int process);
   Reading read();
 
  private:
   const Descriptor& file_;
   std::string key_;                 // The file system's id and the file's handle, as reports give them.
   std::map<int, Instant> openers_;  // By process: when to look at its open files next.
-  int writer_ = 0;
+  std::set<int> writers_;
 };
 
 }  // namespace varve

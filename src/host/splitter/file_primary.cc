@@ -14,6 +14,7 @@
 #include "base/io/device_mark.h"
 #include "base/io/pages.h"
 #include "base/io/restore_mark.h"
+#include "base/io/writers.h"
 #include "base/io/zeroing.h"
 #include "base/runtime/background.h"
 #include "base/runtime/scope.h"
@@ -51,6 +52,11 @@ class OpenPrimary : public nbd::Source {
   Traces traces() {
     const std::lock_guard lock(tracing_);
     return tracer_.read();
+  }
+
+  void watch(const std::vector<int>& processes) {
+    const std::lock_guard lock(tracing_);
+    for (const int process : processes) tracer_.watch(process);
   }
 
   std::vector<uint64_t> checksums(const std::vector<Range>& ranges) const {
@@ -222,6 +228,18 @@ class ThreadedPrimary : public FilePrimary {
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
 
   Task<Traces> traces() override { return on_worker(&OpenPrimary::traces); }
+
+  // Volumes that ask together share one search, and must not each keep a thread waiting for it.
+  Task<> search_for_writers() override {
+    static thread_local Semaphore searching{1};
+    const Instant asked_at = Instant::clock::now();
+    std::vector<int> writers;
+    {
+      const auto turn = co_await searching.acquire();
+      writers = co_await on_worker([=](OpenPrimary& open) { return writers_of(*open.file(), asked_at); });
+    }
+    co_await on_worker(&OpenPrimary::watch, std::move(writers));
+  }
 
   Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override {
     return on_worker(&OpenPrimary::checksums, std::move(ranges));

@@ -43,6 +43,9 @@ class Primary {
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }
   virtual Task<Traces> traces() = 0;
 
+  // From then on the traces also show a writer whose open was not reported, or was only just now.
+  virtual Task<> search_for_writers() { co_return; }
+
   // One for each range, of as much of it as there is, or kUnreadable.
   virtual Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) = 0;
 

@@ -72,10 +72,12 @@ Task<bool> may_differ(Replica& replica, Protection& protection) {
 
 Task<> Rechecker::run() {
   const Duration head_start(runtime().random() % kSpread.count());
-  for (;; co_await awaited_.wait_for(kLookEvery)) {
+  for (bool has_searched = false;; co_await awaited_.wait_for(kLookEvery)) {
     try {
       if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
       if (!protection_.is_protected()) continue;
+      // One that opened it under the splitter which this has replaced.
+      if (!std::exchange(has_searched, true)) co_await replica_.primary.search_for_writers();
       if ((!is_due() || !note_.comparison.unread.empty()) && now() >= ask_log_at_)
         co_await consult_schedule(head_start);
       while (is_due()) co_await compare_next_span();
@@ -98,6 +100,7 @@ bool Rechecker::has_doubt() const {
 
 // It may write at any time, and leave no trace, so no comparison settles anything.
 Task<> Rechecker::require_no_writer() {
+  co_await replica_.primary.search_for_writers();
   const Instant began = now();
   for (co_await replica_.look(); replica_.other_writer != 0; co_await replica_.look()) {
     if (now() - began > kPatienceWithWriter) {

@@ -17,8 +17,9 @@ class Tracer {
   // As Primary's.
   const std::string& identity() const { return identity_; }
 
-  // It blocks, and may be called from any thread, one call at a time.
+  // They may be called from any thread, one call at a time. The first blocks.
   Traces read();
+  void watch(int process) { alarm_.watch(process); }
 
  private:
   void read_device(Traces& traces) const;

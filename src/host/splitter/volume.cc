@@ -44,6 +44,8 @@ Task<> Volume::start() {
 Task<> Volume::stop() {
   rechecking_.cancel();
   rollback_.stop();
+  if (replica_.other_writer != 0)  // No splitter may be there to hear of its close.
+    replica_.ask_for_comparison("another program has its primary open for writing");
   return protection_.stop();
 }
 

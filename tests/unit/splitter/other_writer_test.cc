@@ -38,5 +38,23 @@ TEST(OtherWriter, KeepsDoubtFromBeingSettledUntilItHasGoneAndItsWriteIsInHistory
   });
 }
 
+TEST(OtherWriter, ThatWritesBeforeAStopAndClosesAfterItIsFoundOut) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    host.primary = std::make_unique<SharedPrimary>(estate.world, kSize);
+    auto& primary = dynamic_cast<SharedPrimary&>(*host.primary);
+    co_await host.protect();
+    primary.writer = 77;
+    co_await sleep_for(30s);
+    primary.tamper(make_write(700 * kKiB, estate.noise(10)), sim::SimPrimary::Trace::kNone);
+    co_await host.stop();
+
+    primary.writer = 0;
+    co_await host.protect();
+    co_await estate.order({.kind = OrderKind::kSettle});
+    EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == primary.content());
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter

@@ -1,8 +1,7 @@
-"""Another program has the primary open for writing, and the splitter is replaced. Its successor does not
-know of that program. After a write through mmap, `rollback` exits with 0 and leaves the foreign bytes.
+"""Another program maps the primary for writing, and closes its descriptor. The splitter does not know of it.
+After a write through the mapping, `rollback` exits with 0 and leaves the foreign bytes.
 
-Right: it is refused while the program has the primary open. SHRINK=1 shrinks the volume instead. CONTROL=1
-leaves the replacement out.
+Right: it is refused while the program has the primary mapped. CONTROL=1 keeps the descriptor open.
 """
 
 import mmap
@@ -20,17 +19,14 @@ def scenario():
         lab.varve("group", "create", "g")
         good = os.urandom(32 * MiB)
         disk = lab.primary("v", good)
-        old = lab.protect("h", f"g/v={disk}")
+        lab.protect("h", f"g/v={disk}")
         lab.varve("wait", "g", "--protected")
         lab.varve("bookmark", "create", "g", "good", "--pin")
-        file = open(disk, "r+b")
-        mapped = mmap.mmap(file.fileno(), 0)
-        time.sleep(6)
-        say("the group is", lab.show("g")["state"])
+        descriptor = os.open(disk, os.O_RDWR)
+        mapped = mmap.mmap(descriptor, 0)
         if not CONTROL:
-            lab.protect("h", "--replace", f"g/v={disk}", wait=False)
-            assert old.wait(60) == 0, lab.log("h")
-            time.sleep(8)
+            os.closerange(descriptor, descriptor + 2)  # With the duplicate that Python keeps.
+        time.sleep(3)
         client = lab.connect("h", "g/v")
         for i in range(40):
             client.pwrite(os.urandom(4096), i % 64 * 4096)
@@ -40,14 +36,8 @@ def scenario():
         client.shutdown()
         mapped.flush()
         time.sleep(2)
-        say("the group is", lab.show("g")["state"])
-        if os.environ.get("SHRINK"):
-            done = lab.varve("volume", "resize", "g/v", "16MiB", "--yes", check=False)
-            say(done.returncode, done.stdout, done.stderr)
-            return done.returncode == 0, f"the shrink exits with {done.returncode}"
         done = lab.varve("rollback", "g@good", check=False)
         say(done.returncode, done.stdout, done.stderr)
-        print(lab.log("h"))
         if done.returncode:
             return False, "refused"
         wrong = differing(bytes(lab.connect("h", "g/v").pread(32 * MiB, 0)), good)
