@@ -15,9 +15,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | Open |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | Open |
-| [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -38,6 +36,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [alarm-pins-a-moment-that-has-expired](bug-alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bug-attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
 | [bisect-begun-without-etcd-loses-its-range](bug-bisect-begun-without-etcd-loses-its-range.md) | Fixed |
+| [busy-device-that-fails-a-sync-loses-saved-writes](bug-busy-device-that-fails-a-sync-loses-saved-writes.md) | Fixed |
 | [client-slips-into-a-rollback](bug-client-slips-into-a-rollback.md) | Fixed |
 | [clock-step-loses-a-periods-point](bug-clock-step-loses-a-periods-point.md) | Fixed |
 | [clock-step-strands-a-fill](bug-clock-step-strands-a-fill.md) | Fixed |
@@ -48,6 +47,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [dead-clients-write-lands-over-a-standbys-in-a-fill](bug-dead-clients-write-lands-over-a-standbys-in-a-fill.md) | Fixed |
 | [dead-tcp-clients-write-lands-over-a-standbys](bug-dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bug-default-export-becomes-another-volume.md) | Fixed |
+| [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | Fixed |
 | [disk-that-wrote-alone-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [etcd-recovery-takes-an-added-volume-away](bug-etcd-recovery-takes-an-added-volume-away.md) | Fixed |
 | [failed-state-disk-drops-saved-writes](bug-failed-state-disk-drops-saved-writes.md) | Fixed |

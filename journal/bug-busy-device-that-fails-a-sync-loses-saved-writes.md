@@ -17,12 +17,9 @@ A device that had counted as many sectors as it has was taken for restored, if i
 | Note a failed sync | The write-back may fail after a kill |
 | Subtract the splitter's own writes | They are known only roughly, as the cache merges them, and a restore adds no more than the size |
 | Drop the count, and rely on [the device's mark](bug-restore-onto-a-thin-device-is-undone.md) | A restore by another user than root, or with `dd`, would be undone again |
-| **Use the count only if the splitter had written under a quarter of the size** | Built. Each look notes those bytes, in whole pages. A later start that has attached may have rolled forward, so then the count is not used either |
+| Use the count only if the splitter had written under a quarter of the size | Built first. It [missed `dd`](bug-device-put-back-with-dd-is-rolled-forward-over.md) after a large trim. And writes after the last look were not in the sum, so three quarters of a device within that tenth of a second still misled |
+| **Count from the last look, which bounds what the splitter can still add** | Built, and [told there](bug-device-put-back-with-dd-is-rolled-forward-over.md). The bound is noted before each quarter of the size is edited, so it cannot lag by more. A later start that has attached may have rolled forward, so then the count is not used |
 
-## Cost, and what is left
+## Tests
 
-The look has one more field. A small, busy device that is restored onto without a mark is rolled forward. Writes after the last look are not in the sum, so three quarters of a device within that tenth of a second, with no flush, would still mislead.
-
-## Test
-
-`RestoredOnto.ADeviceThatItsOwnSplitterHasWrittenAllOverIsRolledForward`.
+`RestoredOnto.ADeviceThatItsOwnSplitterHasWrittenAllOverIsRolledForward` and `RestoredOnto.NorDoesADeviceThatIsWrittenAllOverBetweenTwoLooksPassForRestored`.

@@ -49,6 +49,13 @@ Task<> LastLookFile::record_flush(LastLook look) {
   return write(false);
 }
 
+Task<> LastLookFile::record_count(uint64_t sectors, uint64_t bytes_to_come) {
+  if (newest_.session == Session{}) co_return;
+  newest_.sectors = sectors;
+  newest_.bytes_to_come = bytes_to_come;
+  co_await write(false);
+}
+
 Task<> LastLookFile::keep_writing() {
   for (Instant next_sync = now();;) {
     while (std::exchange(is_written_, true)) co_await changed_.wait();

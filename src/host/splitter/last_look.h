@@ -13,7 +13,8 @@ struct LastLook {
   CleanCheck clean;
   std::optional<Sighting> flushed;  // As of the application's last flush.
   std::optional<Sighting> cached;   // As of the look. It is not durable, so it holds only until a reboot.
-  uint64_t edited = 0;              // Bytes since that checkpoint, in whole pages.
+  uint64_t bytes_to_come = 0;       // These two are OwnCount's.
+  std::optional<uint64_t> sectors;  // An earlier build's look has none, and counts from its checkpoint.
 };
 
 class LastLookFile {
@@ -26,6 +27,9 @@ class LastLookFile {
 
   // Returns once it would outlast a kill. It is synced within about a second.
   Task<> record_flush(LastLook look);
+
+  // Amends the last look that was recorded, if any. Returns once that would outlast a kill.
+  Task<> record_count(uint64_t sectors, uint64_t bytes_to_come);
 
  private:
   Task<> keep_writing();

@@ -1,5 +1,7 @@
 #include "host/splitter/proof.h"
 
+#include "host/splitter/own_count.h"
+
 namespace varve::splitter {
 namespace {
 
@@ -11,9 +13,6 @@ constexpr Duration kDrift = 2s;
 
 // A stop that is no longer than a replacement's leaves nobody the time to write.
 constexpr Duration kBriefStop = 10s;
-
-// The unit of the kernel's count, whatever a device's own sectors are.
-constexpr uint64_t kCountedSector = 512;
 
 }  // namespace
 
@@ -32,8 +31,9 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   const std::optional<Timestamp> restored_at = primary.restored_at();
   if (restored_at != note.restored_at && restored_at > note.saved_at) proof.is_restored_ = true;
   const bool is_look_newer = note.is_ours(look.session) && look.checkpoint >= note.checkpoints;
-  proof.has_written_little_ = is_look_newer && look.session == note.sessions.back() &&
-                              look.checkpoint == note.checkpoints && look.edited < note.size / 4;
+  // A later start that has attached may have rolled forward, which no look counts.
+  proof.may_be_rewritten_ =
+      is_look_newer && look.session == note.sessions.back() && proof.is_counted_as_rewritten(look);
   proof.clean_ = is_look_newer ? look.clean : note.clean;
   if (is_look_newer && look.cached && proof.is_same_boot_ && !note.stopped && !note.ahead)
     proof.cached_ = co_await proof.examine(primary, std::move(*look.cached), dirty);
@@ -103,7 +103,7 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
   if (change == Change::kWritten) co_return Verdict{kChanged};
   // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do,
   // or if a restore is the likelier cause.
-  const bool trusts_cache = start > durable_until() || (cached_ && may_be_rewritten());
+  const bool trusts_cache = start > durable_until() || (cached_ && may_be_rewritten_);
   for (const Exhibit* exhibit :
        {trusts_cache ? &*cached_ : nullptr, flush_ ? &*flush_ : nullptr, &checkpoint_}) {
     if (exhibit == nullptr || exhibit->changed_pages.empty() || exhibit->sighting.at.position < start)
@@ -117,11 +117,13 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
 }
 
 // For a restore that has left no mark: most write or discard every sector of a device. But so may a splitter,
-// whose writes count even if they fail.
-bool Proof::may_be_rewritten() const {
-  const Traces before = checkpoint_.sighting.traces.value_or(Traces{});
-  return has_written_little_ && !traces_.counter.empty() && traces_.counter == before.counter &&
-         traces_.sectors >= before.sectors + (note_.size / kCountedSector);
+// whose writes count even if they fail. Its look lags them by up to a quarter of the size, and as much again
+// is slack.
+bool Proof::is_counted_as_rewritten(const LastLook& look) const {
+  const Traces before = note_.sighting.traces.value_or(Traces{});
+  if (traces_.counter.empty() || traces_.counter != before.counter) return false;
+  const uint64_t least = std::max(note_.size, look.bytes_to_come + (note_.size / 2));
+  return traces_.sectors >= look.sectors.value_or(before.sectors) + (least / kCountedSector);
 }
 
 // The traces of our own writes hide anyone else's, unless the splitter read them after its last.

@@ -67,7 +67,7 @@ class Proof {
   Task<Exhibit> examine(Primary& primary, Sighting sighting, const DirtyMap& dirty);
   Verdict verdict_of(Change change, bool lacks_changes) const;
   Change judge_traces(const VolumeView& view) const;
-  bool may_be_rewritten() const;
+  bool is_counted_as_rewritten(const LastLook& look) const;
   bool is_modified_late(const VolumeView& view) const;
   Duration clock_jump(const VolumeView& view) const;
   std::optional<Timestamp> changed_at(bool is_note_outdated, const VolumeView* view) const;
@@ -78,9 +78,8 @@ class Proof {
   bool is_same_primary_ = false;
   bool is_same_size_ = false;
   bool is_same_boot_ = false;
-  bool is_restored_ = false;  // Since the checkpoint.
-  bool has_written_little_ =
-      false;  // The last splitter, since the checkpoint, and none has attached after it.
+  bool is_restored_ = false;       // Since the checkpoint.
+  bool may_be_rewritten_ = false;  // Since the last look.
   Exhibit checkpoint_;
   std::optional<Exhibit> flush_;
   std::optional<Exhibit> cached_;

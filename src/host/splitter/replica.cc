@@ -54,7 +54,11 @@ Replica::Replica(Host& shared, VolumeName of, Primary& on)
       primary(on),
       ledger(host.state, fmt::format("{}@{}.note", name.group, name.volume), host.volumes),
       sentry(primary),
-      path(primary, ledger, sentry) {}
+      path(primary, ledger, sentry) {
+  path.note_own_count = [this] {
+    return last_look_.record_count(sentry.own_count().sectors(), sentry.own_count().bytes_to_come());
+  };
+}
 
 Task<> Replica::open() {
   co_await primary.wait_until_open();
@@ -319,7 +323,6 @@ Task<> Replica::take_stock() {
     const uint64_t size = primary.size();
     const uint64_t outside_writes = outside_writes_;
     const uint64_t edits = sentry.edits_ended();
-    const uint64_t bytes = sentry.bytes_edited();
     Note& note = ledger.note();
     const CleanCheck began = clean_now();
     Sighting sighting{.at = applied.position != Position{} ? applied : note.synced};
@@ -342,7 +345,6 @@ Task<> Replica::take_stock() {
       note.boot = primary.boot();
       note.saved_at = began.on_host;
       ++note.checkpoints;
-      checkpointed_bytes_ = bytes;
       flushed_.reset();
       if (period && period == path.logging_period()) note.ahead = false;
     }
@@ -469,7 +471,8 @@ Timestamp Replica::log_time_at(HostTime then) const {
 LastLook Replica::last_look() const {
   const Note& note = ledger.note();
   LastLook look{note.sessions.back(), note.checkpoints, clean_, flushed_};
-  look.edited = sentry.bytes_edited() - checkpointed_bytes_;
+  look.sectors = sentry.own_count().sectors();
+  look.bytes_to_come = sentry.own_count().bytes_to_come();
   if (is_mirrored()) look.cached = {.at = path.applied(), .written = sentry.pages().written()};
   return look;
 }

@@ -138,7 +138,6 @@ class Replica {
   std::map<Trouble, std::string> troubles_;
   std::optional<Sighting> flushed_;  // Since the last checkpoint.
   uint64_t flushed_edits_ = 0;       // The sentry's count at that flush.
-  uint64_t checkpointed_bytes_ = 0;  // The sentry's, when the last checkpoint began.
   LastLookFile last_look_;
   Semaphore checkpointing_{1};
 };

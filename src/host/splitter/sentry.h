@@ -4,6 +4,7 @@
 #include "base/runtime/sync.h"
 #include "host/splitter/first_changes.h"
 #include "host/splitter/known_pages.h"
+#include "host/splitter/own_count.h"
 
 namespace varve::splitter {
 
@@ -26,10 +27,7 @@ class Sentry {
   // Counts of batches. Pass what edits_ended() was before a sync to note_synced() after it.
   uint64_t edits_begun() const { return begun_; }
   uint64_t edits_ended() const { return ended_; }
-  void note_synced(uint64_t ended) { synced_ = std::max(synced_, ended); }
-
-  // The most that they can have added to a device's count.
-  uint64_t bytes_edited() const { return bytes_edited_; }
+  void note_synced(uint64_t ended);
 
   // It is cheap. The first reading finds no change but by an alarm.
   Task<Reading> read_traces();
@@ -37,6 +35,8 @@ class Sentry {
   KnownPages& pages() { return pages_; }
   const KnownPages& pages() const { return pages_; }
   FirstChanges& first_changes() { return first_changes_; }
+  OwnCount& own_count() { return own_count_; }
+  const OwnCount& own_count() const { return own_count_; }
 
  private:
   struct Baseline {
@@ -47,10 +47,10 @@ class Sentry {
   Primary& primary_;
   KnownPages pages_;
   FirstChanges first_changes_;
+  OwnCount own_count_;
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
   uint64_t synced_ = 0;
-  uint64_t bytes_edited_ = 0;
   uint64_t alarms_ = 0;
   std::optional<Baseline> baseline_;  // The last steady reading.
   Semaphore reading_{1};

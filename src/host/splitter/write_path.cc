@@ -240,6 +240,7 @@ Task<> WritePath::edit_primary(std::shared_ptr<EditBatch> batch) {
     ++batches_;
     if (primary_.size() != ledger_.dirty().size()) ledger_.resize(primary_.size());
   });
+  if (sentry_.own_count().take_need_to_note(primary_.size())) co_await note_own_count();
   co_await primary_.apply(std::move(batch));
   were_made = true;
 }

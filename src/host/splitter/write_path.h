@@ -80,6 +80,9 @@ class WritePath {
   // When the oldest change that the log has not saved arrived.
   std::optional<Instant> waiting_since() const;
 
+  // Awaited before a batch of edits, if OwnCount asks for it.
+  std::function<Task<>()> note_own_count;
+
   // Collects the parts of a span in which the primary may differ from the log's end, at any time while it
   // lives: those of the changes that had not ended when it began, and of all later ones.
   class Watch {

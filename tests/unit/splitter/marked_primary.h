@@ -11,6 +11,12 @@ class MarkedPrimary : public sim::SimPrimary {
   bool is_as_restored() const override { return is_marked; }
   std::optional<Timestamp> restored_at() const override { return marked_at; }
 
+  Task<Traces> traces() override {
+    while (hangs_looks) co_await sleep_for(100ms);
+    co_return co_await SimPrimary::traces();
+  }
+
+  bool hangs_looks = false;
   bool is_marked = false;              // As a file is,
   std::optional<Timestamp> marked_at;  // and as a device is.
 };

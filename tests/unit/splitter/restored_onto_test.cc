@@ -103,6 +103,46 @@ TEST(RestoredOnto, ADeviceThatItsOwnSplitterHasWrittenAllOverIsRolledForward) {
   });
 }
 
+TEST(RestoredOnto, NorDoesADeviceThatIsWrittenAllOverBetweenTwoLooksPassForRestored) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+    co_await protect_until_checkpoint(host);
+    co_await host.volume().write(0, estate.noise(4 * kKiB));
+    co_await sleep_for(300ms);
+    primary.hangs_looks = true;
+    for (int round = 0; round < 3; ++round) co_await host.volume().write(kMiB, estate.noise(kSize - kMiB));
+    const Bytes saved = primary.content();
+    host.kill();
+    primary.hangs_looks = false;
+    primary.tamper(make_zero(0, 4 * kKiB), MarkedPrimary::Trace::kNone);
+    co_await host.start();
+    EXPECT_TRUE(primary.content() == saved);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+  });
+}
+
+TEST(RestoredOnto, AnUnmarkedDeviceIsKeptThoughItsSplitterHadEditedMuchOfIt) {
+  for (const uint64_t length : {kSize / 3, kSize}) {
+    for (const bool is_trim : {false, true}) {
+      simulate([&](Estate& estate) -> Task<> {
+        TestHost host(estate);
+        MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
+        const Bytes good = is_trim ? estate.noise(kSize) : primary.content();
+        primary.tamper(make_write(0, good));
+        co_await protect_until_checkpoint(host);
+        co_await host.make(is_trim ? make_zero(0, length) : make_write(0, estate.noise(length)));
+        co_await sleep_for(300ms);
+        host.kill();
+        primary.tamper(make_write(0, good));
+        co_await host.start();
+        EXPECT_TRUE(primary.content() == good);
+        co_await host.expect_mirrored();
+      });
+    }
+  }
+}
+
 // A restore to an earlier point needs no mark. A fill whose clients have written elsewhere does.
 TEST(RestoredOnto, ADeviceWithAnEmptyStateDirectoryMakesNoPointSuspect) {
   for (const bool is_filled : {false, true}) {
