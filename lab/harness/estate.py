@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import ssl
+import struct
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -18,7 +20,7 @@ from lab.harness.cluster import Cluster
 from lab.harness.exports import NbdServer
 from lab.harness.load import Load
 from lab.harness.points import Point
-from lab.harness.programs import VARVE, VARVE_LAB, Background, MiB, Result, flags, run, wait_until
+from lab.harness.programs import BIN, VARVE, VARVE_LAB, Background, MiB, Result, flags, run, wait_until
 
 
 class Lab(Cluster):
@@ -181,6 +183,24 @@ class Lab(Cluster):
     def start(self, name: str, **options: Any) -> None:
         self.lab("start", name, **options)
         self.stopped.discard(name)
+
+    def start_together(self, *names: str) -> None:
+        with ThreadPoolExecutor(len(names)) as pool:
+            list(pool.map(self.start, names))
+
+    def restart_nodes_with_one_clock(self, lead: int = 0) -> Callable[[int], None]:
+        """Their wall clocks are `lead` seconds ahead. The result steps them to another lead."""
+        (setting := self.fresh_path("step")).write_bytes(struct.pack("q", lead))
+        stepped = self.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(setting)}
+        self.kill(*(nodes := self.names("node")))
+        for node in nodes:
+            self.start(node, env=stepped)
+
+        def step_to(lead: int) -> None:
+            with setting.open("r+b") as file:
+                file.write(struct.pack("q", lead))
+
+        return step_to
 
     def set_store(self, **options: object) -> None:
         """Such as `errors=1` or `bandwidth="10MB/s"`."""

@@ -1,10 +1,12 @@
 """etcd members come back on their own, an old or an empty disk, and no change is lost."""
 
 import shutil
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from lab.harness.programs import VARVE, Background, wait_until
+from tests.fixtures.capture import Etcd
 
 MEMBERS = ("etcd1", "etcd2", "etcd3")
 
@@ -20,11 +22,6 @@ def swap_disk(lab, member, copy=None):
     shutil.rmtree(lab.data_dir(member))
     if copy:
         shutil.copytree(copy, lab.data_dir(member))
-
-
-def start_together(lab, *members):
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lab.start, members))
 
 
 def groups_in_etcd(lab):
@@ -60,7 +57,7 @@ def test_an_old_disk_and_a_lagging_member_do_not_outvote_the_only_fresh_one(lab)
     lab.create_group("only-on-1-and-3")
     lab.kill("etcd1", "etcd3")
     swap_disk(lab, "etcd1", old)
-    start_together(lab, *MEMBERS)
+    lab.start_together(*MEMBERS)
     assert groups_in_etcd(lab) == ["only-on-1-and-3"]
     lab.kill("etcd3")
     lab.create_group("later")
@@ -90,7 +87,7 @@ def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):
     create_groups_until_nodes_note_it(lab)
     lab.kill(*lab.names("node"), "etcd1", "etcd3")
     swap_disk(lab, "etcd1", old)
-    start_together(lab, "etcd1", "etcd2")
+    lab.start_together("etcd1", "etcd2")
     log = lab.data_dir("etcd1").parents[1] / "logs" / "etcd1.log"
     with ThreadPoolExecutor() as pool:
         nodes = [pool.submit(lab.start, node) for node in lab.names("node")]
@@ -167,3 +164,10 @@ def test_with_a_majority_of_disks_lost_the_same_cluster_begins_empty_and_adopts_
     host.start()
     lab.wait("g", "protected")
     lab.assert_exact(lab.bookmark("g", "after"))
+
+
+def test_etcd_takes_what_the_adoption_of_the_widest_group_commits(lab):
+    etcd, key = Etcd(lab), b64encode(b"wide").decode()
+    value = b64encode(bytes(10_000_000)).decode()
+    etcd.call("put", key=key, value=value)
+    assert etcd.call("range", key=key)["kvs"][0]["value"] == value

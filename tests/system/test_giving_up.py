@@ -1,13 +1,12 @@
 """A host can be given up after a retirement, an adoption, or a step of the clocks."""
 
 import json
-import struct
 import time
 
 import pytest
 
 from lab.harness.points import Point
-from lab.harness.programs import BIN, MiB, wait_until
+from lab.harness.programs import MiB, wait_until
 
 
 @pytest.mark.parametrize("ending", ["retire", "adopt"])
@@ -38,18 +37,11 @@ def test_the_other_hosts_writes_wait_for_that(make_lab, ending):
     assert (lab.dir / "out/db.img").read_bytes().startswith(b"wanted")
 
 
-def test_a_dead_host_shows_and_can_be_given_up_while_the_logs_time_stands_still(lab, folder):
-    (step := folder / "step").write_bytes(struct.pack("q", 3600))
-    nodes = lab.names("node")
-    lab.kill(*nodes)
-    for node in nodes:
-        lab.start(
-            node, env=lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
-        )
+def test_a_dead_host_shows_and_can_be_given_up_while_the_logs_time_stands_still(lab):
+    step_clocks = lab.restart_nodes_with_one_clock(lead=3600)
     lab.create_group("g", on_overload="gap")
     lost, healthy = (lab.protect(f"g/{name}", size=MiB) for name in ("app", "db"))
-    with step.open("r+b") as file:
-        file.write(struct.pack("q", 0))
+    step_clocks(0)
     wait_until(
         lambda: "stepped" in lab.try_restore("g@-1ms", lab.fresh_path("x")).stderr, "the step", 120, 0.5
     )

@@ -31,7 +31,10 @@ struct KvChange {
   Revision revision;           // Ignored in a transaction.
 };
 
-// At most 128 expectations, 128 changes and 1 MiB.
+// An adoption commits a group's state twice, and at every limit of a group that takes about 5 MB.
+constexpr size_t kMaxTransactionBytes = size_t{16} << 20;
+
+// At most 128 expectations, 128 changes and kMaxTransactionBytes.
 struct KvTransaction {
   std::vector<std::pair<std::string, Revision>> expect;  // Revision zero expects the key to be absent.
   std::vector<KvChange> changes;

@@ -117,7 +117,7 @@ class Preparation {
         // Old revisions fill the quota, and by count they would be dropped only every five minutes.
         "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
         "--quota-backend-bytes=8000000000", "--snapshot-count=10000", "--logger=zap",
-        Etcd::watch_progress_flag(),
+        fmt::format("--max-request-bytes={}", kMaxTransactionBytes), Etcd::watch_progress_flag(),
         // At "warn" it logs a line for every request through its gateway.
         "--log-level=error",
         // The strict check refuses a rejoin for five seconds after any member has connected.
