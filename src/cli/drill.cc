@@ -13,6 +13,7 @@ namespace {
 struct Options {
   std::string group;
   Duration every{};
+  const CLI::Option* every_option = nullptr;
   Duration timeout = 1h;
   TrialOptions trial;
   ReadingOptions reading{.reads_all = true};
@@ -77,7 +78,9 @@ Task<> drill_once(Invocation& invocation, const Options& options) {
   drill.passed = !failure;
   drill.took = now() - began;
   const auto record = [&](Warrant warrant) -> Task<> {
-    co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill, warrant}, kPatience);
+    const bool ends_schedule = options.every == 0s && !options.every_option->empty();
+    co_await invocation.cluster().call_any(RecordDrillRequest{options.group, drill, warrant, ends_schedule},
+                                           kPatience);
   };
   if (!has_kit || expected)
     co_await with_warrant(invocation.cluster(), drill_subject(options.group), kPatience, record);
@@ -107,7 +110,9 @@ const Registration kDrill([](CLI::App& varve) {
   auto [command, options] = add_command(
       varve, "drill", "Test the newest stored point with a command, and show the result in status", run);
   command.add_option("GROUP", options.group, "The group")->required();
-  add_duration(command, "--every", options.every, "Stay, and do it again this long after each one");
+  options.every_option = add_duration(
+      command, "--every", options.every,
+      "Stay, and do it again this long after each one; 0s makes this drill the last that is due");
   add_duration(command, "--timeout", options.timeout, "A drill that takes longer fails");
   add_trial_options(command, options.trial);
   add_reading_options(command, options.reading);

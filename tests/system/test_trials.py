@@ -3,11 +3,12 @@
 import os
 import resource
 import sys
+import time
 
 import pytest
 
 from lab.harness.mounts import CAN_MOUNT
-from lab.harness.programs import VARVE, MiB, run, wait_until
+from lab.harness.programs import VARVE, Background, MiB, run, wait_until
 
 # Its arguments are its exit codes after no write, after one, and so on.
 JUDGE = """import nbd, os, sys
@@ -100,6 +101,25 @@ def test_a_drill_with_a_kit_proves_that_kit_and_needs_no_cluster(make_lab):
             catalogue.seek(-64, os.SEEK_END)
             catalogue.write(bytes(64))
     run(*alone, env=lab.env, expect=6)
+
+
+def test_a_drill_by_hand_keeps_the_schedule_unless_it_is_told_to_end_it(lab):
+    def drill():
+        return lab.json("status", expect=None)["drills"].get("g")
+
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    command = (VARVE, "drill", "g", "--every", "1s", "--", "true")
+    with Background(*command, log=lab.fresh_path("drill.log"), env=lab.env_with(lab.admin_config)):
+        wait_until(drill, "a drill")
+    wait_until(lambda: drill()["overdue"], "the next to be overdue", 180)
+    lab.varve("drill", "g", "--", "true")
+    wait_until(lambda: drill()["overdue"], "the next to be overdue again", 180)
+    began = time.monotonic()
+    lab.varve("drill", "g", "--every", "0s", "--", "true")
+    time.sleep(2 + time.monotonic() - began)  # Two periods, and what a drill takes.
+    assert not drill()["overdue"]
 
 
 def test_diff_fails_if_its_list_cannot_be_written(shared_lab):

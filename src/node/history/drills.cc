@@ -1,5 +1,7 @@
 #include "node/history/drills.h"
 
+#include "clients/etcd/table.h"
+
 namespace varve {
 namespace {
 
@@ -20,7 +22,12 @@ Task<Done> DrillService::record(RecordDrillRequest request) {
   drill.group = (co_await directory_.find_group(request.group)).id;
   drill.ended = runtime().wall_time();
   drill.message.resize(std::min(drill.message.size(), kLongestMessage));
-  KvTransaction put{.changes = {{fmt::format("{}{}", kPrefix, request.group), encode(drill)}}};
+  const std::string key = fmt::format("{}{}", kPrefix, request.group);
+  if (drill.every == 0s && !request.ends_schedule) {
+    const Drill last = (co_await load<Drill>(kv_, key)).value;
+    if (last.group == drill.group) drill.every = last.every;
+  }
+  KvTransaction put{.changes = {{key, encode(drill)}}};
   co_await commit_under(kv_, request.warrant, std::move(put));
   co_return Done{};
 }

@@ -26,6 +26,7 @@ struct RecordDrillRequest {
   std::string group;
   Drill drill;
   Warrant warrant;
+  bool ends_schedule = false;  // Otherwise a drill that has no schedule keeps the recorded one.
 };
 
 // The last of each group that has had one, by the group's name. Viewers may ask too.
