@@ -25,24 +25,26 @@ Task<bool> require_newest_point(const Bucket& bucket, const ClusterReport& clust
 }
 
 Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path file,
-                 const std::optional<ClusterReport>& cluster) {
+                 const std::optional<ClusterReport>& cluster, Severity if_unproven) {
   StoreConfig kit = load_config_file(file).store;
   const StoreConfig& own = invocation.config().store;
   if (!kit.encryption_key || kit.s3.url.empty())
     throw Error(ErrorCode::kFailed, "{} lacks store.url or store.encryption_key", file.string());
   if (own.encryption_key && own.encryption_key != kit.encryption_key)
     throw Error(ErrorCode::kFailed, "{} has another encryption key than this config", file.string());
+  if (kit.s3.access_key.empty() || !kit.s3.session_token.empty()) {
+    const bool has_keys = !kit.s3.access_key.empty();
+    doctor.note(
+        {has_keys ? Severity::kWarning : if_unproven, kSubject,
+         file.string() + " has no lasting keys for the store",
+         "Add keys that may read and list the bucket, or keep a way to get them that outlives the site. To "
+         "test the rest of the kit, add temporary ones to a copy."});
+    if (!has_keys) co_return;
+  }
   if (!own.s3.url.empty() && own.s3.url != kit.s3.url) {
     doctor.note({Severity::kWarning, kSubject,
                  fmt::format("{} names another store than this config: {}", file.string(), kit.s3.url),
                  "If the cluster has moved to another bucket, change store.url in every copy of the kit."});
-    co_return;
-  }
-  if (kit.s3.access_key.empty() || !kit.s3.session_token.empty()) {
-    doctor.note(
-        {Severity::kWarning, kSubject, file.string() + " has no lasting keys for the store",
-         "Add keys that may read and list the bucket, or keep a way to get them that outlives the site."});
-    co_return;
   }
   kit.s3.patience = kStorePatience;
   const Bucket bucket = invocation.open_store(kit);
@@ -51,7 +53,7 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
   bool is_compared = false;
   if (cluster) is_compared = co_await require_newest_point(bucket, *cluster, file.string());
   if (!is_compared && !invocation.config().nodes.empty()) {
-    doctor.note({Severity::kWarning, kSubject,
+    doctor.note({if_unproven, kSubject,
                  file.string() + " reads a bucket, but the cluster has not said what it has shipped",
                  "Run this again once its groups have leaders, with a config that is not a host's."});
     co_return;
@@ -66,6 +68,8 @@ Task<> read_with(Invocation& invocation, Doctor& doctor, std::filesystem::path f
 Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path kit,
                    const std::optional<ClusterReport>& cluster) {
   const std::filesystem::path& config = invocation.options().config_file;
+  // Whoever names a kit is asking whether it works.
+  const Severity if_unproven = kit.empty() ? Severity::kWarning : Severity::kProblem;
   if (kit.empty()) {
     kit = config.parent_path() / kKitName;
     if (config.empty() || config.filename() == kKitName) co_return;
@@ -79,7 +83,7 @@ Task<> examine_kit(Invocation& invocation, Doctor& doctor, std::filesystem::path
       kSubject,
       "This cluster's present cannot be restored with it. After the store's keys or its URL change, change "
       "every copy of the kit.",
-      read_with(invocation, doctor, kit, cluster));
+      read_with(invocation, doctor, kit, cluster, if_unproven));
 }
 
 }  // namespace varve::cli

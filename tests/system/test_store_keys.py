@@ -66,6 +66,8 @@ def test_doctor_passes_no_kit_that_lacks_what_the_cluster_has_shipped(lab, make_
     assert kit_findings(lab, "--kit", trial.kit, expect=1) == ["problem"]
     (typo := lab.fresh_path("kit")).write_text(lab.kit.read_text().replace('/varve"', '/varve/old"'))
     assert kit_findings(lab, "--kit", typo, expect=1) == ["problem"]
+    founder = lab.root / "cluster.toml"  # It names the store too.
+    assert kit_findings(lab, "--kit", typo, config=founder, expect=1) == ["warning", "problem"]
 
     objects = trial.data_dir("store") / "objects/varve"
     trial.kill("store")  # The cluster replaces its catalogues at any time.
@@ -90,4 +92,4 @@ def test_temporary_keys_stay_out_of_the_kit(shared_lab, tmp_path):
     kit = tmp_path / "site" / "recovery-kit.toml"
     assert set(tomllib.loads(kit.read_text())["store"]) == {"url", "encryption_key"}
     assert "short-lived" in (tmp_path / "site" / "nodes" / "node1" / "node.toml").read_text()
-    assert kit_findings(lab, "--kit", kit) == ["warning"]
+    assert kit_findings(lab, "--kit", kit, expect=1) == ["problem"]
