@@ -164,6 +164,30 @@ def test_the_answer_follows_a_gap_that_swallows_its_moment(lab, console):
     assert "can be restored." not in console.find("#answer").text
 
 
+def test_a_bookmark_from_before_a_step_of_the_clocks_is_offered_by_its_name(lab, console, folder):
+    step_clocks = lab.restart_nodes_with_one_clock(lead=10)
+    lab.primary("g/v").write_bytes(image := os.urandom(MiB))
+    lab.protect("g/v")
+    its_time = lab.json("bookmark", "create", "g", "good", "--pin")["time"]
+    step_clocks(0)
+    wait_until(
+        lambda: "stepped" in lab.try_restore(f"g@{its_time}", lab.fresh_path("x")).stderr,
+        "the step",
+        120,
+        0.5,
+    )
+    downloads = {"behavior": "allow", "downloadPath": str(folder / "downloads")}
+    console.browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    console.enter("point", "good")
+    console.see("varve restore g@good --to", "#answer")
+    console.click("//button[.='Download the image']")
+    file = folder / "downloads" / f"g-v-{its_time.replace(':', '')}.img"
+    wait_until(file.exists, "the download")
+    assert file.read_bytes() == image
+
+
 def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):
     host = lab.protect("g/v")
     lab.bookmark("g", "sound")

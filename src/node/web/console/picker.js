@@ -5,14 +5,16 @@ const STEPS = { "−1 min": -60e3, "−1 s": -1e3, "+1 s": 1e3, "+1 min": 60e3 }
 const ASK_AGAIN_MS = 30000;
 const UTC_TIME = /(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(?:\.\d+)?Z)/;
 
+const isBookmark = (point) => point !== "latest" && /^[^-:][^:]*$/.test(point);
+
 function command(text) {
   const copy = html("button", { onclick: () => navigator.clipboard.writeText(text) }, "Copy");
   return html("div", { class: "command row" }, html("code", {}, text), copy);
 }
 
 // A browser shows no reason for a failed download, so the first byte is tried beforehand.
-function downloadButton(group, volume, time) {
-  const url = apiUrl(["groups", group, "images", volume], { at: time });
+function downloadButton(group, volume, point) {
+  const url = apiUrl(["groups", group, "images", volume], { at: point });
   const note = html("span", { class: "bad" });
   async function onclick() {
     note.textContent = "";
@@ -28,10 +30,10 @@ function downloadButton(group, volume, time) {
 }
 
 // The cluster has checked these names, so they are safe in a shell.
-function waysBack({ group, time, volumes, warnings }, { role }) {
+function waysBack({ group, time, volumes, warnings }, point, { role }) {
   const mayRestore = role !== "viewer";
-  const row = (volume) => [volume.name, size(volume.size), mayRestore ? downloadButton(group, volume.name, time) : ""];
-  const at = `${group}@${time}`;
+  const row = (volume) => [volume.name, size(volume.size), mayRestore ? downloadButton(group, volume.name, point) : ""];
+  const at = `${group}@${point}`;
   return [
     html("p", { class: "good" }, `${time} can be restored.`),
     ...warnings.map((warning) => html("p", { class: "warn" }, warning)),
@@ -65,9 +67,11 @@ export function picker(name, session, onPicked) {
     if (turn !== asked || !answer.isConnected) return;
     // Those of `latest` are not given again for its time.
     if (shown?.warnings && found.warnings) found.warnings = [...new Set([...shown.warnings, ...found.warnings])];
+    // A bookmark stays one: after a step of the clocks, its time may name nothing.
+    const fixed = found.error || isBookmark(point) ? point : found.time;
     const verdict = found.error?.message ?? JSON.stringify(found);
-    if (verdict !== shown?.verdict) answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, session)));
-    shown = { point: found.time ?? point, verdict, warnings: found.warnings, at: Date.now() };
+    if (verdict !== shown?.verdict) answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, fixed, session)));
+    shown = { point: fixed, verdict, warnings: found.warnings, at: Date.now() };
     stepFrom = Date.parse(found.time ?? (point.includes(":") ? point : ""));
     steps.hidden = Number.isNaN(stepFrom);
     // So the moment outlasts a reload and a new login.
