@@ -55,6 +55,22 @@ def test_restores_deletions_and_policy_changes_are_audited(lab):
     assert entries[3:] == [("olga", "read-history", "restore g@b"), ("admin", "delete-group", "audited")]
 
 
+def test_a_read_while_etcd_is_down_is_audited_though_its_node_is_killed(make_lab):
+    lab = make_lab()
+    lab.create_group("g")
+    lab.protect("g/v")
+    lab.wait("g", "shipped")
+    lab.kill(*lab.names("etcd"))
+    lab.restore("g@latest")
+    nodes = lab.names("node")
+    kept = [lab.data_dir(node) / "journal/audit.pending" for node in nodes]
+    wait_until(lambda: any(b"restore g@latest" in each.read_bytes() for each in kept), "a disk to have it")
+    lab.kill(*nodes)
+    lab.start_together(*lab.names("etcd"), *nodes)
+    wait_until(lambda: "restore g@latest" in lab.varve("audit", expect=None).stdout, "the entry")
+    wait_until(lambda: not any(b"restore" in each.read_bytes() for each in kept), "the disks to let it go")
+
+
 def test_a_revoked_name_is_refused_everywhere_and_cannot_be_renewed(lab):
     config = enrol(lab, "viewer", "leaver")
     lab.varve("token", config=config)

@@ -9,14 +9,17 @@ namespace varve {
 namespace {
 
 constexpr auto kPrefix = "audit/";
+constexpr auto kPendingFile = "audit.pending";
 constexpr size_t kMostEntries = 20'000;
-constexpr size_t kMostPending = 1000;
 constexpr size_t kLongestDetail = 500;
 constexpr size_t kTrimEvery = 100;
+constexpr Duration kWaitForEtcd = 300ms;
+constexpr Duration kWaitForDisk = 1s;
 
 }  // namespace
 
-AuditLog::AuditLog(NodeName self, Kv& kv, RpcServer& server) : self_(std::move(self)), kv_(kv) {
+AuditLog::AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server)
+    : self_(std::move(self)), kv_(kv), disk_(disk) {
   server.handle<ReadAuditRequest>({Role::kAdmin, Role::kNode},
                                   [this](auto, auto request) { return read(request.newest); });
   server.handle<RecordAuditRequest>({Role::kNode},
@@ -25,6 +28,7 @@ AuditLog::AuditLog(NodeName self, Kv& kv, RpcServer& server) : self_(std::move(s
                                       co_return Done{};
                                     });
   tasks_.spawn(repeat("storing the audit log", 1s, [this] { return store_pending(); }));
+  tasks_.spawn(repeat("keeping the audit log", 10s, [this] { return keep_pending(); }));
 }
 
 Task<> AuditLog::record(Identity who, std::string action, std::string detail) {
@@ -34,25 +38,51 @@ Task<> AuditLog::record(Identity who, std::string action, std::string detail) {
     if (letter < ' ' || letter > '~') letter = '?';
   }
   spdlog::info("audit: {} ({}): {} {}", who.name, role_name(who.role), action, detail);
-  if (pending_.size() >= kMostPending) co_return;
+  if (pending_.size() >= kMostEntries) pending_.erase(pending_.begin());
   const AuditEntry entry{runtime().wall_time(), std::move(who), self_, std::move(action), std::move(detail)};
-  pending_.push_back(
-      {fmt::format("{}{:020}-{:016x}", kPrefix, entry.time.time_since_epoch().count(), runtime().random()),
-       encode(entry)});
+  const std::string key =
+      fmt::format("{}{:020}-{:016x}", kPrefix, entry.time.time_since_epoch().count(), runtime().random());
+  pending_[key] = entry;
   changed_.notify();
-  for (const Instant deadline = now() + 300ms; !pending_.empty() && now() < deadline;) {
+  for (const Instant deadline = now() + kWaitForEtcd; pending_.contains(key) && now() < deadline;)
     co_await changed_.wait_for(deadline - now());
-  }
+  if (!pending_.contains(key)) co_return;
+  const uint64_t save = ++saves_wanted_;
+  changed_.notify();
+  for (const Instant deadline = now() + kWaitForDisk;
+       saves_made_ < save && pending_.contains(key) && now() < deadline;)
+    co_await changed_.wait_for(deadline - now());
 }
 
 Task<> AuditLog::store_pending() {
   while (true) {
     while (pending_.empty()) co_await changed_.wait();
-    co_await kv_.commit({.changes = {pending_.front()}});
-    pending_.pop_front();
+    const KvChange oldest{pending_.begin()->first, encode(pending_.begin()->second)};
+    co_await kv_.commit({.changes = {oldest}});
+    pending_.erase(oldest.key);
     changed_.notify();
     if (runtime().random() % kTrimEvery == 0) co_await trim();
   }
+}
+
+Task<> AuditLog::keep_pending() {
+  if (!is_loaded_) co_await load_pending();
+  while (true) {
+    while (saves_made_ == saves_wanted_ && !(disk_has_entries_ && pending_.empty())) co_await changed_.wait();
+    const uint64_t save = saves_wanted_;
+    const bool has_entries = !pending_.empty();
+    co_await disk_.save(kPendingFile, encode(pending_));
+    saves_made_ = save;
+    disk_has_entries_ = has_entries;
+    changed_.notify();
+  }
+}
+
+Task<> AuditLog::load_pending() {
+  const std::optional<Bytes> stored = co_await disk_.load(kPendingFile);
+  is_loaded_ = true;  // Nothing would mend a damaged file.
+  if (stored) pending_.merge(decode<decltype(pending_)>(*stored));
+  changed_.notify();
 }
 
 Task<> AuditLog::trim() {

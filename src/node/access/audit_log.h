@@ -2,8 +2,9 @@
 // which keeps the newest 20,000.
 #pragma once
 
-#include <deque>
+#include <map>
 
+#include "base/io/disk.h"
 #include "clients/etcd/kv.h"
 #include "protocol/access_messages.h"
 
@@ -11,19 +12,26 @@ namespace varve {
 
 class AuditLog {
  public:
-  AuditLog(NodeName self, Kv& kv, RpcServer& server);
+  AuditLog(NodeName self, Kv& kv, Disk& disk, RpcServer& server);
 
-  // Waits only briefly for etcd, so that its outage blocks no restore. The entry is stored when it is back.
+  // Waits only briefly for etcd, so that its outage blocks no restore. The entry then waits on the disk.
   Task<> record(Identity who, std::string action, std::string detail);
 
  private:
   Task<> store_pending();
+  Task<> keep_pending();
+  Task<> load_pending();
   Task<> trim();
   Task<std::vector<AuditEntry>> read(uint32_t newest);
 
   NodeName self_;
   Kv& kv_;
-  std::deque<KvChange> pending_;
+  Disk& disk_;
+  std::map<std::string, AuditEntry> pending_;  // By their keys, so storing one twice does no harm.
+  uint64_t saves_wanted_ = 1;
+  uint64_t saves_made_ = 0;
+  bool is_loaded_ = false;
+  bool disk_has_entries_ = false;
   Signal changed_;
   Scope tasks_;
 };

@@ -66,7 +66,7 @@ class WiredNode : public Node {
             {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, link_, rpc_, server_, parts.collect})),
 
         credentials_(kv_, server_, rpc_, *directory_),
-        audit_(name_, kv_, server_),
+        audit_(name_, kv_, parts.journal_disk, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     logs_->watch_store(store_watch_);
