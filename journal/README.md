@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 2 | 10 | 76 |
-| [Wrong answers](#wrong-answers) | 8 | 16 | 66 |
-| [Access](#access) | 0 | 6 | 19 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 56 |
-| [The rest](#the-rest) | 4 | 3 | 43 |
+| [Lost data](#lost-data) | 1 | 10 | 78 |
+| [Wrong answers](#wrong-answers) | 7 | 17 | 67 |
+| [Access](#access) | 0 | 6 | 20 |
+| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 58 |
+| [The rest](#the-rest) | 4 | 3 | 46 |
 
 ## Lost data
 
@@ -112,7 +112,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Open |
 | [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Open |
-| [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Fixed |
 | [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Open |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Open |
@@ -177,6 +176,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [qemu-copies-a-served-moment-wrongly](bug-qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [readers-ignore-a-withheld-moment](bug-readers-ignore-a-withheld-moment.md) | Fixed |
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
+| [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
@@ -211,6 +211,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [audit-entries-die-with-their-node](bug-audit-entries-die-with-their-node.md) | Fixed |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
 | [download-outlives-revocation](bug-download-outlives-revocation.md) | Fixed |
@@ -302,6 +303,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [two-nodes-of-one-name-stop-shipping](bug-two-nodes-of-one-name-stop-shipping.md) | Fixed |
 | [used-names-fill-one-etcd-value](bug-used-names-fill-one-etcd-value.md) | Fixed |
 | [verify-never-ends-without-the-store](bug-verify-never-ends-without-the-store.md) | Fixed |
+| [wide-group-cannot-be-adopted](bug-wide-group-cannot-be-adopted.md) | Fixed |
 
 ## The rest
 
@@ -317,9 +319,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [adopt-fails-on-a-refused-label](bug-adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bug-archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bug-console-calls-a-spoiled-moment-restorable.md) | Fixed |
+| [console-cannot-restore-a-bookmark-after-a-clock-step](bug-console-cannot-restore-a-bookmark-after-a-clock-step.md) | Fixed |
 | [console-shows-untrue-details](bug-console-shows-untrue-details.md) | Fixed |
 | [cut-body-without-a-length-is-called-damage](bug-cut-body-without-a-length-is-called-damage.md) | Fixed |
+| [doctor-passes-a-kit-that-it-never-opened](bug-doctor-passes-a-kit-that-it-never-opened.md) | Fixed |
 | [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
+| [drill-by-hand-ends-overdue-for-good](bug-drill-by-hand-ends-overdue-for-good.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |
 | [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
