@@ -110,7 +110,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
-| [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Open |
+| [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Fixed |
 | [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Open |
 | [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Open |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
@@ -118,7 +118,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Open |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | Fixed |
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -309,7 +309,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | Open |
+| [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Open |
 | [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Open |
 | [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Open |

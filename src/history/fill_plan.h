@@ -34,6 +34,7 @@ struct FilledTarget {
   std::string lasting_name;
   bool has_all_sums = false;         // PageSums has heard of every change since the fill began.
   std::vector<Range> long_zeroings;  // It keeps no trace of those.
+  uint64_t stamp = 0;  // A few pages hold it until the copy ends. Zero if an earlier release began the fill.
 
   void add_written(ContentSample sample);
 };

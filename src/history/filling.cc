@@ -22,10 +22,33 @@ constexpr Duration kPauseInOutage = 2s;
 constexpr Duration kSampleEvery = 1s;
 constexpr size_t kSamplesOfMoment = 32;
 constexpr size_t kSamplesFollowed = 16;
+constexpr uint64_t kStamps = 8;
 constexpr uint64_t kPage = 4 * kKiB;
 constexpr uint64_t kComparedAtOnce = 4 * kMiB;
 
 std::string log_name(const std::string& volume) { return volume + ".changed"; }
+
+// Away from the round offsets that file systems favour.
+std::vector<Range> stamped_pages(uint64_t size) {
+  std::vector<Range> pages;
+  for (uint64_t i = 1; i <= kStamps; ++i)
+    pages.push_back(Range{size / (kStamps + 1) * i / kPage * kPage, kPage}.within({0, size}));
+  return pages;
+}
+
+Bytes page_of(uint64_t stamp) {
+  std::string page;
+  while (page.size() < kPage) page += fmt::format("varve is filling this: {:016x}\n", stamp);
+  return Bytes(std::move(page)).slice(0, kPage);
+}
+
+// Of an unfinished fill's disks, only its target and the copies of that have one.
+bool lacks_stamps(const fs::path& path, uint64_t stamp, uint64_t size) {
+  const Descriptor file(path, O_RDONLY);
+  return stamp != 0 && std::ranges::none_of(stamped_pages(size), [&](Range page) {
+           return file.read(page.offset, page.length) == page_of(stamp).slice(0, page.length);
+         });
+}
 
 }  // namespace
 
@@ -83,6 +106,7 @@ Task<> Filling::begin(const Paths& paths, const Questions& ask) {
     co_await state_.save(PageSums::beside(log_name(name)), {});
     co_await state_.save(log_name(name), {});
     plan_.targets[name].has_all_sums = true;
+    plan_.targets[name].stamp = runtime().random() | 1;
   }
 }
 
@@ -108,7 +132,7 @@ Task<> Filling::go_on(const Questions& ask) {
     const FilledTarget target = co_await telling_samples(name);
     Recognition found = co_await offload(
         Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
-    if (found == Recognition::kCopy && plan_.has_ended && target.has_all_sums) {
+    if (found == Recognition::kCopy && (plan_.has_ended || lacks_stamps(path, target.stamp, size_of(name)))) {
       if (!co_await has_the_moment(name, sums)) found = Recognition::kOther;
     }
     if (found == Recognition::kOther) ask.is_the_same_target(path);
@@ -179,8 +203,12 @@ Task<bool> Filling::has_the_moment(std::string volume, PageSums& sums) {
   const Descriptor file(paths_.at(volume), O_RDONLY);
   spdlog::info("{} is not known as the target that was filled, so it is first compared with the moment",
                file.path().string());
-  RangeSet zeroed;
-  for (const Range& range : plan_.targets.at(volume).long_zeroings) zeroed.add(range);
+  const FilledTarget& target = plan_.targets.at(volume);
+  RangeSet unsummed;
+  for (const Range& range : target.long_zeroings) unsummed.add(range);
+  for (const ContentSample& sample : target.written) {
+    if (sample.is_in(file)) unsummed.add(sample.range);
+  }
   const uint64_t size = size_of(volume);
   bool has_it = true;
   const auto compare = [&](size_t step) -> Task<> {
@@ -194,7 +222,7 @@ Task<bool> Filling::has_the_moment(std::string volume, PageSums& sums) {
       for (uint64_t at = 0; at < range.length; at += kPage) {
         const Range page{range.offset + at, std::min(kPage, range.length - at)};
         if (found.slice(at, page.length) == wanted.slice(at, page.length)) continue;
-        if (!sums.knows(page) && zeroed.parts_in(page).empty()) return false;
+        if (!sums.knows(page) && unsummed.parts_in(page).empty()) return false;
       }
       return true;
     });
@@ -202,6 +230,13 @@ Task<bool> Filling::has_the_moment(std::string volume, PageSums& sums) {
   };
   co_await parallel_for((size + kComparedAtOnce - 1) / kComparedAtOnce, kSamplesFollowed, compare);
   co_return has_it;
+}
+
+Task<> Filling::stamp_targets() {
+  for (const std::string& volume : unfinished_) {
+    if (const uint64_t stamp = plan_.targets.at(volume).stamp; stamp != 0)
+      co_await overlays_.at(id_of(volume))->stamp(stamped_pages(size_of(volume)), page_of(stamp));
+  }
 }
 
 // A target that an earlier run has finished, and that has lost its mark, has been handed over. It may have
@@ -273,6 +308,7 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
   while (true) {
     std::optional<Error> failure;
     try {
+      co_await stamp_targets();
       co_await fill_overlays(moment_, overlays_, *extents, progress);
       co_await mark_targets();
       if (!plan_.has_ended) co_await note_end();

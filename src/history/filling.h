@@ -51,6 +51,7 @@ class Filling {
   Task<> note_change(std::string volume, Range range, Bytes content);
   Task<FilledTarget> telling_samples(std::string volume);
   Task<bool> has_the_moment(std::string volume, PageSums& sums);
+  Task<> stamp_targets();
   Task<> mark_targets();
   Task<> note_end();
   Task<> save_plan();

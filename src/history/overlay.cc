@@ -160,8 +160,7 @@ Task<> Overlay::fill(std::vector<Filled> parts) {
     std::ranges::sort(parts, {}, &Filled::spot);
     for (const auto& [spot, content] : parts) {
       const std::lock_guard lock(writing_);
-      for (const Range& range : unchanged(spot.offset, content.size()))
-        image_.file().write(range.offset, {content.slice(range.offset - spot.offset, range.length)});
+      copy({spot.offset, content.size()}, content);
     }
   });
 }
@@ -173,15 +172,48 @@ Task<> Overlay::fill_zeros(Extents holes) {
     for (uint64_t at = hole.offset; at < hole.end(); at += step) {
       co_await offload(Pool::kBlocking, [&] {
         const std::lock_guard lock(writing_);
-        for (const Range& range : unchanged(at, std::min(step, hole.end() - at)))
-          image_.zero(range.offset, range.length);
+        copy({at, std::min(step, hole.end() - at)}, {});
       });
     }
   }
 }
 
+// With `writing_` held. Zeros have no content.
+void Overlay::copy(Range range, const Bytes& content) {
+  const auto content_of = [&](Range part) {
+    return content.empty() ? content : content.slice(part.offset - range.offset, part.length);
+  };
+  for (const Range& part : stamped_.parts_in(range)) withheld_.emplace_back(part, content_of(part));
+  for (const Range& rest : stamped_.gaps_in(range)) {
+    for (const Range& part : unchanged(rest.offset, rest.length)) {
+      if (content.empty()) {
+        image_.zero(part.offset, part.length);
+      } else {
+        image_.file().write(part.offset, {content_of(part)});
+      }
+    }
+  }
+}
+
+Task<> Overlay::stamp(std::vector<Range> places, Bytes content) {
+  co_await offload(Pool::kBlocking, [&] {
+    const std::lock_guard lock(writing_);
+    stamped_ = {};
+    for (const Range& place : places) copy(place, content);
+    for (const Range& place : places) stamped_.add(place);
+    withheld_.clear();
+  });
+  co_await flush();
+}
+
 // Reads turn to the image only once it is known to have kept the copy.
 Task<> Overlay::finish_filling() {
+  co_await flush();
+  co_await offload(Pool::kBlocking, [this] {
+    const std::lock_guard lock(writing_);
+    stamped_ = {};
+    for (const auto& [range, content] : std::exchange(withheld_, {})) copy(range, content);
+  });
   co_await flush();
   claim({0, size_});
   co_await flush();

@@ -32,6 +32,10 @@ class Overlay {
   Task<> fill(std::vector<Filled> parts);
   Task<> fill_zeros(Extents holes);
 
+  // Before the copy: writes the start of `content` in each place, around what has been changed. No read sees
+  // it, and it stays until the rest of the copy is durable.
+  Task<> stamp(std::vector<Range> places, Bytes content);
+
   // If set, it is awaited before each change begins. Zeroing has no content.
   std::function<Task<>(Range range, Bytes content)> before_change;
 
@@ -48,6 +52,7 @@ class Overlay {
 
   // Calls `use` for each part of `range`, with the image that holds it and its offset there.
   void for_each_part(Range range, const UsePart& use);
+  void copy(Range range, const Bytes& content);
   void claim(Range range);
   void append_to_log(const std::vector<Range>& ranges);
   std::vector<Range> unchanged(uint64_t offset, uint64_t length) const;
@@ -67,7 +72,9 @@ class Overlay {
   uint64_t flushes_begun_ = 0;
   uint64_t last_flush_ended_ = 0;  // Its number among those that have begun.
   std::mutex writing_;             // Keeps a fill from landing on a change.
-  bool is_kept_marked_ = false;    // Guarded by that.
+  bool is_kept_marked_ = false;    // Guarded by that, as are the next two.
+  RangeSet stamped_;
+  std::vector<std::pair<Range, Bytes>> withheld_;  // What the copy has for those ranges.
   mutable std::mutex ranges_;
   RangeSet changed_;
   RangeSet unlogged_;

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <utility>
 
 #include "base/io/zeroing.h"
 #include "base/util/error.h"
@@ -16,6 +18,21 @@ namespace {
 constexpr uint64_t kPage = 4096;
 constexpr uint64_t kSlotSize = 16;
 constexpr uint64_t kSlotsPerBlock = kPage / kSlotSize;
+constexpr size_t kMostDroppedBlocks = 256 * kMiB / kPage;
+constexpr uint64_t kRoomForLog = kMiB;
+
+uint64_t block_of(uint64_t page) { return page - (page % kSlotsPerBlock); }
+
+// Calls `use` for each slot of `blocks` that belongs to one of those pages, with that page's place among
+// them.
+void for_each_slot(auto& blocks, uint64_t first_page, uint64_t count, auto use) {
+  const uint64_t end = first_page + count;
+  for (auto block = blocks.lower_bound(block_of(first_page)); block != blocks.lower_bound(end); ++block) {
+    auto& [start, slots] = *block;
+    for (uint64_t page = std::max(start, first_page); page < std::min(start + kSlotsPerBlock, end); ++page)
+      use(slots[page - start], page - first_page);
+  }
+}
 
 // From the lowest bit: 12 for the part's place in its page, 12 for its length less one, 39 of its checksum,
 // and one that is always set.
@@ -55,9 +72,11 @@ PageSums::Change PageSums::expect(Range range, const Bytes& content) {
     slots[i] = {slots[i].expected == 0 ? slots[i].settled : 0, change.sums[i]};
   }
   write(change.first_page, slots);
-  const uint64_t rest = at / kPage * kSlotSize;
-  const uint64_t rest_end = std::min((range.end() + kPage - 1) / kPage * kSlotSize, file_.size());
-  if (at < range.end() && rest < rest_end) zero_range(file_, {rest, rest_end - rest}, false);
+  if (at == range.end()) return change;
+  const Range rest = Range::between(at / kPage, (range.end() + kPage - 1) / kPage);  // In pages.
+  const Range stored = Range{rest.offset * kSlotSize, rest.length * kSlotSize}.within({0, file_.size()});
+  if (!stored.empty()) zero_range(file_, stored, false);
+  for_each_slot(dropped_, rest.offset, rest.length, [](Slot& slot, size_t) { slot = {}; });
   return change;
 }
 
@@ -85,6 +104,7 @@ void PageSums::settle(const std::vector<Change>& changes) {
     write(change.first_page, slots);
   }
   if (!changes.empty()) file_.sync();
+  put_back();
 }
 
 bool PageSums::are_in(const Descriptor& target) {
@@ -127,6 +147,7 @@ std::vector<PageSums::Slot> PageSums::read(uint64_t first_page, size_t count) co
     const uint8_t* slot = stored.data() + (i * kSlotSize);
     slots[i] = {boost::endian::load_little_u64(slot), boost::endian::load_little_u64(slot + 8)};
   }
+  for_each_slot(dropped_, first_page, count, [&](Slot slot, size_t i) { slots[i] = slot; });
   return slots;
 }
 
@@ -141,10 +162,36 @@ void PageSums::write(uint64_t first_page, const std::vector<Slot>& slots) {
     file_.write(first_page * kSlotSize, {stored.share()});
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNoSpace) throw;
-    spdlog::warn("{}: only later writes will tell the target from another disk", error.what());
-    file_.truncate(0);
-    file_.sync();
+    spdlog::warn("{}: until it has room, only later writes will tell the target from another disk",
+                 error.what());
+    drop_to_memory(first_page, slots.size());
   }
+  for_each_slot(dropped_, first_page, slots.size(), [&](Slot& slot, size_t i) { slot = slots[i]; });
+}
+
+// All that the file has, and the blocks of those pages.
+void PageSums::drop_to_memory(uint64_t first_page, size_t count) {
+  const auto keep = [&](uint64_t page) {
+    if (!dropped_.contains(block_of(page)) && dropped_.size() < kMostDroppedBlocks)
+      dropped_.emplace(block_of(page), read(block_of(page), kSlotsPerBlock));
+    return true;
+  };
+  visit_while([&](uint64_t page, Slot) { return keep(page); });
+  for (size_t i = 0; i < count; ++i) keep(first_page + i);
+  file_.truncate(0);
+  file_.sync();
+}
+
+void PageSums::put_back() {
+  const std::lock_guard lock(editing_);
+  struct statvfs disk{};
+  if (dropped_.empty() || ::fstatvfs(file_.number(), &disk) != 0) return;
+  if (disk.f_bavail * disk.f_frsize < (2 * kPage * dropped_.size()) + kRoomForLog) return;
+  for (const auto& [first_page, slots] : std::exchange(dropped_, {})) {
+    write(first_page, slots);
+    if (!dropped_.empty()) return dropped_.clear();  // A quota, say. Each try would cost the later sums too.
+  }
+  file_.sync();
 }
 
 void PageSums::visit_while(const std::function<bool(uint64_t page, Slot slot)>& goes_on) const {

@@ -29,7 +29,7 @@ class PageSums {
   Change expect(Range range, const Bytes& content);
   void permit(const Change& change);
 
-  // They are durable, so from now on their pages must have them.
+  // They are durable, so from now on their pages must have them. Sums that found no room are tried again.
   void settle(const std::vector<Change>& changes);
 
   bool are_in(const Descriptor& target);
@@ -48,6 +48,8 @@ class PageSums {
 
   std::vector<Slot> read(uint64_t first_page, size_t count) const;
   void write(uint64_t first_page, const std::vector<Slot>& slots);
+  void drop_to_memory(uint64_t first_page, size_t count);
+  void put_back();
   void visit_while(const std::function<bool(uint64_t page, Slot slot)>& goes_on) const;
 
   Descriptor file_;
@@ -55,6 +57,8 @@ class PageSums {
   uint64_t changes_ = 0;
   uint64_t durable_changes_ = 0;         // So many are known to be expected after a power cut too.
   std::map<uint64_t, uint64_t> newest_;  // For each page with changes under way, the serial of the last.
+  std::map<uint64_t, std::vector<Slot>>
+      dropped_;  // By first page: the blocks that wait for room in the file.
 };
 
 }  // namespace varve

@@ -159,6 +159,48 @@ def test_a_disk_that_lacks_one_write_amid_a_log_replay_is_refused(lab, folder):
     assert fill.finish() == 0
 
 
+def test_an_unfinished_fill_tells_a_copy_from_an_old_disk_that_has_all_of_a_replay(lab, folder):
+    fill = Fill(lab, folder)
+    fill.begin("--from-store", lab.kit)
+    fill.server.kill()
+    lab.set_store(bandwidth="400MB/s")
+    fill.target.rename(folder / "moved")
+    fill.target.write_bytes(fill.content[:-4] + b"last")
+    assert "does not look like the target" in fill.refusal()
+    shutil.copy(folder / "moved", fill.target)
+    assert fill.finish() == 0
+
+
+@pytest.mark.skipif(not CAN_MOUNT, reason="mounting needs root")
+def test_sums_that_found_no_room_count_again_once_there_is_some(lab, folder):
+    fill = Fill(lab, folder)
+    fill.time = lab.json("bookmark", "create", "g", "b")["time"]
+    (state := folder / "state").mkdir()
+    with ExitStack() as stack:
+        run("mount", "-t", "tmpfs", "-o", "size=4m", "state", state)
+        stack.callback(run, "umount", "--lazy", state)
+        server = lab.serve(f"g@{fill.time}", *fill.options)
+        stack.callback(server.kill)
+        wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
+        client = server.client("g/v")
+        client.pwrite(os.urandom(8192), 0)
+        (state / "other").write_bytes(bytes(shutil.disk_usage(state).free - 32768))
+        client.pwrite(os.urandom(12 * MiB), 4 * MiB)
+        client.pwrite(b"again", 4096)
+        assert "only later writes" in server.log.read_text()
+        (state / "other").unlink()
+        client.pwrite(b"last", 20 * MiB)
+        server.kill()
+        fill.content = fill.target.read_bytes()
+
+        fill.target.rename(folder / "moved")
+        for at in (0, 4096, 15 * MiB):
+            fill.target.write_bytes(fill.content[:at] + b"old!" + fill.content[at + 4 :])
+            assert "does not look like the target" in fill.refusal()
+        fill.target.write_bytes(fill.content)
+        assert fill.finish() == 0
+
+
 def test_its_own_target_must_have_the_last_of_many_writes(uncached_lab, folder):
     fill = Fill(uncached_lab, folder)
     fill.begin()

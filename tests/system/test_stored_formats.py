@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.harness.programs import run, wait_until
 from tests.fixtures.capture import BUCKET, DISKS, OPTIONS, Etcd, digest, start_fill, with_hooks
 
 ROOT = Path(__file__).parents[2]
@@ -94,6 +95,10 @@ class OldEstate:
         with start_fill(lab, self.folder / "fill") as fill:
             before = (lab.restore("g@first", True) / "v.img").read_bytes()[96:100]
             assert fill.client("g/v").pread(11, 96) == before + b"flushed"
+            wait_until(lambda: "filled:" in fill.log.read_text(), "the fill", 180)
+        target = self.folder / "fill/v.img"
+        target.write_bytes(target.rename(self.folder / "filled").read_bytes()[:-4] + b"BAD!")
+        assert "does not look like the target" in run(*fill.command, expect=1, **fill.options).stderr
 
     def read_the_configs(self):
         configs = self.folder / "configs"

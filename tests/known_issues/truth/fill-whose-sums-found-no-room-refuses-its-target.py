@@ -1,7 +1,7 @@
-"""A fill's --state has no room for its checksums, so it goes on with those of later writes alone. It is
-stopped, and run again on an exact copy of its target, which it refuses.
+"""A fill's --state has no room for its checksums, and gets none before the fill is stopped. It is run again
+on an exact copy of its target, which it refuses.
 
-Right: a copy that shows what the application wrote passes. CONTROL=1 leaves room.
+Right: a copy that shows what the application wrote passes. CONTROL=1 makes room before the stop.
 """
 
 import os
@@ -50,15 +50,16 @@ def scenario():
                 time.sleep(0.1)
             write(MiB + 65536, 65536)
             room = os.statvfs(disk)
-            if not CONTROL:
-                (disk / "other").write_bytes(bytes(room.f_bavail * room.f_bsize - 32768))
+            (disk / "other").write_bytes(bytes(room.f_bavail * room.f_bsize - 32768))
             write(32 * MiB, 12 * MiB)
             say("no room for sums:", "only later writes" in lab.log("f"))
-            (disk / "other").unlink(missing_ok=True)
+            if CONTROL:
+                (disk / "other").unlink()
             time.sleep(1.5)
             write(50 * MiB, 4096)
             server.terminate()
             server.wait()
+            (disk / "other").unlink(missing_ok=True)
             assert path.read_bytes() == right
             sh("cp", path, lab.dir / "copy")
             os.rename(lab.dir / "copy", path)

@@ -87,6 +87,23 @@ TEST_F(OverlayLog, AnAcknowledgedChangeOutlastsARestartWithoutAFlush) {
   });
 }
 
+TEST_F(OverlayLog, AStampStaysUntilTheCopyEndsAndCoversNoChange) {
+  EventLoop().run([&]() -> Task<> {
+    Overlay overlay(image, 12, log);
+    const auto content = [&] { return std::string(Descriptor(image, O_RDONLY).read(0, 12).text()); };
+    co_await overlay.write(2, Bytes(std::string("x")));
+    std::vector<Range> places{{1, 3}, {6, 4}};
+    co_await overlay.stamp(std::move(places), Bytes(std::string("STMP")));
+    std::vector<Filled> moment{{{}, Bytes(std::string("abcdefgh"))}};
+    co_await overlay.fill(std::move(moment));
+    co_await overlay.fill_zeros(Extents(1, Extent{.offset = 8, .length = 4}));
+    co_await overlay.write(6, Bytes(std::string("y")));
+    EXPECT_EQ(content(), std::string("aSxMefyTMP\0\0", 12));
+    co_await overlay.finish_filling();
+    EXPECT_EQ(content(), std::string("abxdefyh\0\0\0\0", 12));
+  });
+}
+
 TEST_F(OverlayLog, AMarkOutlastsAKillInAChangeButNoLaterWrite) {
   const auto is_marked = [&] { return is_as_restored(Descriptor(image, O_RDONLY)); };
   const auto now = fs::file_time_type::clock::now;
