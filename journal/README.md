@@ -268,6 +268,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [group-deleted-in-a-rollback-keeps-clients-out](bug-group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
+| [hung-up-clients-fill-the-splitter](bug-hung-up-clients-fill-the-splitter.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
 | [idle-groups-hold-the-journals](bug-idle-groups-hold-the-journals.md) | Fixed |
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |

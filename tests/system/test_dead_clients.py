@@ -176,6 +176,23 @@ def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab):
     assert_holds(lab, host, "g", bytes(seen.to_bytearray()))
 
 
+def test_clients_that_give_up_behind_a_dead_one_do_not_pile_up(lab):
+    hosts = {group: protect(lab, group, over_tcp=group == "tcp") for group in ("unix", "tcp")}
+    lab.pause(*lab.names("node"))
+    try:
+        for group, host in hosts.items():
+            with open_export(host.connect(), f"{group}/v") as first:
+                first.sendall(request(WRITE, 0, OLD))
+            files = Path(f"/proc/{host.pid}/fd")
+            before = len(os.listdir(files))
+            for _ in range(200):
+                with open_export(host.connect(), f"{group}/v") as later:
+                    later.sendall(request(DISCONNECT))
+            wait_until(lambda: len(os.listdir(files)) < before + 100, "their connections to be closed")
+    finally:
+        lab.resume(*lab.names("node"))
+
+
 @pytest.mark.parametrize("over_tcp", [False, True], ids=["unix", "tcp"])
 def test_a_client_that_has_only_stopped_sending_is_served(shared_lab, over_tcp):
     group = f"half{over_tcp:d}"

@@ -24,11 +24,15 @@ Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted
   place_ = roster.seats_.insert(roster.seats_.end(), this);
 }
 
+// Clients that give up and try again would otherwise pile up for as long as a stall lasts.
 Task<> Roster::Seat::wait_for_leavers() const {
   return poll_until([this] {
-    return std::none_of(roster_.seats_.begin(), place_, [](const Seat* older) {
+    const bool must_wait = std::any_of(roster_.seats_.begin(), place_, [](const Seat* older) {
       return older->replies_.is_any_owed() && older->wire_.peer() != Wire::Peer::kOpen;
     });
+    if (must_wait && is_doubted() && wire_.peer() != Wire::Peer::kOpen)
+      throw Error(ErrorCode::kUnavailable, "the client has given up");
+    return !must_wait;
   });
 }
 

@@ -24,6 +24,7 @@ class Roster {
     ~Seat() { roster_.seats_.erase(place_); }
 
     // Before the first request: returns once the clients that have hung up have no request in progress.
+    // Throws kUnavailable if this one hangs up meanwhile, and another has come after it.
     Task<> wait_for_leavers() const;
 
     // Before each change. If this is false, await confirm(). Both throw kUnavailable if the client has gone.
