@@ -124,6 +124,7 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
 struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
+  Position committed;  // At least.
 };
 
 // In this order, the spans cover everything after the released record.
@@ -131,7 +132,14 @@ Task<Recorded> load_log(Kv& kv, const GroupInfo& group, Epoch open) {
   Recorded log{.placement = co_await load<Placement>(kv, placement_key(group.id))};
   if (!log.placement.exists() || log.placement.value.deleted || log.placement.value.open.epoch != open)
     throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", group.name);
-  log.released = co_await load<GroupState>(kv, released_key(group.id));
+  Served served;
+  Reached reached;
+  co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
+    if (part == 0) log.released = co_await load<GroupState>(kv, released_key(group.id));
+    if (part == 1) served = (co_await load<Served>(kv, served_key(group.id))).value;
+    if (part == 2) reached = (co_await load<Reached>(kv, reached_key(log.placement.value.leader()))).value;
+  });
+  log.committed = std::max({log.released.value.position, served.news, reached[group.id]});
   co_return log;
 }
 
@@ -155,7 +163,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   StepTimes times;
   co_await with_timeout(1s, "reading another node's clock", context.clock.wait_until_checked());
   Recorded log = co_await load_log(context.kv, group, change.from);
-  const auto& [old, released] = log;
+  const auto& [old, released, committed] = log;
   times.note("read");
   const std::vector<NodeName> old_copies = old.value.open.nodes();
   const std::vector<NodeName> copies = co_await choose_copies(context, group, old.value.open, change);
@@ -166,10 +174,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   times.note("choose");
 
   LogEnd end;
-  if (change.stop_leading) {
-    end.tail = change.stop_leading();
-  } else {
-    end = co_await find_log_end(context, group.id, old.value, released.value, change.testimonies);
+  if (change.stop_leading) end.tail = change.stop_leading();
+  const bool went_back = change.stop_leading && end.tail.committed.position < committed;
+  if (!change.stop_leading || went_back) {
+    Foreknowledge known{committed, went_back, std::move(change.testimonies)};
+    end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
   }
   times.note("seal");
 
@@ -209,6 +218,9 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     }
     next.placement.closed = close_spans(old.value, end.tail, open.holders, wanted_after(released.value),
                                         change.loss, is_out_of_room);
+    for (LogSpan& span : next.placement.closed) {
+      if (end.barred && span.epoch == change.from) span.bar(*end.barred);
+    }
     next.released = released.value;
     const KvTransaction swap{
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
@@ -223,7 +235,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   }
   times.note("swap");
   next.state.apply(snapshot);
-  next.continues = change.stop_leading && !change.loss;
+  next.continues = change.stop_leading && !went_back && !change.loss;
   spdlog::info("{}: epoch {} on {} (ms to {})", group.name, epoch_count(open.epoch), fmt::join(copies, ", "),
                times.text());
   if (change.loss || end.cut_short)

@@ -10,9 +10,16 @@ constexpr size_t kReplayBytes = 8 * kMiB;
 
 using Answers = std::map<NodeName, SealReply>;
 
-// Stops at the first live copy, as one seal is enough: a commit needs every copy.
-Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
+struct Sealed {
   Answers answers;
+  std::set<NodeName> gone_back;  // Their answers are not live, though they have not restarted.
+};
+
+Position last_of(const LogTail& tail) { return tail.committed.position + tail.records.size(); }
+
+// Stops at the first live copy, as one seal is enough: a commit needs every copy.
+Task<Sealed> seal(LogContext& context, StreamId stream, const LogSpan& open, const Foreknowledge& known) {
+  Sealed sealed;
   bool found_live = false;
   Signal changed;
   Scope asking;
@@ -23,8 +30,14 @@ Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
     asking.spawn([&, node]() -> Task<> {
       try {
         SealReply reply = co_await context.ask(node, SealRequest{stream}, kSealTimeout, Lane::kControl);
+        const bool has_led = node == open.holders.front().node;
+        if (reply.live && (last_of(*reply.live) < known.committed || (has_led && known.leader_went_back))) {
+          sealed.gone_back.insert(node);
+          reply.live.reset();
+          if (has_led) reply = {.has_later_records = reply.has_later_records};
+        }
         found_live = found_live || reply.live.has_value();
-        answers[node] = std::move(reply);
+        sealed.answers[node] = std::move(reply);
       } catch (const Error&) {  // The caller sees who is missing.
       }
       changed.notify();
@@ -32,7 +45,7 @@ Task<Answers> seal(LogContext& context, StreamId stream, const LogSpan& open) {
   }
   while (!found_live && asking.size() > 0) co_await changed.wait();
   asking.cancel();
-  co_return answers;
+  co_return sealed;
 }
 
 // A journal that was wiped, or whose damage may hide the stream's end, has a new identity. That means
@@ -43,8 +56,9 @@ bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan&
 
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
 Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement,
-                    const GroupState& released, const Answers& answers) {
+                    const GroupState& released, const Answers& answers, std::optional<NodeName> barred) {
   LogSpan open = placement.open;
+  if (barred) open.bar(*barred);
   open.last = {};
   Position on_two_nodes;
   Position next = released.position + 1;
@@ -57,7 +71,7 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
   std::vector<LogSpan> spans = placement.closed;
   if (open.last >= open.first) spans.push_back(open);
 
-  LogEnd end{.tail = {.committed = released}, .from_disks = true};
+  LogEnd end{.tail = {.committed = released}, .from_disks = true, .barred = barred};
   std::deque<Record> tail;
   bool skipped = next != released.position + 1;
   while (const LogSpan* span = span_reaching(spans, next)) {
@@ -104,16 +118,19 @@ GroupState state_at_end(const LogTail& tail) {
 }
 
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
-                          const GroupState& released, Testimonies testimonies) {
+                          const GroupState& released, Foreknowledge known) {
   const LogSpan& open = placement.open;
   if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
-  Answers answers = co_await seal(context, {group, open.epoch}, open);
+  Sealed sealed = co_await seal(context, {group, open.epoch}, open, known);
+  Answers& answers = sealed.answers;
+  std::optional<NodeName> barred;
+  if (sealed.gone_back.contains(placement.leader())) barred = placement.leader();
   const bool is_outdated =
       std::ranges::any_of(answers, [](const auto& entry) { return entry.second.has_later_records; });
   for (auto& [node, answer] : answers) {
     if (!answer.live) continue;
-    if (is_outdated) co_return LogEnd{std::move(*answer.live), true, Doubt::kStrong, 0, true};
-    co_return LogEnd{.tail = std::move(*answer.live)};
+    if (is_outdated) co_return LogEnd{std::move(*answer.live), true, Doubt::kStrong, 0, true, {}, barred};
+    co_return LogEnd{.tail = std::move(*answer.live), .barred = barred};
   }
 
   std::multiset<Position> believable;  // Where each such copy ends.
@@ -135,10 +152,11 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   };
   // Testimony counts only if it was given after the epoch was sealed, which this node's own restart did.
   if (awaited && !open.is_held_by(context.self)) throw keep_waiting();
+  if (awaited && sealed.gone_back.contains(context.self)) throw keep_waiting();
 
-  LogEnd end = co_await replay(context, group, placement, released, answers);
+  LogEnd end = co_await replay(context, group, placement, released, answers, barred);
   const Served served = (co_await load<Served>(context.kv, served_key(group))).value;
-  const Position last = end.tail.committed.position + end.tail.records.size();
+  const Position last = last_of(end.tail);
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
   const bool met_damage = std::exchange(
       end.cut_short, end.cut_short && (awaited || believable.empty() || last < *believable.begin()));
@@ -149,7 +167,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   end.believable = believable.size();
   if (!awaited) {
     end.doubt = believable.size() >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;
-  } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, testimonies)) {
+  } else if (end.cut_short || !splitters_agree(state_at_end(end.tail), placement, known.testimonies)) {
     throw keep_waiting();
   }
   co_return end;

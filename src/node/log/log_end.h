@@ -6,6 +6,10 @@
 //   all copies, restarted, wiped or removed           the furthest             strong
 //   this node, restarted, and every splitter agrees   the furthest             none
 //   anything else                                     not known yet: wait
+//
+// A machine can go back to a snapshot with its memory. So a copy that lacks what etcd knows to be committed
+// counts as restarted, on an old disk. If it led the epoch, it may since have used the same positions for
+// other records, and counts as wiped.
 #pragma once
 
 #include "node/log/context.h"
@@ -20,17 +24,25 @@ struct LogEnd {
   size_t believable = 0;   // Restarted copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
   Timestamp served_until;  // No later record may have a time before it.
+  std::optional<NodeName> barred;  // The epoch's leader, if it has gone back.
+};
+
+// What splitters have told this process, by host and volume. Only a volume's own host is believed.
+using Testimonies = std::map<std::string, std::map<VolumeId, Testimony>>;
+
+// What is known of the open epoch before it is sealed.
+struct Foreknowledge {
+  Position committed;  // At least.
+  bool leader_went_back = false;
+  Testimonies testimonies;
 };
 
 // A splitter may then attach without a word to etcd, so a log that ends here may lack acknowledged writes.
 inline bool may_have_a_splitter(const VolumeState& volume) { return volume.attached || volume.is_replaced; }
 
-// What splitters have told this process, by host and volume. Only a volume's own host is believed.
-using Testimonies = std::map<std::string, std::map<VolumeId, Testimony>>;
-
 // Throws kUnavailable if the end cannot be known yet.
 Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& placement,
-                          const GroupState& released, Testimonies testimonies);
+                          const GroupState& released, Foreknowledge known);
 
 // The state after the tail.
 GroupState state_at_end(const LogTail& tail);

@@ -20,7 +20,12 @@ struct LogSpan {
   Position first;
   Position last;  // Not known while the span is open.
   std::vector<Holder> holders;
+  NodeName barred;  // Its journal may have other records at these positions, so it can take no copy.
 
+  void bar(const NodeName& node) {
+    std::erase_if(holders, [&](const Holder& holder) { return holder.node == node; });
+    barred = node;
+  }
   bool is_held_by(const NodeName& node) const {
     return std::ranges::find(holders, node, &Holder::node) != holders.end();
   }

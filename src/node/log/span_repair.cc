@@ -68,9 +68,9 @@ Task<> repair_spans(LogContext& context, Leader& leader) {
     if (sound.size() >= wanted || span.last <= leader.released().position) continue;
     missing = true;
     leader.set_whole_in({});
-    const auto chosen =
-        co_await choose_nodes(context, {sound.size() + 1, sound, leader.placement().open.nodes()});
-    if (chosen.size() == sound.size()) continue;
+    const auto chosen = co_await choose_nodes(
+        context, {sound.size() + 1, sound, leader.placement().open.nodes(), {span.barred}});
+    if (chosen.size() == sound.size() || chosen.back() == span.barred) continue;
     const std::optional<uint64_t> journal = co_await copy_span(context, leader, span, chosen.back());
     if (!journal) continue;
     // The silent holders stay listed, as one may come back.

@@ -4,6 +4,7 @@
 
 #include "base/util/defer.h"
 #include "node/log/gap_reach.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -245,7 +246,11 @@ Task<> WriteAdmission::record_lost_writes(VolumeId volume) {
     const auto known = state.volumes.find(volume);
     if (known == state.volumes.end()) return false;
     if (known->second.session == Session{} && known->second.phase == VolumePhase::kResync) return false;
-    state.lose_volume(volume, earliest_gap(state, known->second));
+    const Timestamp earliest = earliest_gap(state, known->second);
+    // No recovery has foreseen this, so the lost writes may lie anywhere after the splitter's last record.
+    if (known->second.doubt == Doubt::kNone && known->second.phase != VolumePhase::kFirstCopy)
+      insert_stretch(state.gaps, {.from = std::max(earliest, known->second.clean_at)});
+    state.lose_volume(volume, earliest);
     return true;
   });
 }

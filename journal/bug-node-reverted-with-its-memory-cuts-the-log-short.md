@@ -1,0 +1,44 @@
+# A node that went back with its memory cut the log short
+
+**Found by** a model tester of the operator's tools, twice. **State:** fixed in part.
+
+## How it showed
+
+One of a group's two nodes went back to a snapshot of its virtual machine, with its memory, from the present epoch. The other restarted on its sound disk. The next epoch began at the snapshot's end.
+
+- Saved writes that were not shipped were dropped, though the other journal had them. The gap that the splitter then caused began too late, so a pinned bookmark restored older bytes, with exit 0.
+- If the writes were shipped, new records got positions that the store had already, and the shipper skipped them. `latest` was then wrong, and the group was called protected.
+
+## Cause
+
+A copy that had not restarted was believed without question, and so was a leader that changed its own epoch. Only a recovery from disks asked etcd how far the log was known to be committed.
+And a loss that a splitter reported reached back only if a recovery had cast doubt.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Distrust a live end if another journal reaches further | That is usual: a leader has records that are not committed yet |
+| Seal every copy, and take the furthest | Every failover would wait for its dead node |
+| **Compare a live end with etcd's marks: released, served, and the leader's note** | Built. They are read before the seal, side by side with the first, so writes wait no longer |
+| Treat any copy that is behind them as an old disk | Right for a follower. A leader goes on numbering records of its own, so its journal has other records at the same positions, and they would be shipped |
+| Keep such a leader's committed part, and open a gap | Safe, but drops saved writes that the other journal has |
+| **Treat such a leader as wiped, and bar it from that epoch's spans** | Built. Unbarred, a repair would find that it holds those positions already |
+
+A loss that a splitter reports in a frame, with no doubt on its volume, is now a gap from that splitter's last record.
+
+## What is left
+
+| Case | |
+| --- | --- |
+| The lost records are newer than etcd's note, by up to 200 ms, and no live splitter says so | They are dropped, with no gap from the old end |
+| A leader that has gone back is replaced by a live follower, or restarts, before it is found out | It stays a holder, and a read of its journal may get its own records. Only a chain of checksums along the log would tell |
+| Every copy goes back at once, with its memory | No epoch changes, so nothing is compared, and positions are used again |
+
+These were found by reading. To avoid them, take a node's snapshots without its memory.
+
+## Tests and cost
+
+`GoneBack.*`. The simulated world cannot copy a process, so they move the other copy and etcd forward instead. The tester's two cases under QEMU pass too. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` shows the first case that is left.
+
+Two more reads of etcd in each change of epoch, and a new field in a span. Hosts now wait for the other copy, as they do after an old disk. A barred node cannot take that epoch's second copy, so with no third node the group is degraded until that epoch is shipped.
