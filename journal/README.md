@@ -20,9 +20,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [node-reverted-with-its-memory-cuts-the-log-short](bug-node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [rebuilt-pack-goes-to-an-empty-store](bug-rebuilt-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [reverted-node-reuses-shipped-positions](bug-reverted-node-reuses-shipped-positions.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../README.md#what-some-fixes-leave) |

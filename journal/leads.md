@@ -15,5 +15,5 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 | etcd's recovery retires a volume that never shipped | [Shown and fixed](bug-etcd-recovery-takes-an-added-volume-away.md) |
 | Old journals open a false gap after `adopt` | [Shown and fixed](bug-old-journal-opens-a-false-gap-after-adopt.md) |
 | While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) |
-| A leader that is reverted with its memory has its older log believed | Not tried. It needs a virtual machine |
+| A leader that is reverted with its memory has its older log believed | [Shown, and fixed in part](bug-node-reverted-with-its-memory-cuts-the-log-short.md) |
 | The limit of 20,000 gaps | Not tried, but for the unit tests of merging them |
