@@ -109,7 +109,7 @@ def test_an_old_disk_and_a_lagging_member_wait_for_a_paused_one(lab):
     swap_disk(lab, "etcd2", old)
     logs = [lab.root / "logs" / f"{member}.log" for member in ("etcd2", "etcd3")]
     with ThreadPoolExecutor() as pool:
-        starting = pool.submit(start_together, lab, "etcd2", "etcd3")
+        starting = pool.submit(lab.start_together, "etcd2", "etcd3")
         try:
             wait_until(
                 lambda: any("only the missing member has" in log.read_text() for log in logs), "one to wait"
