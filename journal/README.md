@@ -180,6 +180,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [repeated-clock-jump-lifts-a-refusal-for-good](bug-repeated-clock-jump-lifts-a-refusal-for-good.md) | Fixed |
 | [replacement-forgets-a-known-writer](bug-replacement-forgets-a-known-writer.md) | Fixed |
 | [resize-of-a-grown-file-parts-history](bug-resize-of-a-grown-file-parts-history.md) | Fixed |
+| [restarted-tcp-client-reads-under-a-dead-ones-writes](bug-restarted-tcp-client-reads-under-a-dead-ones-writes.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |

@@ -156,8 +156,9 @@ def test_a_proof_of_life_that_comes_after_the_death(folder):
     run("unshare", "--net", sys.executable, "-c", script, cwd=Path(__file__).parents[2], timeout=500)
 
 
-def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab):
-    host = protect(lab, "g", over_tcp=False)
+@pytest.mark.parametrize("over_tcp", [False, True], ids=["unix", "tcp"])
+def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab, over_tcp):
+    host = protect(lab, "g", over_tcp)
     first = open_export(host.connect(), "g/v")
     lab.pause(*lab.names("node"))
     try:

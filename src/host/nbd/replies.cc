@@ -22,6 +22,11 @@ Status status_for(const Error& error) {
 
 }  // namespace
 
+void Replies::expect(const Request& request) {
+  ++owed_;
+  if (changes_content(request.command)) ++changes_owed_;
+}
+
 void Replies::add(const Request& request, Status status, Bytes body) {
   queue(request, status, {.body = std::move(body)});
 }
@@ -55,6 +60,7 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
   reply.head_size -= sent;
   wire_->queue(std::move(reply));
   if (sent > 0) sent_early_ = 0;
+  if (changes_content(request.command)) --changes_owed_;
   --owed_;
 }
 

@@ -15,6 +15,10 @@ struct Request {
   uint32_t length = 0;
 };
 
+inline bool changes_content(Command command) {
+  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
+}
+
 class Replies : public Writer {
  public:
   // `sent_early` is as in ClientState.
@@ -25,7 +29,7 @@ class Replies : public Writer {
         sent_early_(sent_early) {}
 
   // Each request that is expected gets one reply, which waits for a send.
-  void expect() { ++owed_; }
+  void expect(const Request& request);
   void add(const Request& request, Status status, Bytes body = {});
   void add_read(const Request& request, Bytes content);  // From the wire's source.
   void add_failure(const Request& request, const Error& error);
@@ -36,6 +40,7 @@ class Replies : public Writer {
 
   // On the loop.
   bool is_any_owed() const { return owed_ > 0; }
+  bool is_change_owed() const { return changes_owed_ > 0; }
   Task<> wait_until_none_is_owed();
 
   // While none is owed: sends a byte of the magic number that the next reply starts with, if one is left.
@@ -51,6 +56,7 @@ class Replies : public Writer {
   const bool are_structured_;
   std::atomic<uint8_t> sent_early_;
   std::atomic<size_t> owed_ = 0;
+  std::atomic<size_t> changes_owed_ = 0;
   std::mutex complaining_;  // Guards the next.
   std::string last_complaint_;
 };

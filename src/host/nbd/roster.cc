@@ -27,13 +27,19 @@ Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted
 // Clients that give up and try again would otherwise pile up for as long as a stall lasts.
 Task<> Roster::Seat::wait_for_leavers() const {
   return poll_until([this] {
-    const bool must_wait = std::any_of(roster_.seats_.begin(), place_, [](const Seat* older) {
-      return older->replies_.is_any_owed() && older->wire_.peer() != Wire::Peer::kOpen;
-    });
+    const bool must_wait = std::any_of(roster_.seats_.begin(), place_,
+                                       [&](const Seat* older) { return older->may_have_left(came_at_); });
     if (must_wait && is_doubted() && wire_.peer() != Wire::Peer::kOpen)
       throw Error(ErrorCode::kUnavailable, "the client has given up");
     return !must_wait;
   });
+}
+
+// Over TCP a dead client may look open. One that lives shows so before its next change, which ends the wait.
+bool Roster::Seat::may_have_left(Instant time) const {
+  if (!replies_.is_any_owed()) return false;
+  if (wire_.peer() != Wire::Peer::kOpen) return true;
+  return replies_.is_change_owed() && alive_at_ <= time && wire_.is_tcp();
 }
 
 Wire::Peer Roster::Seat::require_peer() const {

@@ -23,7 +23,7 @@ class Roster {
     Seat& operator=(const Seat&) = delete;
     ~Seat() { roster_.seats_.erase(place_); }
 
-    // Before the first request: returns once the clients that have hung up have no request in progress.
+    // Before the first request: returns once the clients that may have gone have no request in progress.
     // Throws kUnavailable if this one hangs up meanwhile, and another has come after it.
     Task<> wait_for_leavers() const;
 
@@ -36,6 +36,7 @@ class Roster {
     bool is_doubted() const { return std::max(followed_at_, overtaken_at_) >= alive_at_; }
 
    private:
+    bool may_have_left(Instant time) const;  // By then, with a request that is still in progress.
     Wire::Peer require_peer() const;
     void hear_acknowledgements();
     bool has_outlived_others() const;
@@ -44,7 +45,8 @@ class Roster {
     Wire& wire_;
     Replies& replies_;
     std::list<Seat*>::iterator place_;
-    Instant alive_at_ = now();
+    const Instant came_at_ = now();
+    Instant alive_at_ = came_at_;
     Instant followed_at_;   // By the last newer client.
     Instant overtaken_at_;  // By another client's last change.
     uint64_t marked_ = 0;   // Over TCP, so many bytes had been sent at `marked_at_`.

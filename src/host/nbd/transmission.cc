@@ -13,10 +13,6 @@ constexpr size_t kMaxStatusSize = sizeof kAllocationContext + (kMaxExtents * 8);
 // A client that has left this many replies unread must read some before more of its requests are taken.
 constexpr size_t kMaxUnsentReplies = 4096;
 
-bool changes_content(Command command) {
-  return command == Command::kWrite || command == Command::kTrim || command == Command::kWriteZeroes;
-}
-
 size_t memory_for(const Request& request) {
   if (request.command == Command::kBlockStatus) return kMaxStatusSize;
   return request.command == Command::kWrite || request.command == Command::kRead ? request.length : 0;
@@ -194,7 +190,7 @@ bool Transmission::receive_payload(Arrival& arrival) {
 }
 
 void Transmission::begin(Arrival arrival) {
-  replies_->expect();
+  replies_->expect(arrival.request);
   try {
     if (arrival.refusal == Status::kOk) {
       if (!begin_directly(arrival)) requests_.spawn(perform(arrival.request, std::move(arrival.memory)));
