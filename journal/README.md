@@ -259,6 +259,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [ended-volume-gives-up-after-two-seconds](bug-ended-volume-gives-up-after-two-seconds.md) | Fixed |
 | [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
 | [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
+| [failed-replacement-leaves-its-added-volume](bug-failed-replacement-leaves-its-added-volume.md) | Fixed |
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
 | [failed-rollbacks-use-up-the-promises](bug-failed-rollbacks-use-up-the-promises.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |

@@ -197,23 +197,46 @@ def test_a_successor_that_cannot_serve_changes_nothing(shared_lab, folder):
     assert_serves(client)
 
 
+def has_state(successor, host):
+    """It takes over some 30 ms later, which is too soon to ask another program."""
+    with suppress(FileNotFoundError):
+        held = Path(f"/proc/{successor.pid}/fd").iterdir()
+        return any(link.readlink() == host.log.with_suffix("") for link in held)
+
+
+def test_a_successor_that_fails_has_added_no_volume(shared_lab):
+    lab, host = shared_lab, protect(shared_lab, "unadded")
+    command = (*host.command, pair(lab, "unadded/w"), "--replace")
+    host.pause()
+    with Background(*command, log=lab.fresh_path("successor"), **host.options) as successor:
+
+        def has_it_after_a_turn():
+            """The two never run at once, so it gets no verdict."""
+            for running, paused in ((host, successor), (successor, host)):
+                paused.pause()
+                running.resume()
+                time.sleep(0.1)
+            return has_state(successor, host)
+
+        wait_until(has_it_after_a_turn, "the successor's start", 120, pause=0)
+        time.sleep(2)
+    host.resume()
+    wait_until(lambda: "the successor failed" in host.log.read_text(), "it to serve on")
+    assert [volume["name"] for volume in lab.group("unadded")["volumes"]] == ["v"]
+    assert_serves(host.client("unadded/v"))
+
+
 def test_a_successor_that_dies_at_any_moment(shared_lab):
     lab, host = shared_lab, protect(shared_lab, "doomed")
-    state = host.log.with_suffix("")
     load = lab.load(host, rate="2MB/s", **AWKWARD)
     client = host.client("doomed/v")
-
-    def has_state(successor):
-        """It takes over some 30 ms later, which is too soon to ask another program."""
-        with suppress(FileNotFoundError):
-            return any(link.readlink() == state for link in Path(f"/proc/{successor.pid}/fd").iterdir())
 
     for how in ("early", "killed", "stopped"):
         with Background(
             *host.command, "--replace", log=lab.fresh_path("successor"), **host.options
         ) as successor:
             if how != "early":
-                wait_until(lambda: has_state(successor), "the successor's start", pause=0)
+                wait_until(lambda: has_state(successor, host), "the successor's start", pause=0)
                 successor.pause()
             if how == "stopped":
                 assert successor.process.wait(120) == -9

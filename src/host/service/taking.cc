@@ -53,6 +53,7 @@ class Takeover {
 
   Task<> run() {
     co_await prepare();
+    put_off_added_primaries();
     co_await link_->send({encode(wish_)});
     Parcel parcel = co_await hear();
     auto bequest = decode<Bequest>(std::move(parcel.message));
@@ -65,6 +66,7 @@ class Takeover {
       failure = std::current_exception();
     }
     if (!failure && co_await is_ours()) {
+      has_taken_over_.set();
       station_.server->resume();
       station_.errands.spawn(deliver(wait_for_exit(link_), other_has_gone_));
       co_return;
@@ -139,6 +141,16 @@ class Takeover {
     if (files_.empty()) throw Error(ErrorCode::kFailed, "no primary can be opened");
   }
 
+  // If this one fails, the other would not serve them, so their groups must not have heard of them.
+  void put_off_added_primaries() {
+    for (auto& [name, primary] : station_.primaries) {
+      if (!files_.contains(name)) continue;
+      files_[name].reset();
+      primary = splitter::begin_to_open_primary(options_.paths.at(name), std::make_shared<UseCheck>(),
+                                                has_taken_over_);
+    }
+  }
+
   // Such a volume may stay so, and need not hold up an upgrade.
   bool was_out_of_service(const std::string& name) const {
     return inventory_.named.contains(name) && !inventory_.served.contains(name);
@@ -192,6 +204,7 @@ class Takeover {
   Station& station_;
   const StationOptions& options_;
   std::shared_ptr<LocalLink> link_;
+  Promise<> has_taken_over_;
   Promise<> other_has_gone_;
   Inventory inventory_;
   Wish wish_;
