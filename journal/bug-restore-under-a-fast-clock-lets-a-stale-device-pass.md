@@ -1,24 +1,27 @@
-# A restore under a fast clock lets the device pass when it is stale
+# A restore under a fast clock let the device pass when it was stale
 
-**Found by** a model tester of the fixes. **State:** open.
+Found by a model tester of the fixes. It came with the fix of [a filled device that was called stale](bug-new-filled-device-is-called-stale.md), and was never released.
 
-It came with the fix of [a filled device that was called stale](bug-new-filled-device-is-called-stale.md).
+## How it showed
 
-## How it shows
-
-`restore --onto` writes a device while the host's clock is an hour fast. The clock is mended, and the device is protected, written and left behind. Within that hour and boot it is protected with an empty state directory. It is accepted, and `latest` lacks 200 flushed pages. Before that fix it was refused.
+`restore --onto` wrote a device while the host's clock was an hour fast. The clock was mended, and the device was protected, written and left behind. Within that hour and boot it was protected with an empty state directory. It was accepted, and `latest` lacked 200 flushed pages.
 
 ## Cause
 
-`src/host/splitter/lineage.cc` believes a restore's mark that lies in the future. No splitter removes the mark (`src/base/io/device_mark.cc`), though it writes the device. By the code, `lacks_last_writes` is skipped too, which was not run.
+Only its time ended a restore's mark on a device: the mark counted while that was later than the volume's last write.
 
 ## Options
 
-- Have a splitter remove the mark before its first write.
-- Disbelieve a mark from the future. That alone fails once its time has come.
+| Option | |
+| --- | --- |
+| Disbelieve a mark from the future | It fails once that time has come, and refuses a device that really was just restored |
+| Remove the mark before the splitter's first write | A device that is protected and never written would keep it. And a splitter that starts alone writes before the log has accepted its disk |
+| **Remove it once the splitter has attached** | Built. By then the note and the log have all that the mark could tell |
 
-Nothing has been tried yet.
+## Cost, and what is left
+
+One system call for a marked device. Only root sees or removes the mark, so it stays if root restores, another user's splitter protects the device, and root's then finds it again within the clock's error.
 
 ## Test
 
-[The case](../tests/known_issues/wrong/restore-under-a-fast-clock-lets-a-stale-device-pass.py) is expected to fail, and passes with `CONTROL=1`.
+`Lineage.AMarkFromAFastClockEndsOnceItsDeviceHasBeenProtected`.

@@ -30,6 +30,8 @@ void mark_device(const std::filesystem::path& path) {
   ::setxattr(path.c_str(), kAttribute, mark.data(), mark.size(), 0);
 }
 
+void unmark_device(const std::filesystem::path& path) { ::removexattr(path.c_str(), kAttribute); }
+
 std::optional<Timestamp> device_marked_at(const std::filesystem::path& path) {
   const std::optional<std::string> prefix = prefix_for(path);
   std::array<char, 256> mark{};

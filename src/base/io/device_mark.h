@@ -14,6 +14,8 @@ namespace varve {
 // Does nothing for a file, or where the mark cannot be set.
 void mark_device(const std::filesystem::path& path);
 
+void unmark_device(const std::filesystem::path& path);
+
 // On this machine's clock. Later writes do not end it.
 std::optional<Timestamp> device_marked_at(const std::filesystem::path& path);
 

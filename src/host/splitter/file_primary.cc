@@ -45,6 +45,7 @@ class OpenPrimary : public nbd::Source {
   const std::string& identity() const { return tracer_.identity(); }
   bool is_as_restored() const { return is_as_restored_; }
   std::optional<Timestamp> restored_at() const { return restored_at_; }
+  void forget_restore() const { unmark_device(own_path()); }
   uint64_t size() const { return size_; }
   bool is_device() const { return is_device_; }
   uint32_t sector_size() const { return sector_size_; }
@@ -146,7 +147,7 @@ class OpenPrimary : public nbd::Source {
   void forget_old_end(Range added) {
     const Range folio{added.offset / kHugePage * kHugePage, kHugePage};
     const Range beyond = added.within(folio);
-    const Descriptor direct(fmt::format("/proc/self/fd/{}", file_.number()), O_RDONLY | O_DIRECT);
+    const Descriptor direct(own_path(), O_RDONLY | O_DIRECT);
     const Bytes on_disk = read_aligned(direct, beyond.offset, beyond.length);
     for (int tries = 0; file_.read(beyond.offset, beyond.length) != on_disk; ++tries) {
       if (tries == kTriesToForget)
@@ -175,6 +176,7 @@ class OpenPrimary : public nbd::Source {
     return found < 0 ? end : std::min<uint64_t>(found, end);
   }
 
+  std::string own_path() const { return fmt::format("/proc/self/fd/{}", file_.number()); }
   uint64_t real_size() const { return seek(0, SEEK_END, UINT64_MAX); }
 
   [[noreturn]] void fail(std::string_view action) const {
@@ -184,14 +186,13 @@ class OpenPrimary : public nbd::Source {
   std::shared_ptr<Descriptor> shared_;
   Descriptor& file_ = *shared_;
   std::string path_ = file_.path();
-  Descriptor witness_{fmt::format("/proc/self/fd/{}", file_.number()),
-                      O_RDONLY};  // Each opening is told once.
+  Descriptor witness_{own_path(), O_RDONLY};  // Each opening is told once.
   mutable std::atomic<bool> has_dropped_writes_ = false;
   std::mutex tracing_;
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
   bool is_as_restored_ = varve::is_as_restored(file_);
-  std::optional<Timestamp> restored_at_ = device_marked_at(fmt::format("/proc/self/fd/{}", file_.number()));
+  std::optional<Timestamp> restored_at_ = device_marked_at(own_path());
   uint32_t sector_size_ = nbd::kUsualSectorSize;
   std::atomic<uint64_t> size_ = 0;
   std::mutex syncing_;  // Guards the next.
@@ -226,6 +227,10 @@ class ThreadedPrimary : public FilePrimary {
   bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
+
+  Task<> forget_restore() override {
+    if (restored_at()) co_await on_worker(&OpenPrimary::forget_restore);
+  }
 
   Task<Traces> traces() override { return on_worker(&OpenPrimary::traces); }
 

@@ -38,6 +38,9 @@ class Primary {
   // When a restore or a fill had last written a device, on the host's clock, if that is known.
   virtual std::optional<Timestamp> restored_at() const { return std::nullopt; }
 
+  // Whoever opens it next no longer learns that.
+  virtual Task<> forget_restore() { co_return; }
+
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
   virtual uint32_t sector_size() const { return nbd::kUsualSectorSize; }

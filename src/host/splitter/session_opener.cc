@@ -50,6 +50,8 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   session_ = next_session_;
   began_ = view.state.session_began;
   attached_at_ = view.time;
+  // The note and the log have taken it in. Its time alone would not void it, if that clock was fast.
+  co_await replica_.primary.forget_restore();
   co_return view;
 }
 

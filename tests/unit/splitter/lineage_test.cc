@@ -220,6 +220,21 @@ TEST(Lineage, AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid) 
   });
 }
 
+TEST(Lineage, AMarkFromAFastClockEndsOnceItsDeviceHasBeenProtected) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    give_primary(estate, first, sim::SimPrimary::Kind::kDevice).marked_at = runtime().wall_time() + 1h;
+    co_await first.protect();
+    co_await first.stop();
+    TestHost second(estate);
+    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
+    co_await second.scribble(20);
+    co_await second.stop();
+    first.state.wipe();
+    co_await expect_refused(estate, first, second);
+  });
+}
+
 TEST(Lineage, ANewDiskMayHaveTheNewestPointOrOneFromBeforeAChangeOfDisks) {
   for (const auto kind : kKinds) {
     for (const bool loses_power : {false, true}) {

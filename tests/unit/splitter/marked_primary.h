@@ -11,6 +11,11 @@ class MarkedPrimary : public sim::SimPrimary {
   bool is_as_restored() const override { return is_marked; }
   std::optional<Timestamp> restored_at() const override { return marked_at; }
 
+  Task<> forget_restore() override {
+    marked_at.reset();
+    co_return;
+  }
+
   Task<Traces> traces() override {
     while (hangs_looks) co_await sleep_for(100ms);
     co_return co_await SimPrimary::traces();
