@@ -14,15 +14,23 @@ class FirstChanges {
   void begin(const Succession& succession);
 
   // If so, await look_at() before each batch of edits, one at a time.
-  bool wants_more() const { return former_.until != Position{} && former_.wants_more(); }
+  bool wants_more() const;
   Task<> look_at(Primary& primary, std::span<const Edit> edits);
+
+  // Awaits `edits`, which are a rollback's. A sample that they have wholly undone begins anew.
+  Task<> around_rollback(Primary& primary, Task<> edits);
 
   // For the next Checked.
   bool has_news() const { return has_news_; }
   std::vector<Overwritten> take_news();
 
  private:
-  Succession::Former former_;  // The last one, with what the log has yet to hear of it.
+  bool wants(Range page) const;
+  void report(const Overwritten& page);
+
+  Succession succession_;          // With what the log has yet to hear.
+  std::vector<Overwritten> news_;  // Since a sample last began. The log may hear it twice.
+  bool is_paused_ = false;
   bool has_news_ = false;
 };
 

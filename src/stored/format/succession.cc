@@ -18,9 +18,11 @@ bool Succession::Former::wants(Range page) const {
          page.offset < kMaxVolumeSize && std::ranges::none_of(overwritten, overlaps);
 }
 
+// An entry without a range names an earlier primary whose sample begins anew.
 void Succession::hear(const std::vector<Overwritten>& pages) {
   for (Former& former : formers) {
     for (const Overwritten& page : pages) {
+      if (page.range.empty() && page.checksum == former.primary) former.overwritten.clear();
       if (former.wants(page.range)) former.overwritten.push_back(page);
     }
   }

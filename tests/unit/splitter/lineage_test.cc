@@ -1,4 +1,5 @@
 #include "marked_primary.h"
+#include "rollback_rig.h"
 
 namespace varve::splitter {
 namespace {
@@ -199,6 +200,42 @@ TEST(Lineage, AnOldDeviceWithTheNewestPointIsAcceptedThoughTheFirstChangesWereUn
     first.primary->tamper(make_write(0, second.primary->content()));
     co_await work_and_stop(first);
   });
+}
+
+// With two changes of disks, it is the third disk's splitter that undoes the second's writes.
+TEST(Lineage, AnOldDiskIsRefusedThoughTheFirstChangesWereRolledBack) {
+  for (const uint64_t undone : {3, 20}) {
+    for (const bool changes_twice : {false, true}) {
+      const auto body = [&](Estate& estate) -> Task<> {
+        TestHost first(estate);
+        co_await first.protect();
+        co_await first.stop();
+        TestHost second(estate);
+        co_await change_disks(estate, second, sim::SimPrimary::Kind::kFile);
+        const Timestamp before = co_await Estate::moment();
+        for (uint64_t i = 0; i < undone; ++i)
+          co_await second.volume().write(i * 32 * kKiB, estate.noise(16 * kKiB));
+        TestHost third(estate);
+        if (changes_twice) {
+          co_await second.stop();
+          co_await change_disks(estate, third, sim::SimPrimary::Kind::kFile);
+        }
+        TestHost& current = changes_twice ? third : second;
+        co_await roll_back_to(estate, before);
+        co_await current.volume().write(kMiB, estate.noise(4 * kKiB));
+        const Timestamp later = co_await Estate::moment();
+        co_await current.volume().write(kMiB + (64 * kKiB), estate.noise(4 * kKiB));
+        co_await roll_back_to(estate, later);
+        co_await current.stop();
+        co_await touch_and_forget(first);
+        co_await expect_refused(estate, first, current);
+
+        first.primary->tamper(make_write(0, current.primary->content()));
+        co_await work_and_stop(first);
+      };
+      simulate(body, {}, 1);
+    }
+  }
 }
 
 TEST(Lineage, AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid) {

@@ -45,6 +45,18 @@ inline Task<> restart_every_node(Estate& estate) {
   co_await estate.wait_until_protected();
 }
 
+// What `varve rollback` does once it has checked that it can be undone.
+inline Task<RolledBack> roll_back_to(
+    Estate& estate, Timestamp time, std::function<Task<>()> once_opened = {},
+    std::function<void(const Bookmark&)> on_marked = [](const Bookmark&) {}) {
+  Archive archive({*estate.admin_store, {}}, 8 * kMiB);
+  Source source(archive, "g", &estate.admin);
+  const auto moment = co_await Moment::open(source, {co_await resolve_point(source, time)});
+  const RollbackScope scope = co_await scope_of_rollback(*moment);
+  if (once_opened) co_await once_opened();
+  co_return co_await roll_group_back(estate.admin, *moment, scope, nullptr, {.on_marked = on_marked});
+}
+
 // The volumes g/v and g/w, each on a host of its own.
 struct TwoHosts {
   explicit TwoHosts(Estate& in) : estate(in) { other.volume_name = "w"; }
@@ -65,15 +77,8 @@ struct TwoHosts {
     while (!admits_clients(one.volume()) || !admits_clients(other.volume())) co_await sleep_for(100ms);
   }
 
-  // What `varve rollback` does once it has checked that it can be undone.
   Task<RolledBack> roll_back(Timestamp time, std::function<Task<>()> once_opened = {}) {
-    Archive archive({*estate.admin_store, {}}, 8 * kMiB);
-    Source source(archive, "g", &estate.admin);
-    const auto moment = co_await Moment::open(source, {co_await resolve_point(source, time)});
-    const RollbackScope scope = co_await scope_of_rollback(*moment);
-    if (once_opened) co_await once_opened();
-    co_return co_await roll_group_back(estate.admin, *moment, scope, nullptr,
-                                       {.on_marked = [this](const Bookmark&) { marked.notify(); }});
+    return roll_back_to(estate, time, std::move(once_opened), [this](const Bookmark&) { marked.notify(); });
   }
 
   // Returns once the log has decided it, and the command then dies. The other host's primary is slow.
