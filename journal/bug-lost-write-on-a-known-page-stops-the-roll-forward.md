@@ -1,6 +1,6 @@
 # A lost write on a known page stops the roll forward
 
-**Found by** a model that traced a seed of the simulator, from a wrong reason in its log. **State:** open.
+**Found by** a model that traced a seed of the simulator, from a wrong reason in its log. **State:** fixed in part.
 
 ## How it shows
 
@@ -16,16 +16,25 @@ The application sees what a power cut leaves on any disk: all that it flushed, a
 
 ## Options
 
-| Option | Why not |
+| Option | |
 | --- | --- |
 | Disregard such pages when the note shows that the log has lost writes | A site that has lost its cluster is just where someone mounts a primary directly, and the superblock is then a device's only evidence. That would overwrite flushed writes to bring back unflushed ones |
 | The same for a file whose time is no later than the splitter's end | That end is known only to within a checkpoint, 10 s, in which a virtual machine can reboot and mount it. It does nothing for devices |
 | Roll forward only over pages that are provably older | A file system that was mounted meanwhile is corrupted by that too |
-| Note which known pages have been edited, with the tally | It is synced up to 200 ms late, and a blackout forgets just the last writes. It would narrow the bug, and changes the state directory's format |
+| Note which known pages have been edited, with the tally | A superblock that a lost write had touched would then no longer show a mount |
 | Sync such a note before the edit | That would mend it. It puts a sync of the state directory before the first write to each of about a hundred pages, after every checkpoint and flush |
+| **Note what the splitter's own edits have left on known pages** | Built, as `OwnPages`. It excuses only those very bytes, so another program's write still shows |
 
-None was built or measured. Without the last, the evidence is the same for both causes, and keeping the primary is the smaller harm.
+Each look reads the known pages that were edited since the one before, and keeps up to 48 checksums. A flush or a checkpoint drops them, since an earlier version would then show that the primary has gone back.
+They count only when the state directory shows that the log has lost saved writes. The other options were not built.
 
-## Test
+## Cost, and what is left
 
-`tests/known_issues/loss/lost-write-on-a-known-page-stops-the-roll-forward.py` shows it with real processes. With the forgotten write on an ordinary page, the other comes back.
+The look has one more field. It is synced, at most once a second, when that field changes. No write waits for it.
+
+The bug stays if the page's bytes on the disk are ones that no synced look has seen: the write reached the disk, unflushed, within about a second of the power cut, or between two looks and was then written over in the cache.
+Only a sync before each such write would close that. Without it the evidence is the same for both causes, and keeping the primary is the smaller harm.
+
+## Tests
+
+`Blackout.ALostWriteOnAKnownPageDoesNotStopTheRollForward` and `Blackout.ButAnothersWriteOnThatPageDoes`. `KnownIssue.LostWriteOnAKnownPageStopsTheRollForward` shows what is left.

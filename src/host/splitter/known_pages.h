@@ -14,6 +14,7 @@ constexpr uint64_t kKnownPage = 4 * kKiB;
 struct Page {
   Range range;
   uint64_t checksum = 0;
+  bool operator==(const Page&) const = default;
 };
 
 // A page of what a write or a zeroing puts there.

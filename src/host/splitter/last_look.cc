@@ -38,6 +38,7 @@ Task<LastLook> LastLookFile::open(Disk& disk, std::string name) {
 }
 
 void LastLookFile::record(LastLook look) {
+  needs_sync_ = needs_sync_ || look.own_pages != newest_.own_pages;
   newest_ = std::move(look);
   is_written_ = false;
   changed_.notify();
@@ -45,7 +46,7 @@ void LastLookFile::record(LastLook look) {
 
 Task<> LastLookFile::record_flush(LastLook look) {
   newest_ = std::move(look);
-  has_unsynced_flush_ = true;
+  needs_sync_ = true;
   return write(false);
 }
 
@@ -59,7 +60,7 @@ Task<> LastLookFile::record_count(uint64_t sectors, uint64_t bytes_to_come) {
 Task<> LastLookFile::keep_writing() {
   for (Instant next_sync = now();;) {
     while (std::exchange(is_written_, true)) co_await changed_.wait();
-    const bool is_synced = now() >= next_sync && std::exchange(has_unsynced_flush_, false);
+    const bool is_synced = now() >= next_sync && std::exchange(needs_sync_, false);
     co_await write(is_synced);
     if (is_synced) next_sync = now() + kBetweenSyncs;
   }

@@ -15,6 +15,7 @@ struct LastLook {
   std::optional<Sighting> cached;   // As of the look. It is not durable, so it holds only until a reboot.
   uint64_t bytes_to_come = 0;       // These two are OwnCount's.
   std::optional<uint64_t> sectors;  // An earlier build's look has none, and counts from its checkpoint.
+  std::vector<Page> own_pages;      // Since the later of that checkpoint and that flush.
 };
 
 class LastLookFile {
@@ -22,7 +23,7 @@ class LastLookFile {
   // Returns an empty one if the file has none.
   Task<LastLook> open(Disk& disk, std::string name);
 
-  // It is written soon.
+  // It is written soon, and synced within about a second if it has other `own_pages`.
   void record(LastLook look);
 
   // Returns once it would outlast a kill. It is synced within about a second.
@@ -38,7 +39,7 @@ class LastLookFile {
   std::unique_ptr<File> file_;
   LastLook newest_;
   bool is_written_ = true;
-  bool has_unsynced_flush_ = false;
+  bool needs_sync_ = false;
   Signal changed_;
   Scope writer_;
 };

@@ -34,6 +34,7 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
   // A later start that has attached may have rolled forward, which no look counts.
   proof.may_be_rewritten_ =
       is_look_newer && look.session == note.sessions.back() && proof.is_counted_as_rewritten(look);
+  if (is_look_newer) proof.own_pages_ = std::move(look.own_pages);
   proof.clean_ = is_look_newer ? look.clean : note.clean;
   if (is_look_newer && look.cached && proof.is_same_boot_ && !note.stopped && !note.ahead)
     proof.cached_ = co_await proof.examine(primary, std::move(*look.cached), dirty);
@@ -46,8 +47,7 @@ Task<Proof> Proof::gather(Primary& primary, Traces traces, const Note& note, con
 Task<Proof::Exhibit> Proof::examine(Primary& primary, Sighting sighting, const DirtyMap& dirty) {
   Exhibit exhibit{std::move(sighting)};
   if (note_.resizing_to) co_return exhibit;
-  std::vector<Page> pages = exhibit.sighting.written;
-  pages.insert(pages.end(), exhibit.sighting.sampled.begin(), exhibit.sighting.sampled.end());
+  const std::vector<Page> pages = exhibit.sighting.pages();
   const std::vector<uint64_t> checksums = co_await primary.checksums(ranges_of(pages));
   intact_.clear();
   for (size_t i = 0; i < pages.size(); ++i) {
@@ -57,6 +57,8 @@ Task<Proof::Exhibit> Proof::examine(Primary& primary, Sighting sighting, const D
     } else if (const bool was_written_alone = note_.ahead && !note_.stopped && dirty.touches(pages[i].range);
                !was_written_alone) {
       exhibit.changed_pages.push_back(pages[i].range);
+      if (std::ranges::count(own_pages_, Page{pages[i].range, checksums[i]}) == 0)
+        exhibit.unowned_pages.push_back(pages[i].range);
     }
   }
   co_return exhibit;
@@ -104,12 +106,13 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
   // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do,
   // or if a restore is the likelier cause.
   const bool trusts_cache = start > durable_until() || (cached_ && may_be_rewritten_);
+  const bool has_log_lost_writes = view.state.last_write < note_.acknowledged;
   for (const Exhibit* exhibit :
        {trusts_cache ? &*cached_ : nullptr, flush_ ? &*flush_ : nullptr, &checkpoint_}) {
-    if (exhibit == nullptr || exhibit->changed_pages.empty() || exhibit->sighting.at.position < start)
-      continue;
+    if (exhibit == nullptr || exhibit->sighting.at.position < start) continue;
+    const std::vector<Range>& pages = has_log_lost_writes ? exhibit->unowned_pages : exhibit->changed_pages;
     const Watermark& at = exhibit->sighting.at;
-    if (last_change <= at.write || !co_await is_explained(at.position, exhibit->changed_pages))
+    if (!pages.empty() && (last_change <= at.write || !co_await is_explained(at.position, pages)))
       co_return Verdict{kChanged};
   }
   if (flush_ && !note_.ahead && last_change <= flush_->sighting.at.write) lacks_changes = false;

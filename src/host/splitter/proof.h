@@ -62,6 +62,7 @@ class Proof {
   struct Exhibit {
     Sighting sighting;
     std::vector<Range> changed_pages;
+    std::vector<Range> unowned_pages;  // Those of them that hold none of `own_pages_`.
   };
 
   Task<Exhibit> examine(Primary& primary, Sighting sighting, const DirtyMap& dirty);
@@ -83,6 +84,7 @@ class Proof {
   Exhibit checkpoint_;
   std::optional<Exhibit> flush_;
   std::optional<Exhibit> cached_;
+  std::vector<Page> own_pages_;
   std::vector<Page> intact_;
 };
 

@@ -346,6 +346,7 @@ Task<> Replica::take_stock() {
       note.saved_at = began.on_host;
       ++note.checkpoints;
       flushed_.reset();
+      sentry.own_pages().forget_versions();
       if (period && period == path.logging_period()) note.ahead = false;
     }
   }
@@ -368,15 +369,21 @@ Task<> Replica::flush() {
     co_return;
   flushed_ = std::move(sighting);
   flushed_edits_ = edits;
+  sentry.own_pages().forget_versions();
   co_await last_look_.record_flush(last_look());
 }
 
 Task<> Replica::look() {
   const uint64_t outside_writes = outside_writes_;
+  const Note& note = ledger.note();
+  if (sentry.own_pages().has_edits()) {
+    std::vector<Range> known = ranges_of(note.sighting.pages());
+    if (flushed_) std::ranges::copy(ranges_of(flushed_->written), std::back_inserter(known));
+    co_await sentry.own_pages().read(primary, std::move(known));
+  }
   co_await check_traces();
   if (outside_writes != outside_writes_) co_return co_await checkpoint();
   // Until the note has the verdict on this start, the last splitter's look is evidence.
-  const Note& note = ledger.note();
   if (!path.logging_period() && !path.is_alone()) co_return;
   if (!reconciled_ || note.outside_change) co_return;
   last_look_.record(last_look());
@@ -471,6 +478,7 @@ Timestamp Replica::log_time_at(HostTime then) const {
 LastLook Replica::last_look() const {
   const Note& note = ledger.note();
   LastLook look{note.sessions.back(), note.checkpoints, clean_, flushed_};
+  look.own_pages = sentry.own_pages().versions();
   look.sectors = sentry.own_count().sectors();
   look.bytes_to_come = sentry.own_count().bytes_to_come();
   if (is_mirrored()) look.cached = {.at = path.applied(), .written = sentry.pages().written()};

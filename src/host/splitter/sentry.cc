@@ -4,12 +4,14 @@ namespace varve::splitter {
 
 void Sentry::before_edits(std::span<const Edit> edits) {
   own_count_.before_edits(edits, ++begun_, primary_.size());
+  own_pages_.before_edits(edits);
   pages_.before_edits(edits);
 }
 
 void Sentry::after_edits(bool were_made) {
   ++ended_;
   own_count_.after_edits();
+  own_pages_.after_edits();
   pages_.after_edits(were_made);
 }
 

@@ -5,6 +5,7 @@
 #include "host/splitter/first_changes.h"
 #include "host/splitter/known_pages.h"
 #include "host/splitter/own_count.h"
+#include "host/splitter/own_pages.h"
 
 namespace varve::splitter {
 
@@ -37,6 +38,8 @@ class Sentry {
   FirstChanges& first_changes() { return first_changes_; }
   OwnCount& own_count() { return own_count_; }
   const OwnCount& own_count() const { return own_count_; }
+  OwnPages& own_pages() { return own_pages_; }
+  const OwnPages& own_pages() const { return own_pages_; }
 
  private:
   struct Baseline {
@@ -48,6 +51,7 @@ class Sentry {
   KnownPages pages_;
   FirstChanges first_changes_;
   OwnCount own_count_;
+  OwnPages own_pages_;
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
   uint64_t synced_ = 0;

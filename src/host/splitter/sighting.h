@@ -17,6 +17,13 @@ struct Sighting {
   std::vector<Page> sampled;
   std::vector<Page> written;
   std::optional<Traces> traces;  // They hold for as long as no change follows `at`.
+
+  // The written ones first.
+  std::vector<Page> pages() const {
+    std::vector<Page> all = written;
+    all.insert(all.end(), sampled.begin(), sampled.end());
+    return all;
+  }
 };
 
 // A moment at which nobody else had written the primary, by two clocks.

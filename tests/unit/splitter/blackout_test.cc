@@ -1,5 +1,6 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -96,6 +97,47 @@ TEST(Blackout, AFlushedWriteThatEveryCopyLostIsKeptAndIsAGap) {
     co_await site.black_out();
     EXPECT_TRUE(site.holds(kFirst, flushed));
     co_await site.expect_gap_at(lost);
+  });
+}
+
+// The journals keep one unflushed write and forget the next, which is on `page`. The primary has it the other
+// way round. Returns whether the first is back afterwards.
+Task<bool> lose_a_write_on(Range page, Site& site, Duration until_power_cut, bool is_mounted_since = false) {
+  auto image = site.host.primary->take_copy();
+  const Bytes kept = co_await site.write(kFirst);
+  site.estate.store.faults().down = true;
+  site.copy_disks();
+  co_await site.write(kSecond);
+  co_await sleep_for(300ms);
+  image.change(make_write(page.offset, co_await site.write(page)));
+  co_await sleep_for(until_power_cut);
+  site.host.power_cut();
+  if (is_mounted_since) image.change(make_write(page.offset, site.estate.noise(page.length)));
+  site.host.primary->put_back(image);
+  co_await site.restart_nodes();
+  site.estate.store.faults().down = false;
+  co_await site.host.start();
+  co_await site.host.expect_mirrored();
+  co_return site.holds(kFirst, kept);
+}
+
+TEST(Blackout, ALostWriteOnAKnownPageDoesNotStopTheRollForward) {
+  for (const Range page : {Range{0, 4 * kKiB}, Range{kKiB, 512}}) {
+    at_site([&](Site& site) -> Task<> { EXPECT_TRUE(co_await lose_a_write_on(page, site, 300ms)); });
+  }
+}
+
+TEST(Blackout, ButAnothersWriteOnThatPageDoes) {
+  at_site(
+      [](Site& site) -> Task<> { EXPECT_FALSE(co_await lose_a_write_on({0, 4 * kKiB}, site, 300ms, true)); });
+}
+
+TEST(KnownIssue, LostWriteOnAKnownPageStopsTheRollForward) {
+  expect_known_issue("was not rolled forward", [](bool has_trigger) {
+    at_site([&](Site& site) -> Task<> {
+      EXPECT_TRUE(co_await lose_a_write_on({has_trigger ? 0 : 768 * kKiB, 4 * kKiB}, site, 0ms))
+          << "it was not rolled forward";
+    });
   });
 }
 

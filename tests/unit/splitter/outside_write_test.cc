@@ -1,4 +1,5 @@
 // Another program's write to a primary, and where its gap begins.
+#include "next_checkpoint.h"
 #include "story.h"
 
 namespace varve::splitter {
@@ -76,6 +77,7 @@ TEST(Proof, WhatLiesBetweenATracelessWriteAndACrashIsSuspect) {
     co_await sleep_for(25s);
     co_await story.host.stop();
     co_await story.host.start();
+    co_await wait_for_checkpoint(story.host);  // One before the crash would find the write itself.
     story.host.primary->tamper(make_write(kCold, story.estate.noise(10)), Trace::kNone);
     const Timestamp after = co_await Estate::moment();
     co_await sleep_for(300ms);

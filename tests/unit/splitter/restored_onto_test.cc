@@ -1,5 +1,6 @@
 // After a crash, a primary that was restored onto can hold just what a power cut might have left.
 #include "marked_primary.h"
+#include "next_checkpoint.h"
 
 namespace varve::splitter {
 namespace {
@@ -49,12 +50,9 @@ TEST(RestoredOnto, AFileThatAPowerCutTakesBackToItsRestoreIsRolledForward) {
 
 // The application's writes follow a checkpoint, and the next is seconds away.
 Task<> protect_until_checkpoint(TestHost& host) {
-  const auto count = [&]() -> Task<uint64_t> {
-    co_return open_note((co_await host.state.load("g@v.note")).value()).checkpoints;
-  };
   co_await host.protect();
   co_await sleep_for(1s);
-  for (const uint64_t before = co_await count(); co_await count() == before;) co_await sleep_for(100ms);
+  co_await wait_for_checkpoint(host);
 }
 
 TEST(RestoredOnto, AMarkedDeviceIsKeptThoughFewOfItsSectorsWereWritten) {
