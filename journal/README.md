@@ -15,7 +15,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | Open |
+| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -114,9 +114,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Fixed |
 | [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Open |
-| [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Open |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
-| [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Open |
 | [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Open |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -183,6 +181,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restarted-tcp-client-reads-under-a-dead-ones-writes](bug-restarted-tcp-client-reads-under-a-dead-ones-writes.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
+| [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Fixed |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-does-not-wait-for-a-comparison](bug-rollback-does-not-wait-for-a-comparison.md) | Fixed |
@@ -196,6 +195,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [skipped-rollback-leaves-a-torn-group-protected](bug-skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bug-slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
+| [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
