@@ -60,7 +60,9 @@ TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
         co_await sleep_for(delay);
         store.objects().clear();
       });
-      EXPECT_EQ(bytes_under(store, "catalogues/roster/"), 0U);
+      // The spare label lies beside the rosters. It may be stored again just then, and must prove nothing.
+      EXPECT_EQ(bytes_under(store, "catalogues/roster/"), bytes_under(store, spare_label_key(0)));
+      EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kFailed);
     });
   }
 }
