@@ -278,6 +278,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [json-log-stalls-shipping](bug-json-log-stalls-shipping.md) | Fixed |
 | [large-write-then-a-minute-of-waiting](bug-large-write-then-a-minute-of-waiting.md) | Fixed |
 | [leader-without-etcd-stops-at-a-followers-restart](bug-leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
+| [lost-record-stops-shipping-for-good](bug-lost-record-stops-shipping-for-good.md) | Fixed |
 | [move-after-healed-cut-stalls](bug-move-after-healed-cut-stalls.md) | Fixed |
 | [new-group-waits-for-a-leader-without-etcd](bug-new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bug-no-restore-without-etcd-across-a-restart.md) | Fixed |

@@ -106,6 +106,9 @@ They covered over 16,000 runs of the first 10,000 seeds, on three builds, as oth
 
 At `4fef447a`, 1,999 of the first 2,000 seeds pass. In 1662, with no fault left, `gc` does not end within two minutes. That was [a bug](bug-absent-base-makes-a-collection-crawl.md).
 
+Of the next 60,000 seeds, 51575 and 57360 end with shipping refused, as the bucket "has lost this cluster's label". In both, each label was stored again while objects came and went. By reading, neither stamp reached etcd,
+and no roster was there to bear them out. **That is not traced further, and not fixed.** Nothing is lost, and the refusal names `varve adopt`.
+
 ## Two seeds that failed once
 
 168 and 1078 had each failed once, and nobody had kept the message or the commit. At `2f0e5a74` each gave one trace in 16 runs, with freed memory overwritten and the allocator tuned differently.

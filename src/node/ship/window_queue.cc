@@ -45,8 +45,9 @@ void WindowQueue::rewind(const GroupState& shipped) {
   ++rewinds_;
 }
 
+// A window has dated it already, and must not wait for later records: they may be lost.
 Task<> WindowQueue::date_untaken() {
-  if (!has_untaken_news()) co_return;
+  if (!has_untaken_news() || !windows_.empty()) co_return;
   const Position from = taken() + 1;
   const std::vector<Record> records = co_await log_.read(from, kReadSize / 16);
   if (records.empty() || from != taken() + 1) co_return;
