@@ -239,6 +239,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -353,6 +354,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
+| [replacement-cannot-widen-its-address](bug-replacement-cannot-widen-its-address.md) | Fixed |
 | [report-misses-an-outage-across-two-minutes](bug-report-misses-an-outage-across-two-minutes.md) | Fixed |
 | [report-says-met-without-protection](bug-report-says-met-without-protection.md) | Fixed |
 | [restore-all-without-etcd-fails-on-a-deleted-group](bug-restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |

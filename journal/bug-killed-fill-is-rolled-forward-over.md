@@ -25,3 +25,5 @@ A fill marked its files only when it exited with 0.
 Two `stat` and two `setxattr` calls for each change after the copy, beside its syncs. The mark is lost only if a change takes over 0.5 s to set the file's time, and the fill is killed within that very call.
 
 `test_a_fill_marks_only_what_it_has_written_and_does_so_at_once` fails without the fix. `OverlayLog.AMarkOutlastsAKillInAChangeButNoLaterWrite` covers the extension. See also [when a fill must not mark](bug-finished-fill-marks-a-stale-disk.md).
+
+[The case](../tests/known_issues/loss/killed-fill-is-rolled-forward-over.py) shows what is left, and is expected to fail. A longer extension would only move the limit, and would cover a splitter's first writes after a quick handover. Nor can a thread renew it, since the kill ends that too.

@@ -5,6 +5,7 @@ import os
 import random
 import resource
 import shutil
+import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -275,6 +276,15 @@ def test_a_new_address_and_two_successors_at_once(shared_lab):
         assert {first.wait(60), rival.process.poll(), host.process.poll()} == {0, None}
         assert_serves(client)
         assert_serves(host.client("moves/v"))
+
+
+def test_a_successor_is_told_that_its_predecessor_has_its_port(shared_lab):
+    host = protect(shared_lab, "port", port=(port := free_port()))
+    command = [word.replace("127.0.0.1", "127.0.0.2") for word in host.command]
+    with socket.create_server(
+        ("127.0.0.2", port)
+    ):  # In place of an overlap, which loopback alone cannot have.
+        assert "on another port first" in refusal(host, *command)
 
 
 def test_a_copy_of_the_state_leads_to_no_splitter(shared_lab, folder):

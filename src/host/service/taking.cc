@@ -91,12 +91,28 @@ class Takeover {
     nbd::load_tls(options_.server);
     wish_.keeps_listener = nbd::Acceptor::place_of(options_.server) == inventory_.listening_place;
     acceptor_ = wish_.keeps_listener ? std::make_unique<nbd::Acceptor>(options_.server, *parcel.files[1])
-                                     : std::make_unique<nbd::Acceptor>(options_.server);
+                                     : listen_anew();
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
     std::vector<std::string> names;
     for (const auto& [name, file] : files_) names.push_back(name);
     co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
+  }
+
+  std::unique_ptr<nbd::Acceptor> listen_anew() const {
+    try {
+      return std::make_unique<nbd::Acceptor>(options_.server);
+    } catch (const Error& error) {
+      const auto port_of = [](const std::string& place) { return place.substr(place.rfind(' ') + 1); };
+      if (options_.server.listen.starts_with("unix:") ||
+          port_of(nbd::Acceptor::place_of(options_.server)) != port_of(inventory_.listening_place))
+        throw;
+      throw Error(
+          error.code(),
+          "{}. The running splitter has that port: replace it with one on another port first, and then "
+          "with this one",
+          error.what());
+    }
   }
 
   // The other's primaries come open and locked, so nobody can take one in between.
