@@ -122,6 +122,7 @@ TEST(Proof, PagesThatAnotherProgramHasRewrittenAreNotRolledOver) {
     for (const bool loses_power : {false, true}) {
       const auto body = [&](Story& story) -> Task<> {
         TestHost& host = story.host;
+        co_await wait_for_checkpoint(host);  // After a later one, these would not be rolled forward at all.
         for (int version = 0; version < 3; ++version) co_await story.write(kHot, 200 * kKiB);
         co_await sleep_for(1200ms);
         co_await story.remember();
