@@ -1,6 +1,6 @@
 # A mended store and a failover refuse right times
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [clocks that are wrong across a restart](bug-clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -14,12 +14,17 @@ No node's clock is ever wrong. The store's and one host's are 10 s fast. The sto
 
 ## Options
 
-- Set `may_be_mended` only if the leader has restarted.
-- Take a jump of the store's clock against a node's monotonic one as proof that the store moved.
-- Ask the host again before refusing.
+| Option | |
+| --- | --- |
+| Heed the store only if the leader has restarted | A leader that stepped just before the log's last record would hide a real spell |
+| Let the new leader remember the store's jump | A follower seldom hears the store |
+| Ask the host again | It may be down, or mended with the store |
+| **Ask whether the change of leader can have hidden a step** | Built, as `may_hide_step` |
 
-Nothing has been tried yet.
+A step forward cannot be larger than the time from the log's last record to the new epoch. A step back cannot have happened to a leader that has kept one time since the clocks parted, or for two minutes before that record.
 
-## Test
+## Test and cost
 
-[The case](../tests/known_issues/truth/mended-store-and-a-failover-refuse-right-times.py) is expected to fail, and passes with `CONTROL=1`.
+`StoreClock.ThatIsMendedJustBeforeAMoveRefusesNothing`, in simulated time, so it always hits the window. It costs nothing.
+
+If a step could be hidden, as in an outage that is about as long as the store was fast, two clocks still outvote the nodes'. The log then looks just as it does after a real spell.

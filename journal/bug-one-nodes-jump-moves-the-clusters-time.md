@@ -1,6 +1,6 @@
 # One node's jump moves the cluster's time
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [a paused machine](bug-paused-machine-mislabels-history.md).
 
@@ -16,11 +16,18 @@ It is enough that the third node is paused for 3 s. After a jump of an hour the 
 
 ## Options
 
-- Ask the store's clock. It gains too in a standstill, and does not in another node's jump. It may be down or wrong.
-- Require most nodes. A pause while one node is down would then mislabel writes again.
+| Option | |
+| --- | --- |
+| Require most nodes | A pause while one node is down would mislabel writes again |
+| Ask the store alone | It may be down, and a follower seldom hears it |
+| Make every lone witness a dispute | A plain pause would refuse all times until a third node answers |
+| **Ask whether the witness ran through the time that it gained** | Built |
 
-Nothing has been tried yet.
+Each node wakes four times a second, and adds up the waits of over 750 ms as *leapt*. A witness that ran while it gained proves a standstill, as before. If over half of the gain was leapt, either clock may be right:
+a jump looks like a stall beside a paused machine. Unless most nodes show the same, that is a dispute, on both sides, so a leader that jumps finds out too. Both nodes take the earlier wall clock, and times are refused
+until most clocks agree, or the store's does and the two are over 4 s apart.
 
-## Test
+## Test and cost
 
-No test yet. It needs a process whose monotonic clock moves, and the lab's `clock-step.so` moves only the wall clock. The tester saw it in 2 of 2 runs with a library that moves both, and not when only the wall clock moved.
+`Log.ALeapOfOneOfTheOnlyTwoClocksIsADispute`, for a follower and for the leader. One more field in a node's health. The times of the dispute are refused for good, even if the leader was right.
+A leader that jumps an hour still leaves its log an hour ahead if it labels a record first. A jump that comes with a longer pause of the other machine, between the same two readings, is taken for part of the pause.

@@ -1,6 +1,6 @@
 # A second pause refuses all since the first
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [clocks that are wrong across a restart](bug-clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -14,10 +14,14 @@ The machines of all nodes are paused for 6 s, and their clocks are mended at onc
 
 ## Options
 
-- Note in the log that the store agreed after an upset, and date the parting no earlier.
+| Option | |
+| --- | --- |
+| Note each agreement in the log | It takes a field, and a record after each upset |
+| **Each node remembers when it last heard the store agree** | Built. The parting is dated then, but not before the last upset |
 
-Nothing has been tried yet.
+With no upset, a parting used to be dated when it was noticed, which is 30 s after a pause. It is now dated from the last agreement, up to two minutes back.
+A leader that has not heard the store since the last upset still dates it from there, since it knows no better.
 
-## Test
+## Test and cost
 
-No test yet. It needs a process whose monotonic clock moves, and the lab's `clock-step.so` moves only the wall clock. The tester saw it in 2 of 2 runs with a library that moves both, and not without the first pause.
+`StoreClock.ThatAgreedBetweenTwoPausesKeepsThoseTimes`. It costs nothing.

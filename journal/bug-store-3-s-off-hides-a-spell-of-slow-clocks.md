@@ -1,6 +1,6 @@
 # A store that is 3 s off hides a spell of slow clocks
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It is what the fix of [a group made under slow clocks](bug-group-made-under-slow-clocks-gives-later-writes.md) leaves, and no regression.
 
@@ -14,11 +14,13 @@ The store's lead goes from 23 s to 3 s by a step that the leader saw. That is no
 
 ## Options
 
-- Count a seen step that takes away most of the lead as a mending.
-- Count any lead under `kDiffersFromStore` as agreement after a seen step.
+| Option | |
+| --- | --- |
+| Count a step that takes away most of the lead | A store that was 5 s off for months, and one bad step and its correction, would refuse those months |
+| **Count a move of over 4 s that ends within 4 s of the store** | Built, as `comes_over`. The same rule says whether a host sides with the store, so a spell that reboots end is shown too |
 
-Nothing has been tried yet.
+A store that is over 4 s off is still [no witness](bug-clocks-wrong-across-a-restart-mislabel-history.md#what-is-left).
 
-## Test
+## Test and cost
 
-[The case](../tests/known_issues/wrong/store-3-s-off-hides-a-spell-of-slow-clocks.py) is expected to fail, and passes with `CONTROL=1`.
+`StoreClock.ThatIsALittleOffStillShowsASpell`. A bad step that happens to land within 4 s of a wrong store now refuses the times since the store went wrong. It was 2 s.

@@ -4,6 +4,7 @@
 // A few witnesses are read each second, and may only nudge it. It steps once most of all nodes prove that.
 //
 // The monotonic clock of a machine that is paused stands still. Those of the other nodes show for how long.
+// But a clock that has leapt may be the wrong one, so without a majority that is a dispute.
 #pragma once
 
 #include "clients/net/rpc.h"
@@ -33,7 +34,10 @@ class ClusterClock {
   ClockReading read_after(Timestamp last_record) const;
 
   // If not, this node was down for some of the time since, and may have missed a step.
-  bool has_run_since(Timestamp moment) const { return time() - (now() - started_) - lost_ <= moment; }
+  bool has_run_since(Timestamp moment) const { return start_time() <= moment; }
+
+  // How far the monotonic clock has gone while this process did not run. A stall and a jump look alike.
+  Duration leapt() const;
 
   // This node's wall clock, less the cluster's. In a dispute, less the one that is furthest from it.
   Duration own_error() const;
@@ -44,6 +48,7 @@ class ClusterClock {
     Duration offset;
     std::optional<Duration> gain;  // At least, of its monotonic clock on ours, since it was last read.
     Timestamp last_read;
+    bool is_leap = false;  // Most of the gain or loss is a leap of the clock that went further.
   };
 
   // Of another node's monotonic clock.
@@ -51,11 +56,17 @@ class ClusterClock {
     uint64_t life = 0;
     Duration most{};  // Over ours, had that never stood still.
     Timestamp read_at;
+    Duration leapt{};
+    Duration own_leapt{};
   };
 
+  Timestamp start_time() const { return time() - (now() - started_) - lost_; }
   Task<> run();
+  Task<> watch();
   Task<std::vector<Reading>> read_clocks(std::vector<NodeName> nodes);
-  void make_up_for_standstill(const std::vector<Reading>& readings);
+  void make_up_for_standstill(const std::vector<Reading>& readings, size_t asked);
+  void note_standstill(Timestamp from);
+  bool does_store_end_doubt() const;
   ClockReading read() const;
   Task<bool> nudge_by_witnesses();
   Task<> survey();
@@ -77,6 +88,11 @@ class ClusterClock {
   std::map<NodeName, Lead> leads_;
   Duration lost_{};  // By the monotonic clock, in all standstills.
   std::vector<Outage> standstills_;
+  Instant last_awake_ = now();
+  Duration leapt_{};                       // Until then.
+  std::optional<Timestamp> doubted_from_;  // A leap after this began the dispute.
+  Instant doubted_at_;                     // When that was found.
+  std::optional<Timestamp> store_agreed_at_;
   Signal adjusted_;
   Scope tasks_;
 };

@@ -216,7 +216,8 @@ class RunningLogService : public LogService {
                       .etcd = context_.etcd_contact(),
                       .store = context_.store_contact(),
                       .last_release_age = context_.copies.last_release_age(),
-                      .steady_time = now().time_since_epoch()};
+                      .steady_time = now().time_since_epoch(),
+                      .leapt = context_.clock.leapt()};
     for (const auto& leader : leaders) health.led_rate += leader->write_rate();
     return health;
   }

@@ -24,9 +24,8 @@ constexpr ptrdiff_t kMaxUpsetsOfKind = 16;
 // A new leader's clock may be a step behind the last one's, and move the log on by this much.
 constexpr Duration kHandOverSlack = 1min;
 
-// Readings of the store's clock may be two seconds apart, so neither verdict comes and goes.
-constexpr Duration kAgreesWithStore = 2s;
-constexpr Duration kDiffersFromStore = 4s;
+// A node follows a step of most clocks within this time, and hears the store's clock again after a jump.
+constexpr Duration kSlowestToNotice = 2min;
 
 // A new group's leader has heard the store's clock by then.
 constexpr Duration kFirstStoreReading = 1min;
@@ -135,24 +134,34 @@ bool is_store_news(const GroupState& log, const ClockReading& clock) {
          abs(*clock.store_lead - odds->store_lead) > kAgreesWithStore;
 }
 
-// The clock may have gone wrong at the last upset, before the store was heard.
-Timestamp start_of_odds(const GroupState& log) {
-  Timestamp since = log.time;
+// The clock may have gone wrong at the last upset, unless the store has been heard to agree since.
+Timestamp start_of_odds(const GroupState& log, const ClockReading& clock) {
+  Timestamp since = clock.store_agreed_at ? log.time - kSlowestToNotice : log.time;
   for (const ClockUpset& upset : log.clock_upsets) {
     if (upset.expires >= log.time) since = upset.from;
   }
+  if (clock.store_agreed_at) since = std::max(since, std::min(*clock.store_agreed_at, log.time));
   if (log.first_point && since < *log.first_point + kFirstStoreReading)
     since = std::min(since, *log.first_point);
   return since - 1ns;
 }
 
+// Whether a move that takes the store's lead from `before` to `after` comes over to the store's clock. That
+// may be a little off itself.
+bool comes_over(Duration before, Duration after) {
+  return abs(after) <= kAgreesWithStore ||
+         (abs(after) <= kDiffersFromStore && abs(before - after) > kDiffersFromStore);
+}
+
 void note_store(GroupState& log, const ClockReading& clock) {
   const Duration lead = clock.store_lead.value();
   const auto odds = std::exchange(log.clock_odds, std::nullopt);
-  if (abs(lead) >= kAgreesWithStore) {
-    log.clock_odds = {odds ? odds->since : start_of_odds(log), lead};
-  } else if (odds && odds->may_be_mended && abs(odds->store_lead) > kDiffersFromStore && log.first_point) {
-    refuse_for_good(log, {std::max(odds->since, *log.first_point - 1ns), odds->may_be_mended});
+  if (odds && odds->may_be_mended && abs(odds->store_lead) > kDiffersFromStore &&
+      comes_over(odds->store_lead, lead)) {
+    if (log.first_point)
+      refuse_for_good(log, {std::max(odds->since, *log.first_point - 1ns), odds->may_be_mended});
+  } else if (abs(lead) >= kAgreesWithStore) {
+    log.clock_odds = {odds ? odds->since : start_of_odds(log, clock), lead};
   }
 }
 
@@ -160,8 +169,19 @@ bool does_a_host_side_with_store(const GroupState& log, const ClockOdds& odds) {
   return std::ranges::any_of(log.volumes, [&](const auto& entry) {
     const VolumeState& volume = entry.second;
     return volume.clean_at > odds.since && abs(volume.host_lead) >= kAgreesWithStore &&
-           abs(volume.host_lead - odds.store_lead) <= kAgreesWithStore;
+           comes_over(odds.store_lead, odds.store_lead - volume.host_lead);
   });
+}
+
+// Whether a new leader's clock may have come over to the store's, unseen by the log. A step forward needs
+// room after the log's last record. A step back can hide in any outage, but not from a node that kept one
+// time.
+bool may_hide_step(const GroupState& log, const ClockOdds& odds, const ClockReading& clock) {
+  if (odds.store_lead > 0s)
+    return comes_over(odds.store_lead, std::max<Duration>(odds.store_lead - (clock.time - log.time), 0s));
+  const Timestamp from =
+      std::max({odds.since, log.first_point.value_or(log.time), log.time - kSlowestToNotice});
+  return !clock.steady_from || *clock.steady_from > from + odds.store_lead;
 }
 
 }  // namespace
@@ -182,7 +202,8 @@ void note_clock(GroupState& log, const ClockReading& clock) {
   }
   if (is_store_news(log, clock)) note_store(log, clock);
   if (log.first_point && outruns_dispute(log, clock))
-    refuse_for_good(log, {log.time, std::max(log.time, clock.time) + kDisputeMargin});
+    refuse_for_good(log, {std::min(log.time, clock.doubted_from.value_or(log.time)),
+                          std::max(log.time, clock.time) + kDisputeMargin});
 }
 
 void note_clock_of_new_epoch(GroupState& log, ClockReading clock, bool after_restart) {
@@ -195,7 +216,8 @@ void note_clock_of_new_epoch(GroupState& log, ClockReading clock, bool after_res
     const auto mended = note_upset(log, kRestart, log.time, clock.time);
     if (mended && log.first_point) refuse_for_good(log, {*mended, std::max(log.time + 1ns, clock.time)});
   }
-  if (log.clock_odds && does_a_host_side_with_store(log, *log.clock_odds))
+  if (log.clock_odds && may_hide_step(log, *log.clock_odds, clock) &&
+      does_a_host_side_with_store(log, *log.clock_odds))
     log.clock_odds->may_be_mended = std::max(log.time + 1ns, clock.time);
   note_clock(log, clock);
 }

@@ -9,7 +9,8 @@
 //
 // The store's clock shows longer spells, and those that no step ended. That it differs proves nothing. But if
 // the cluster's clock then comes over to it, all since they parted is refused. A step shows which of the two
-// has moved. Across a new epoch it takes a host whose clock sided with the store's.
+// has moved. Across a new epoch it takes a host whose clock sided with the store's, and a change of leader
+// that could have hidden the step.
 #pragma once
 
 #include <span>
@@ -20,6 +21,10 @@ namespace varve {
 
 // A smaller step leaves times less exact, but usable.
 constexpr Duration kLargeClockStep = 1s;
+
+// Readings of the store's clock may be two seconds apart, so neither verdict comes and goes.
+constexpr Duration kAgreesWithStore = 2s;
+constexpr Duration kDiffersFromStore = 4s;
 
 // What the clock read just before, and just after.
 struct ClockStep {
@@ -34,7 +39,10 @@ struct ClockReading {
   bool is_disputed = false;       // The nodes' clocks disagree, and no majority backs any.
   // This node's clocks stood still within each, so what it labelled there may be from any time up to its end.
   std::span<const Outage> standstills;
-  std::optional<Duration> store_lead;  // The store's clock less `time`, to within a second.
+  std::optional<Duration> store_lead;        // The store's clock less `time`, to within a second.
+  std::optional<Timestamp> store_agreed_at;  // When this node last heard that it did not differ.
+  std::optional<Timestamp> doubted_from;     // The dispute may reach back this far.
+  std::optional<Timestamp> steady_from;      // This node has run since, with no step. Only for a new epoch.
 };
 
 // Whether note_clock() may have anything to do.

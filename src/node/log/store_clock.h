@@ -21,6 +21,9 @@ class StoreClock {
     return now() >= trusted_from_ ? last_ : std::nullopt;
   }
 
+  // When the last date was read. Only if there is an offset.
+  Instant heard_at() const { return store_->last_date().value().at; }
+
  private:
   static constexpr Duration kDateLasts = 1min;
   static constexpr Duration kJump = 2500ms;

@@ -1,5 +1,6 @@
 // A log keeps the time that most nodes agree on.
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -153,14 +154,14 @@ struct Spells {
   Timestamp before;
 };
 
-void with_spells(const std::function<Task<>(Spells&)>& body) {
+void with_spells(const std::function<Task<>(Spells&)>& body, uint64_t seeds = 2) {
   simulate(
       [&](LogCluster& cluster) -> Task<> {
         Spells test(cluster);
         co_await test.begin();
         co_await body(test);
       },
-      2);
+      seeds);
 }
 
 TEST(Log, ClocksThatWereWrongSinceARestartAreRefusedOnceTheyAreMended) {
@@ -283,31 +284,38 @@ Task<> stand_still(sim::Process& process, Duration span) {
   process.resume();
 }
 
+// The leader's machine stands still for 15 s.
+Task<> write_as_leader_wakes(Spells& test) {
+  const NodeName leader = (co_await test.cluster.status()).leader;
+  sim::Process& follower = test.cluster.machine(leader == "n1" ? "n2" : "n1").process;
+  co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
+    if (part == 0) co_return co_await stand_still(test.cluster.machine(leader).process, 15s);
+    co_await sleep_for(14900ms);
+    if (part == 1) co_return co_await test.host.write();
+    follower.pause();  // So the write arrives before its clock is read.
+    co_await sleep_for(500ms);
+    follower.resume();
+  });
+}
+
+Task<bool> has_write_in_pause(Spells& test, Timestamp paused) {
+  const std::vector<Record> records = co_await test.cluster.read_all();
+  co_return std::ranges::any_of(records, [&](const Record& record) {
+    return record.kind == RecordKind::kWrite && record.time > paused - 1ms && record.time < paused + 14s;
+  });
+}
+
 TEST(Log, ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly) {
   int early_labels = 0;  // It may find out before the write arrives.
   with_spells([&](Spells& test) -> Task<> {
-    const LogStatus log = co_await test.cluster.status();
-    for (const NodeName& node : test.nodes) {
-      if (std::ranges::count(log.copies, node) == 0) test.cluster.kill(node);
-    }
+    test.cluster.kill("n3");
     const Timestamp earlier = co_await test.pass();
     const Timestamp paused = test.cluster.world.true_time();
-    sim::Process& follower = test.cluster.machine(log.copies.at(log.copies[0] == log.leader ? 1 : 0)).process;
-    co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
-      if (part == 0) co_return co_await stand_still(test.cluster.machine(log.leader).process, 15s);
-      co_await sleep_for(14900ms);
-      if (part == 1) co_return co_await test.host.write();
-      follower.pause();  // So the write arrives before its clock is read.
-      co_await sleep_for(500ms);
-      follower.resume();
-    });
+    co_await write_as_leader_wakes(test);
     const Timestamp later = co_await test.pass();
     EXPECT_LT(std::chrono::abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()),
               20ms);
-    std::vector<Record> records = co_await test.cluster.read_all();
-    const bool has_early_label = std::ranges::any_of(records, [&](const Record& record) {
-      return record.kind == RecordKind::kWrite && record.time > paused - 1ms && record.time < paused + 14s;
-    });
+    const bool has_early_label = co_await has_write_in_pause(test, paused);
     early_labels += has_early_label ? 1 : 0;
     for (const Duration into : {Duration(200ms), Duration(3s), Duration(14s)}) {
       const bool is_refused = co_await test.refuses(paused + into);
@@ -316,6 +324,30 @@ TEST(Log, ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly) {
     for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
   });
   EXPECT_GT(early_labels, 0);
+}
+
+TEST(KnownIssue, PausedMachineMislabelsHistory) {
+  constexpr uint64_t kSeeds = 8;  // In some, the leader finds out before the write arrives.
+  expect_known_issue("gives a later write", [](bool loses_log) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          test.cluster.kill("n3");
+          co_await test.pass();
+          const NodeName leader = (co_await test.cluster.status()).leader;
+          const Timestamp paused = test.cluster.world.true_time();
+          co_await write_as_leader_wakes(test);
+          if (loses_log) {
+            test.cluster.kill(leader);
+            test.cluster.machine(leader).process.shift_wall_clock(15s);
+            co_await test.cluster.start(leader);
+          }
+          co_await test.pass();
+          const bool has_early_label = co_await has_write_in_pause(test, paused);
+          const bool is_refused = co_await test.refuses(paused + 3s);
+          EXPECT_TRUE(is_refused || !has_early_label) << "a time in the pause gives a later write";
+        },
+        kSeeds);
+  });
 }
 
 TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
@@ -330,6 +362,25 @@ TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
     EXPECT_TRUE((co_await test.cluster.status("new")).state.clock_upsets.empty());
     EXPECT_TRUE((co_await test.cluster.status()).state.mistimed.empty());
   });
+}
+
+TEST(Log, ALeapOfOneOfTheOnlyTwoClocksIsADispute) {
+  for (const bool is_leaders : {false, true}) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      const Timestamp earlier = co_await test.pass();
+      const bool does_n1_lead = (co_await test.cluster.status()).leader == "n1";
+      sim::Process& process = test.cluster.machine(does_n1_lead == is_leaders ? "n1" : "n2").process;
+      process.hold_steady_clock_back(-10s);
+      process.shift_wall_clock(10s);
+      EXPECT_TRUE(co_await test.refuses(co_await test.pass()));
+      EXPECT_LT(abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()), 20ms);
+      co_await test.cluster.start("n3");
+      co_await test.pass();
+      const Timestamp later = co_await test.pass();
+      for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+    });
+  }
 }
 
 class ClusterOf : public testing::TestWithParam<size_t> {};

@@ -30,6 +30,24 @@ class Witnesses {
     co_await sleep_for(5s);
   }
 
+  Task<> move_log() {
+    const NodeName leader = (co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience)).leader;
+    MoveLogRequest move;
+    for (const auto& [name, machine] : site_.machines) {
+      if (name != leader) move.copies.push_back(name);
+    }
+    co_await site_.admin.call_leader("g", move, kPatience);
+  }
+
+  // Both clocks of every node stand still.
+  Task<> pause_machines(Duration span) {
+    for (auto& [name, machine] : site_.machines) machine.process.pause();
+    co_await sleep_for(span);
+    for (auto& [name, machine] : site_.machines) machine.process.hold_steady_clock_back(span);
+    step_to({.nodes = errors_.nodes - span});
+    for (auto& [name, machine] : site_.machines) machine.process.resume();
+  }
+
   // Returns the true time in the middle of it.
   Task<Timestamp> work(Duration span = 40s) {
     const Timestamp began = world_.true_time();
@@ -95,6 +113,54 @@ TEST(StoreClock, ShowsThatAGroupWasMadeUnderWrongClocks) {
       EXPECT_FALSE(co_await test.refuses(after));
     });
   }
+}
+
+TEST(StoreClock, ThatIsALittleOffStillShowsASpell) {
+  for (const bool is_step_seen : {true, false}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin({.nodes = -20s, .store = 3s});
+      const Timestamp wrong = co_await test.work();
+      if (is_step_seen) test.step_to({.store = 3s});
+      if (!is_step_seen) co_await test.restart_with({.store = 3s});
+      const Timestamp after = co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_FALSE(co_await test.refuses(after));
+    });
+  }
+}
+
+TEST(StoreClock, ThatIsMendedJustBeforeAMoveRefusesNothing) {
+  for (const Duration error : {10s, -6s}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      co_await test.work(90s);
+      test.step_to({.store = error, .host = error});
+      co_await test.work(60s);
+      EXPECT_TRUE((co_await test.state()).clock_odds);
+      test.step_to({.host = error});
+      co_await test.work(8s);
+      co_await test.move_log();
+      co_await test.work();
+      EXPECT_TRUE((co_await test.state()).mistimed.empty());
+    });
+  }
+}
+
+TEST(StoreClock, ThatAgreedBetweenTwoPausesKeepsThoseTimes) {
+  with_witnesses([](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.work(90s);
+    co_await test.pause_machines(6s);
+    test.step_to({});
+    const Timestamp between = co_await test.work(90s);
+    co_await test.pause_machines(6s);
+    const Timestamp wrong = co_await test.work(20s);
+    co_await test.work(25s);
+    test.step_to({});
+    co_await test.work();
+    EXPECT_TRUE(co_await test.refuses(wrong));
+    EXPECT_FALSE(co_await test.refuses(between));
+  });
 }
 
 TEST(StoreClock, ThatIsWrongRefusesNothingAndNorDoesAHosts) {
