@@ -86,6 +86,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rebuild-replaces-sound-pack-with-misfit](bug-rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
 | [refused-resize-blinds-the-next-start](bug-refused-resize-blinds-the-next-start.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bug-relisted-points-drop-pinned-bookmark.md) | Fixed |
+| [remounted-primary-loses-saved-writes-while-the-store-is-down](bug-remounted-primary-loses-saved-writes-while-the-store-is-down.md) | Fixed |
 | [replaced-primary-is-only-a-log-line](bug-replaced-primary-is-only-a-log-line.md) | Fixed |
 | [resize-zeroes-a-grown-device-unasked](bug-resize-zeroes-a-grown-device-unasked.md) | Fixed |
 | [restart-of-nodes-hides-a-direct-write](bug-restart-of-nodes-hides-a-direct-write.md) | Fixed |

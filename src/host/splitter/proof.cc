@@ -87,12 +87,10 @@ std::optional<Verdict> Proof::judge_alone() const {
   return verdict_of(checkpoint_.changed_pages.empty() ? change : Change::kWritten, note_.ahead);
 }
 
+// The last look is none of them: a cache can be lost within one boot, and a sample of it proves too little.
 std::vector<Position> Proof::starts() const {
   std::vector<Position> places{note_.synced.position};
-  for (const std::optional<Exhibit>* exhibit : {&flush_, &cached_}) {
-    if (*exhibit && !note_.ahead && (*exhibit)->sighting.at.position > places.back())
-      places.push_back((*exhibit)->sighting.at.position);
-  }
+  if (!note_.ahead && durable_until() > places.back()) places.push_back(durable_until());
   return places;
 }
 
@@ -103,9 +101,8 @@ Task<Verdict> Proof::judge(const VolumeView& view, Position start, Explainer is_
 
   const Change change = judge_traces(view);
   if (change == Change::kWritten) co_return Verdict{kChanged};
-  // What was not flushed may be missing for no one's fault, so it is asked for only if nothing else will do,
-  // or if a restore is the likelier cause.
-  const bool trusts_cache = start > durable_until() || (cached_ && may_be_rewritten_);
+  // What was not flushed may be missing for no one's fault, so it counts only if a restore is likelier.
+  const bool trusts_cache = cached_ && may_be_rewritten_;
   const bool has_log_lost_writes = view.state.last_write < note_.acknowledged;
   for (const Exhibit* exhibit :
        {trusts_cache ? &*cached_ : nullptr, flush_ ? &*flush_ : nullptr, &checkpoint_}) {

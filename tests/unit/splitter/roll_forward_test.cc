@@ -1,5 +1,5 @@
 // Where the writes that a primary has lost come from: the journals if they have them, and otherwise history.
-#include "estate.h"
+#include "next_checkpoint.h"
 #include "protocol/health.h"
 
 namespace varve::splitter {
@@ -102,6 +102,38 @@ TEST(RollForward, TheJournalsKeepNothingForAHostThatStaysAway) {
     EXPECT_TRUE(co_await victim.starts_soon());
     co_await victim.expect_whole();
   });
+}
+
+// Its file system is mounted again, without a reboot. Another volume has pushed the write out of the
+// journals.
+TEST(RollForward, APrimaryThatLostItsCacheWaitsForTheStoreThoughTheJournalsHaveAllSinceTheLastLook) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Victim victim(estate);
+        TestHost& host = victim.host;
+        co_await host.protect();
+        co_await wait_for_checkpoint(host);
+        const auto synced = host.primary->take_copy();
+        co_await host.volume().write(300 * kKiB, estate.noise(4 * kKiB));
+        for (int i = 0; i < 8; ++i) {
+          for (int j = 0; j < 4; ++j) co_await host.volume("g/w").write(0, estate.noise(kMiB));
+          co_await estate.ship();
+        }
+        co_await host.volume("g/w").flush();
+        estate.store.faults().down = true;
+        co_await host.volume().write(400 * kKiB, estate.noise(4 * kKiB));
+        co_await sleep_for(300ms);
+        victim.saved = {host.primary->content(), host.second_primary->content()};
+        host.kill();
+        host.primary->put_back(synced);
+        co_await victim.lose_the_store();
+        EXPECT_FALSE(co_await victim.starts_soon());
+        host.kill();
+        estate.store.faults().down = false;
+        EXPECT_TRUE(co_await victim.starts_soon());
+        co_await victim.expect_whole();
+      },
+      {}, 1);
 }
 
 TEST(RollForward, WhatIsKeptForOneHostLeavesMostOfTheJournalToOthers) {
