@@ -219,6 +219,21 @@ TEST(Ledger, APinKeepsItsOwnHistoryAndNothingThatIsWrittenLater) {
   });
 }
 
+Task<> expect_no_sheet_to_name_an_absent_pack(Site& site, sim::SimStore& store) {
+  const auto kv = site.kv.attach();
+  const auto direct = store.attach();
+  Ledger ledger(*kv, {*direct, site.key});
+  co_await ledger.load(0);
+  for (const auto& [group, sheets] : ledger.root.sheets) {
+    for (const SheetRef& sheet : sheets) {
+      const auto summary = co_await get_ledger_object<SheetSummary>({*direct, site.key}, sheet.key);
+      co_await for_each_object(ObjectSet(summary.value().packs), 1, [&](PackId pack) -> Task<> {
+        EXPECT_FALSE(co_await is_pack_absent({*direct, site.key}, pack));
+      });
+    }
+  }
+}
+
 // A sheet that is not due is not made again, so it must not name what has been swept.
 TEST(Ledger, ACollectorThatDiesAfterItsSweepLeavesNoSheetThatNamesWhatItSwept) {
   Gate gate;
@@ -242,21 +257,10 @@ TEST(Ledger, ACollectorThatDiesAfterItsSweepLeavesNoSheetThatNamesWhatItSwept) {
     co_await gate.reached();
     site.kill(gate.held->node);
     collector.cancel();
+    co_await expect_no_sheet_to_name_an_absent_pack(site, store);
     co_await site.admin.call_any(CatalogueRequest{"g", PinId{1}}, kPatience);
     co_await site.collect();
-
-    const auto kv = site.kv.attach();
-    const auto direct = store.attach();
-    Ledger ledger(*kv, {*direct, site.key});
-    co_await ledger.load(0);
-    for (const auto& [group, sheets] : ledger.root.sheets) {
-      for (const SheetRef& sheet : sheets) {
-        const auto summary = co_await get_ledger_object<SheetSummary>({*direct, site.key}, sheet.key);
-        co_await for_each_object(ObjectSet(summary.value().packs), 1, [&](PackId pack) -> Task<> {
-          EXPECT_FALSE(co_await is_pack_absent({*direct, site.key}, pack));
-        });
-      }
-    }
+    co_await expect_no_sheet_to_name_an_absent_pack(site, store);
   });
 }
 
