@@ -199,7 +199,6 @@ def test_a_successor_that_cannot_serve_changes_nothing(shared_lab, folder):
 
 
 def has_state(successor, host):
-    """It takes over some 30 ms later, which is too soon to ask another program."""
     with suppress(FileNotFoundError):
         held = Path(f"/proc/{successor.pid}/fd").iterdir()
         return any(link.readlink() == host.log.with_suffix("") for link in held)
@@ -232,13 +231,21 @@ def test_a_successor_that_dies_at_any_moment(shared_lab):
     load = lab.load(host, rate="2MB/s", **AWKWARD)
     client = host.client("doomed/v")
 
+    # It would take over some 30 ms after it has locked the state directory, so it is stopped just then.
+    stopping = (
+        "strace",
+        "-Dfqq",
+        "-P",
+        host.log.with_suffix(""),
+        "-etrace=flock",
+        "-einject=flock:signal=STOP",
+    )
     for how in ("early", "killed", "stopped"):
-        with Background(
-            *host.command, "--replace", log=lab.fresh_path("successor"), **host.options
-        ) as successor:
+        command = (*(() if how == "early" else stopping), *host.command, "--replace")
+        with Background(*command, log=lab.fresh_path("successor"), **host.options) as successor:
             if how != "early":
-                wait_until(lambda: has_state(successor, host), "the successor's start", pause=0)
-                successor.pause()
+                wait_until(lambda: "stopped by SIGSTOP" in successor.log.read_text(), "the successor's start")
+                assert has_state(successor, host)
             if how == "stopped":
                 assert successor.process.wait(120) == -9
         client.flush()
