@@ -208,6 +208,7 @@ TEST(Lineage, AnOldDiskIsRefusedThoughTheFirstChangesWereRolledBack) {
     for (const bool changes_twice : {false, true}) {
       const auto body = [&](Estate& estate) -> Task<> {
         TestHost first(estate);
+        first.primary->tamper(make_write(0, estate.noise(kMiB)));  // So the rollback writes what it holds.
         co_await first.protect();
         co_await first.stop();
         TestHost second(estate);
