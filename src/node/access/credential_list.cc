@@ -91,8 +91,13 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all) {
   return serials;
 }
 
-CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory)
-    : kv_(kv), rpc_(rpc), directory_(directory), known_(kv, credential_key("")) {
+CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
+                               std::function<Timestamp()> cluster_time)
+    : kv_(kv),
+      rpc_(rpc),
+      directory_(directory),
+      cluster_time_(std::move(cluster_time)),
+      known_(kv, credential_key("")) {
   const Roles people = {Role::kAdmin, Role::kOperator, Role::kViewer};
   server.handle<RecordCertificateRequest>({Role::kAdmin},
                                           [this](Identity, RecordCertificateRequest request) -> Task<Done> {
@@ -172,7 +177,7 @@ bool CredentialList::is_shut_out(const Identity& peer) const {
 // certificate.
 bool CredentialList::has_live_maker(const Credential& token) const {
   const Identity& maker = token.holder;
-  const Timestamp time = runtime().wall_time();
+  const Timestamp time = cluster_time_();
   if (is_revoked(maker)) return false;
   if (maker.expires >= time) return true;
   const auto is_of_maker = [&](const Credential& certificate) {
@@ -273,7 +278,7 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
   const Credential token{request.id,
                          CredentialKind::kToken,
                          {request.role, caller.name, caller.serial, caller.expires},
-                         runtime().wall_time() + request.lifetime};
+                         cluster_time_() + request.lifetime};
   co_await record(token);
   co_return token;
 }
@@ -282,7 +287,7 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
 Task<> CredentialList::drop_expired_tokens() {
   KvTransaction expired;
   for (const auto& [id, credential] : known_.all()) {
-    if (credential.kind != CredentialKind::kToken || credential.expires > runtime().wall_time()) continue;
+    if (credential.kind != CredentialKind::kToken || credential.expires > cluster_time_()) continue;
     if (expired.changes.size() < kMostTokensEach) expired.changes.push_back({credential_key(id)});
   }
   if (!expired.changes.empty()) co_await kv_.commit(expired);
@@ -341,7 +346,7 @@ Task<Identity> CredentialList::check_token(std::string id) {
   if (known_.find(id) == nullptr) co_await known_.changed().wait_for(300ms);
   const Credential* token = find(id);
   if (token == nullptr || token->kind != CredentialKind::kToken || token->revoked ||
-      token->expires < runtime().wall_time() || !has_live_maker(*token)) {
+      token->expires < cluster_time_() || !has_live_maker(*token)) {
     throw Error(ErrorCode::kDenied,
                 "the token is unknown, expired or revoked, or its maker's certificate is: `varve token` "
                 "makes another");

@@ -22,7 +22,9 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all);
 
 class CredentialList {
  public:
-  CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory);
+  // Tokens expire by `cluster_time`, so that one node's wrong clock neither ends nor extends any.
+  CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
+                 std::function<Timestamp()> cluster_time);
 
   // Until then it does not know what is revoked.
   Task<> wait_until_loaded();
@@ -59,6 +61,7 @@ class CredentialList {
   Kv& kv_;
   RpcClient& rpc_;
   Directory& directory_;
+  std::function<Timestamp()> cluster_time_;
   Mirror<Credential> known_;
   Credentials heard_;  // While that could not follow etcd.
   std::optional<RevocationArchive> archive_;

@@ -65,7 +65,7 @@ class WiredNode : public Node {
         collector_(Collector::start(
             {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, link_, rpc_, server_, parts.collect})),
 
-        credentials_(kv_, server_, rpc_, *directory_),
+        credentials_(kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); }),
         audit_(name_, kv_, parts.journal_disk, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {

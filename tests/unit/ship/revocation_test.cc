@@ -36,5 +36,23 @@ TEST(Revocation, ReachesANodeWithoutEtcdThroughItsPeersOrTheBucket) {
   }
 }
 
+TEST(Tokens, ExpireByTheClustersClock) {
+  simulate([&](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto make = [&](const char* id, Duration lifetime) {
+      return site.admin.rpc().call("n1:1", RecordTokenRequest{id, Role::kViewer, lifetime}, kPatience);
+    };
+    co_await make("A1", 24h);
+    co_await make("A2", 1s);
+    site.machines.at("n1").process.shift_wall_clock(48h);
+    co_await sleep_for(5s);
+    EXPECT_LT((co_await make("A3", 1h)).expires, runtime().wall_time() + 2h);
+    std::set<std::string> listed;
+    for (const Credential& each : co_await site.admin.call_any(ListCredentialsRequest{}, kPatience))
+      listed.insert(each.id);
+    EXPECT_EQ(listed, (std::set<std::string>{"A1", "A3"}));
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig
