@@ -140,6 +140,14 @@ def test_members_that_start_on_slow_disks_elect_a_leader(lab):
         )
 
 
+def test_a_member_that_is_killed_just_after_it_has_rejoined_starts_again(lab):
+    for member in MEMBERS:
+        for _ in range(3):
+            lab.kill(member)
+            lab.start(member)
+        lab.create_group(f"after-{member}")
+
+
 def test_a_second_copy_of_a_running_member_changes_nothing(lab):
     config = lab.process("etcd1")["config"]
     assert "in use" in lab.varve("etcd", config=config, expect=1).stderr

@@ -67,6 +67,12 @@ std::chrono::milliseconds choose_election_timeout(const fs::path& data_dir) {
   return chosen;
 }
 
+// The list of members may be stale, or a change that an earlier try proposed may commit late. Then the member
+// to remove is gone, or the one to add is there.
+bool may_pass(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound || code == ErrorCode::kExists;
+}
+
 class Preparation {
  public:
   explicit Preparation(const EtcdConfig& config)
@@ -93,7 +99,7 @@ class Preparation {
         tasks.cancel();
         co_return co_await rejoin(others);
       } catch (const Error& error) {
-        if (error.code() != ErrorCode::kUnavailable) throw;
+        if (!may_pass(error.code())) throw;
         spdlog::warn("cannot rejoin etcd yet: {}", error.what());
         if (tasks.size() == 0) tasks.spawn(confer());
       }
