@@ -15,6 +15,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [one-etcd-disk-lost-in-a-restart-loses-etcd](bug-one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Open |
 | [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -112,6 +113,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [upgrade-serves-moments-of-a-stopped-gap-host](bug-upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Fixed |
 | [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Fixed |
@@ -226,6 +228,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
 | [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
+| [one-fast-clock-erases-everyones-tokens](bug-one-fast-clock-erases-everyones-tokens.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
 | [refused-revocation-list-stops-revoke-and-adopt](bug-refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
@@ -318,6 +321,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [etcd-member-exits-at-a-quick-second-start](bug-etcd-member-exits-at-a-quick-second-start.md) | Fixed |
 | [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
 | [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Fixed |
 | [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Fixed |
