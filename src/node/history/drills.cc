@@ -25,7 +25,10 @@ Task<Done> DrillService::record(RecordDrillRequest request) {
   const std::string key = fmt::format("{}{}", kPrefix, request.group);
   if (drill.every == 0s && !request.ends_schedule) {
     const Drill last = (co_await load<Drill>(kv_, key)).value;
-    if (last.group == drill.group) drill.every = last.every;
+    if (last.group == drill.group && last.every > 0s) {
+      drill.every = last.every;
+      drill.took = last.took;
+    }
   }
   KvTransaction put{.changes = {{key, encode(drill)}}};
   co_await commit_under(kv_, request.warrant, std::move(put));

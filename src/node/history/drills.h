@@ -13,7 +13,7 @@ struct Drill {
   bool passed = false;
   std::string message;  // Why it failed.
   std::optional<Timestamp> point;
-  Duration took{};
+  Duration took{};   // Of the last scheduled one, while there is a schedule.
   Duration every{};  // Zero if no other is scheduled.
 
   bool is_overdue(Timestamp time) const { return every > 0s && time > ended + (2 * every) + took; }
