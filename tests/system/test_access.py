@@ -55,8 +55,8 @@ def test_restores_deletions_and_policy_changes_are_audited(lab):
     assert entries[3:] == [("olga", "read-history", "restore g@b"), ("admin", "delete-group", "audited")]
 
 
-def test_a_read_while_etcd_is_down_is_audited_though_its_node_is_killed(make_lab):
-    lab = make_lab()
+def keep_an_entry_on_a_disk(lab):
+    """Leaves the nodes and etcd down, and returns each node's file of waiting entries."""
     lab.create_group("g")
     lab.protect("g/v")
     lab.wait("g", "shipped")
@@ -66,9 +66,25 @@ def test_a_read_while_etcd_is_down_is_audited_though_its_node_is_killed(make_lab
     kept = [lab.data_dir(node) / "journal/audit.pending" for node in nodes]
     wait_until(lambda: any(b"restore g@latest" in each.read_bytes() for each in kept), "a disk to have it")
     lab.kill(*nodes)
-    lab.start_together(*lab.names("etcd"), *nodes)
+    return kept
+
+
+def test_a_read_while_etcd_is_down_is_audited_though_its_node_is_killed(make_lab):
+    lab = make_lab()
+    kept = keep_an_entry_on_a_disk(lab)
+    lab.start_together(*lab.names("etcd"), *lab.names("node"))
     wait_until(lambda: "restore g@latest" in lab.varve("audit", expect=None).stdout, "the entry")
     wait_until(lambda: not any(b"restore" in each.read_bytes() for each in kept), "the disks to let it go")
+
+
+def test_a_waiting_audit_entry_that_has_rotted_is_not_believed(make_lab):
+    lab = make_lab()
+    kept = keep_an_entry_on_a_disk(lab)
+    for file in kept:
+        file.write_bytes(file.read_bytes().replace(b"restore g@", b"restore f@"))
+    lab.start_together(*lab.names("etcd"), *lab.names("node"))
+    wait_until(lambda: not any(b"restore" in each.read_bytes() for each in kept), "the disks to let it go")
+    assert "restore f@" not in lab.varve("audit").stdout
 
 
 def test_a_revoked_name_is_refused_everywhere_and_cannot_be_renewed(lab):

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/util/sealed.h"
 #include "clients/etcd/table.h"
 #include "clients/net/role.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr auto kPrefix = "audit/";
 constexpr auto kPendingFile = "audit.pending";
+constexpr SealedKind kPending{"varve audit", 1};
 constexpr size_t kMostEntries = 20'000;
 constexpr size_t kLongestDetail = 500;
 constexpr size_t kTrimEvery = 100;
@@ -71,7 +73,7 @@ Task<> AuditLog::keep_pending() {
     while (saves_made_ == saves_wanted_ && !(disk_has_entries_ && pending_.empty())) co_await changed_.wait();
     const uint64_t save = saves_wanted_;
     const bool has_entries = !pending_.empty();
-    co_await disk_.save(kPendingFile, encode(pending_));
+    co_await disk_.save(kPendingFile, kPending.seal(encode(pending_)));
     saves_made_ = save;
     disk_has_entries_ = has_entries;
     changed_.notify();
@@ -81,7 +83,7 @@ Task<> AuditLog::keep_pending() {
 Task<> AuditLog::load_pending() {
   const std::optional<Bytes> stored = co_await disk_.load(kPendingFile);
   is_loaded_ = true;  // Nothing would mend a damaged file.
-  if (stored) pending_.merge(decode<decltype(pending_)>(*stored));
+  if (stored) pending_.merge(decode<decltype(pending_)>(kPending.open(*stored)));
   changed_.notify();
 }
 
