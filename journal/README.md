@@ -5,21 +5,21 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 10 | 78 |
-| [Wrong answers](#wrong-answers) | 7 | 17 | 67 |
-| [Access](#access) | 0 | 6 | 20 |
-| [Hangs and outages](#hangs-and-outages) | 2 | 8 | 58 |
-| [The rest](#the-rest) | 4 | 3 | 46 |
+| [Lost data](#lost-data) | 1 | 13 | 79 |
+| [Wrong answers](#wrong-answers) | 3 | 16 | 74 |
+| [Access](#access) | 0 | 6 | 22 |
+| [Hangs and outages](#hangs-and-outages) | 3 | 8 | 61 |
+| [The rest](#the-rest) | 0 | 4 | 52 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bug-one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Open |
-| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bug-node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -113,15 +113,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [upgrade-serves-moments-of-a-stopped-gap-host](bug-upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
-| [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Fixed |
-| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Fixed |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
-| [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Fixed |
+| [upgrade-serves-moments-of-a-stopped-gap-host](bug-upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | Fixed |
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -149,10 +145,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [drill-passes-as-its-brackets-are-dropped](bug-drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bug-drill-passes-on-an-old-point.md) | Fixed |
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
+| [fill-begun-before-the-upgrade-serves-the-old-disk](bug-fill-begun-before-the-upgrade-serves-the-old-disk.md) | Fixed |
 | [fill-serves-what-its-target-dropped](bug-fill-serves-what-its-target-dropped.md) | Fixed |
 | [fill-takes-the-old-disk-after-a-log-replay](bug-fill-takes-the-old-disk-after-a-log-replay.md) | Fixed |
 | [finished-fill-marks-a-stale-disk](bug-finished-fill-marks-a-stale-disk.md) | Fixed |
 | [finished-fill-serves-the-old-disk](bug-finished-fill-serves-the-old-disk.md) | Fixed |
+| [finished-fill-takes-the-damaged-old-disk-after-a-replay](bug-finished-fill-takes-the-damaged-old-disk-after-a-replay.md) | Fixed |
 | [frozen-bookmark-skips-a-replaced-splitter](bug-frozen-bookmark-skips-a-replaced-splitter.md) | Fixed |
 | [gap-is-too-short-after-a-clock-correction](bug-gap-is-too-short-after-a-clock-correction.md) | Fixed |
 | [gigabits-are-read-as-gigabytes](bug-gigabits-are-read-as-gigabytes.md) | Fixed |
@@ -170,6 +168,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [mount-shows-a-dead-file-system-under-lvm](bug-mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bug-mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
+| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
@@ -200,6 +199,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bug-slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
 | [stale-disk-passes-after-a-rollback](bug-stale-disk-passes-after-a-rollback.md) | Fixed |
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
+| [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
@@ -229,6 +229,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
 | [one-fast-clock-erases-everyones-tokens](bug-one-fast-clock-erases-everyones-tokens.md) | Fixed |
+| [one-rotten-bit-in-audit-pending-breaks-varve-audit](bug-one-rotten-bit-in-audit-pending-breaks-varve-audit.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
 | [refused-revocation-list-stops-revoke-and-adopt](bug-refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
@@ -243,9 +244,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
+| [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -321,10 +322,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [etcd-member-exits-at-a-quick-second-start](bug-etcd-member-exits-at-a-quick-second-start.md) | Fixed |
-| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
-| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Fixed |
-| [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Fixed |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -338,13 +335,16 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [doctor-passes-useless-kit](bug-doctor-passes-useless-kit.md) | Fixed |
 | [drill-by-hand-ends-overdue-for-good](bug-drill-by-hand-ends-overdue-for-good.md) | Fixed |
 | [drill-from-store-needs-a-cluster](bug-drill-from-store-needs-a-cluster.md) | Fixed |
+| [etcd-member-exits-at-a-quick-second-start](bug-etcd-member-exits-at-a-quick-second-start.md) | Fixed |
 | [files-stop-at-128-volumes](bug-files-stop-at-128-volumes.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bug-full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [hung-new-volume-shows-protected](bug-hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
+| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
 | [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
+| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [mount-hides-a-hybrid-iso](bug-mount-hides-a-hybrid-iso.md) | Fixed |
 | [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
@@ -356,6 +356,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [pins-at-once-refuse-each-other](bug-pins-at-once-refuse-each-other.md) | Fixed |
 | [plan-ignores-the-nodes-cores](bug-plan-ignores-the-nodes-cores.md) | Fixed |
 | [power-cut-is-taken-for-an-outside-change](bug-power-cut-is-taken-for-an-outside-change.md) | Fixed |
+| [quick-drill-by-hand-raises-a-false-overdue](bug-quick-drill-by-hand-raises-a-false-overdue.md) | Fixed |
 | [refused-volume-still-shows-protected](bug-refused-volume-still-shows-protected.md) | Fixed |
 | [regular-gc-turns-scrub-off](bug-regular-gc-turns-scrub-off.md) | Fixed |
 | [renewal-not-installed-silences-warning](bug-renewal-not-installed-silences-warning.md) | Fixed |
@@ -370,6 +371,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-without-etcd-blames-the-store](bug-rollback-without-etcd-blames-the-store.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Fixed |
 | [shipped-gap-needs-a-leader](bug-shipped-gap-needs-a-leader.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
