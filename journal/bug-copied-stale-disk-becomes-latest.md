@@ -34,6 +34,10 @@ store see the same in both, and any rule that refuses the first refuses the seco
 | Refuse a copy that is no point, as after a power cut | A restored image that was then checked or mounted is none either |
 | Ask for `--supersede` for every unmarked disk that lacks later writes | It closes the hole, but refuses healthy disks in a recovery, and operators would learn to add the option unread |
 
+A model that had not written this tried to refute it, and could not. A restore would have to differ from the old disk in its bytes, or leave word, and it may do neither. Asking for a receipt only when the copy
+equals the very moment T does not help: T is `latest` when the old host dies, so it is the point that a recovery restores most often. The proof holds only while a restored copy must be accepted without consent.
+The last option above would close the hole at that price, so this is a choice between two promises. The same goes for [a trimmed disk](bug-stale-copy-passes-after-a-trim.md).
+
 ## Test
 
 [The case](../tests/known_issues/wrong/copied-stale-disk-becomes-latest.py) is expected to fail. `Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted` is the second history.

@@ -31,3 +31,5 @@ At first it stopped at 32 packs, which small commits soon exceed (`Rebuild.ManyP
 It also gave up once it held 512 MiB. Now it then stores the packs that are ready. Each is ready only after all that copy from its holes, so they serve every point even if the rest cannot be made.
 Two unreadable packs may each be taken to lean on the other, and then nothing is stored early. That test now runs with room for a quarter of its packs.
 A lost pack whose chain takes over half an hour is still healed only from its primary.
+
+`KnownIssue.PackWithGzipIsNotRebuilt` shows that with a store that takes 5 s for each request, and is expected to fail. With room for only a quarter of the packs, the same slow store did not show it.

@@ -28,7 +28,6 @@ The judges have [a file of their own](judges.md).
 | `test_a_file_that_is_replaced_while_it_is_served...` | It asserted that a stale file becomes `latest` |
 | `Damage.AGroupThatBeginsToLean...`, `Ledger.NoCollectionThatBegan...`, `Adoption.OutlivesALostRoster...`, `EtcdRule`, `S3QuirksTest`, `OverlayLog.ATornFlush...` | The set-up follows the product, and the assertions are the same |
 | `PackQueue.EveryNodeHollows...` | It restored a moment that had expired. It now pins it |
-| `Refresh.NodesMergeRemnants...` allows 18 packs, where a draft had 8 | A refresh begins at 16 remnants, so 15 may rightly wait |
 | The attention tests wait until all surfaces are clear at once | Each look asks the nodes anew. It would not notice a cause that comes and goes, which `late-store-news-shows-green` is about |
 | `Restart` and `Blackout`: a start reads only the pages that it changes | That can be more than the sample, which was [the bug](bug-roll-forward-over-a-direct-write.md). It is nothing if no page changes |
 | `Rollback` and `Proof`, split into several files | The assertions, faults and waits are the same |
@@ -47,3 +46,20 @@ The judges have [a file of their own](judges.md).
 
 The short run of `bench.restore` failed once. The lab's store had answered the HEAD of `restic init` with one of its drawn faults, 400 RequestTimeout, which restic does not try again.
 Varve had no part in it. restic's command now gets three tries, and only the one that works is timed. The store's faults are as they were.
+
+## A third reading
+
+Another model that had written none of these tests put the old form of several back, and ran it.
+
+| Change | Verdict |
+| --- | --- |
+| `Refresh.NodesMergeRemnants...` went from 8 packs to 18 | Too weak. Fifteen remnants may wait in general, but this workload leaves 2 to 4 packs in each of 40 seeds. It is 8 again |
+| The simulator lets a held-back `latest` from the store lack shipped writes after harm beyond the copies | No seed shows a need: without that excuse, all 277 such seeds among the first 1,500 passed. The excuse is still there |
+| The pause in `Proof.AHostThatWentBackStaysBack` | The old one was wrong. Without the pause seed 1 fails, since the primary is rolled forward. But a power cut that takes an unflushed write, before the log has heard of a later note, leaves the same disks and the same log, and must be rolled forward |
+| Removals keep the wrong clocks a minority; `--copy-rate` has a floor | The old ones were wrong, [as argued](judges.md#two-bounds-on-the-faults-that-stay): they asked for times that are not promised, and for a copy faster than its limit. Read, not run |
+| `write_primary` meddles twice | Stricter. The first round is the old test, and the second adds the other pauses. Read, not run |
+| Two of four shares run the aftermath | Stricter: it had been one of three. Read, not run |
+| The wait in `WithoutEtcd` is gone | The test is as it first was |
+| restic gets three tries | It hides nothing of Varve's. The third try must work, and the bytes are still compared |
+| `test_hung_primaries` writes once after each restart | It hides nothing. The socket opens only when a volume has started, and 25 runs of 25 pass without the write |
+| `test_an_earlier_device_may_be_restored_onto...` waits 3 s before each restore | 6 runs of 6 pass without the wait. By the code, it steps round a false refusal: a device's mark seems as much older as the log's reply is late, so a restore that ends just after the last write may not count. That was not reproduced |

@@ -3,6 +3,7 @@
 
 #include "stored/timeline/objects.h"
 #include "unit/collect/packs.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -56,9 +57,9 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
   }
 }
 
-TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) {
-  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-    site.rebuild_memory = 10 * compressed_log(0).size();  // They do not fit at once.
+void rebuild_pack_whose_text_many_copy(bool fit_at_once, bool is_store_slow) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    if (!fit_at_once) site.rebuild_memory = 10 * compressed_log(0).size();
     co_await site.resize_journals(512 * kMiB);
     co_await site.create("g");
     co_await site.write("g", 0, compressed_log(0));
@@ -69,10 +70,18 @@ TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) {
       points.push_back(co_await site.ship("g"));
     }
     take_away(store, first);
+    if (is_store_slow) store.faults().least = store.faults().most = 5s;
     const CheckReport report = co_await site.check();
     EXPECT_FALSE(report.damage.at(0).cure.empty());
     for (const KnownPoint& point : points) co_await site.expect_exact(point);
   });
+}
+
+TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) { rebuild_pack_whose_text_many_copy(false, false); }
+
+// The slow store makes those packs take over half an hour.
+TEST(KnownIssue, PackWithGzipIsNotRebuilt) {
+  expect_known_issue("cure.empty()", std::bind_front(rebuild_pack_whose_text_many_copy, true));
 }
 
 TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {

@@ -112,7 +112,7 @@ TEST(Refresh, NodesMergeRemnantsThoughTheyHaveThosePacksAsTheyWereUploaded) {
       co_await sleep_for(1s);
     }
     co_await collect();
-    EXPECT_LE(packs_in(estate.store), 18U) << "up to 15 remnants wait for more, beside a few new packs";
+    EXPECT_LE(packs_in(estate.store), 8U);
     co_await host.expect_mirrored();
   };
   simulate(body, {.keep_all = 2s, .keep = {}}, 1);
