@@ -326,8 +326,11 @@ Task<> Replica::take_stock() {
     Note& note = ledger.note();
     const CleanCheck began = clean_now();
     Sighting sighting{.at = applied.position != Position{} ? applied : note.synced};
+    const bool has_missed_pages = sentry.pages().unreadable().has_value();
     if (!co_await sentry.pages().read_again(primary, sighting.written)) {
       co_await path.sync();  // The kernel may have dropped a write of ours, and this then fails.
+      // The last check says nothing of those, so the change may be older.
+      if (has_missed_pages) ask_for_comparison("its primary could not be checked for a while");
       admit_outside_write(note.clean.in_log);
     }
     sighting.sampled = sentry.pages().sampled();

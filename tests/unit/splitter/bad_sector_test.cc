@@ -29,6 +29,24 @@ TEST(BadSector, KeepsNoVolumeFromStartingAndIsNoOutsideWrite) {
   }
 }
 
+TEST(BadSector, DoesNotHideHowOldAnOutsideWriteIs) {
+  simulate([](Estate& estate) -> Task<> {
+    const Range sector = kSectors[1];
+    TestHost host(estate);
+    co_await host.protect();
+    co_await host.volume().write(sector.offset, estate.noise(sector.length));
+    co_await sleep_for(12s);
+    host.primary->tamper(make_write(sector.offset, estate.noise(8)), sim::SimPrimary::Trace::kNone);
+    host.primary->bad_sector = sector;
+    const Timestamp changed = co_await Estate::moment();
+    co_await sleep_for(2min);
+    host.primary->bad_sector = {};
+    co_await sleep_for(12s);
+    co_await host.expect_mirrored();
+    EXPECT_NE(find_outage((co_await estate.state()).suspect, changed), nullptr);
+  });
+}
+
 TEST(BadSector, HoldsUpNoOtherPartOfAFirstCopy) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
