@@ -88,16 +88,22 @@ TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
 }
 
 TEST(Blackout, AFlushedWriteThatEveryCopyLostIsKeptAndIsAGap) {
-  at_site([](Site& site) -> Task<> {
-    co_await site.write(kFirst);
-    site.copy_disks();
-    const Bytes flushed = co_await site.write(kFirst);
-    const Timestamp lost = runtime().wall_time();
-    co_await site.host.volume().flush();
-    co_await site.black_out();
-    EXPECT_TRUE(site.holds(kFirst, flushed));
-    co_await site.expect_gap_at(lost);
-  });
+  // The last look tells of the flush too, but it is synced later, so a power cut may take it.
+  for (const bool is_look_lost : {false, true}) {
+    at_site([&](Site& site) -> Task<> {
+      co_await site.write(kFirst);
+      site.copy_disks();
+      const Bytes flushed = co_await site.write(kFirst);
+      const Timestamp lost = runtime().wall_time();
+      co_await site.host.volume().flush();
+      site.host.power_cut();
+      if (is_look_lost) co_await site.host.state.remove("g@v.look");
+      co_await site.restart_nodes();
+      co_await site.host.start();
+      EXPECT_TRUE(site.holds(kFirst, flushed));
+      co_await site.expect_gap_at(lost);
+    });
+  }
 }
 
 // The journals keep one unflushed write and forget the next, which is on `page`. The primary has it the other
