@@ -193,21 +193,23 @@ Record Application::make_foreign_write() {
 }
 
 // After a clean stop a file's time shows any change. After a crash the splitter's own writes may hide it.
-void Application::note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of,
-                                bool went_back) {
+void Application::note_meddling(const Image& before, std::optional<Timestamp> detached_at,
+                                std::optional<Timestamp> state_of, std::optional<Timestamp> primary_of) {
   const Image left = primary_content();
   const Timestamp time = world_.true_time();
   const bool lacks_state = state_of && *state_of < first_served_;
   const bool forgets_lapse = state_of && estate_.excuses.gap_groups.contains(group.name) &&
                              Excuses::meets(estate_.excuses.lapses, group.name, {*state_of, time});
   meddling = {.at = time,
+              .down_since = down_since_,
               .safe_until = std::max(last_saved_was_sent_, time - kClockError),
-              .is_evident = has_detached && !plan.is_device && left != before && !lacks_state,
+              .is_evident = detached_at && !plan.is_device && left != before && !lacks_state,
               .state_of = state_of,
-              .went_back = went_back,
+              .went_back = primary_of.has_value(),
               .is_forgotten = lacks_state};
   if (forgets_lapse) {
     meddling->forgets_lapse = true;
+    meddling->is_as_stopped = detached_at && primary_of == state_of && state_of >= detached_at;
     estate_.excuses.note_unheard(group.name, *state_of);
   }
   if (meddling->is_evident) must_be_kept_ = left;

@@ -11,7 +11,8 @@ namespace varve::sim {
 // What someone did to a volume's primary, or to its host's state directory, behind the splitter's back.
 struct Meddling {
   Timestamp at;
-  std::optional<Timestamp> next_start;  // Of a host that was down.
+  std::optional<Timestamp> down_since;  // Of a host that was down,
+  std::optional<Timestamp> next_start;  // and its next start.
   Timestamp served_again = Timestamp::max();
   Timestamp safe_until;                   // No gap may take back an earlier point,
   Timestamp found_by = Timestamp::max();  // or a later one than this.
@@ -30,6 +31,9 @@ struct Meddling {
 
   // It has gone back to before it went on alone, so those writes are on no disk.
   bool forgets_lapse = false;
+
+  // Both disks have gone back to one time after the stop that the log heard last, so they agree with the log.
+  bool is_as_stopped = false;
 
   // It need not be found before the weekly comparison.
   bool is_hidden = false;
@@ -59,9 +63,9 @@ class Application {
   void power_cut();
 
   // Each at most once in a run. The first is for a host that is down, whose primary was `before`,
-  // and whose state directory may have gone back to the time `state_of`.
-  void note_meddling(const Image& before, bool has_detached, std::optional<Timestamp> state_of,
-                     bool went_back);
+  // and whose disks may have gone back to the times `state_of` and `primary_of`.
+  void note_meddling(const Image& before, std::optional<Timestamp> detached_at,
+                     std::optional<Timestamp> state_of, std::optional<Timestamp> primary_of);
   void let_another_program_write();  // Between two bursts.
 
   Record make_foreign_write();

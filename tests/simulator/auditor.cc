@@ -246,9 +246,9 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   const bool too_early = label < final_.first_point.value_or(label) || is_inside(final_.first_copies, label);
   const bool was_a_point = std::holds_alternative<std::string>(target.point) ||
                            std::ranges::find(restored_, label, &Restored::label) != restored_.end();
-  require(
-      !was_a_point || !(in_gap || too_early) || may_lack_writes(at(label).window) || may_be_taken_back(label),
-      "{}@{} was a point, and is none any more", group_.name, target.name);
+  require(!was_a_point || !(in_gap || too_early) || may_lack_writes(at(label).window) ||
+              may_be_taken_back(label) || (in_gap && may_seem_to_lack_writes(label)),
+          "{}@{} was a point, and is none any more", group_.name, target.name);
 
   const auto error = co_await restore(target, from_store);
   if (!error)

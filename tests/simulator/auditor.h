@@ -67,6 +67,7 @@ class Auditor {
 
   bool is_meddled_with() const;
   bool may_be_taken_back(Timestamp label) const;
+  bool may_seem_to_lack_writes(Timestamp label) const;
   bool may_be_copied_unseen(const Meddling& meddling) const;
   Task<> wait_until_meddling_is_found();
   void check_meddling_is_shown() const;

@@ -33,6 +33,22 @@ bool Auditor::may_be_taken_back(Timestamp label) const {
   });
 }
 
+// After a blackout, another's write looks like one that every journal has lost. That may cost only unproven
+// moments: those from one that was served as such, for as long as the host that was meddled with stayed down.
+bool Auditor::may_seem_to_lack_writes(Timestamp label) const {
+  const auto was_served = [&](bool as_unproven, Timestamp from) {
+    return std::ranges::any_of(restored_, [&](const Restored& one) {
+      return one.is_unproven == as_unproven && from <= one.label && one.label <= label;
+    });
+  };
+  return estate_.excuses.stopped_nodes.size() >= 2 && !was_served(false, label) &&
+         std::ranges::any_of(volumes_, [&](const Application* volume) {
+           const std::optional<Meddling>& meddling = volume->meddling;
+           return meddling && meddling->down_since && label < meddling->at &&
+                  was_served(true, *meddling->down_since);
+         });
+}
+
 // History must come to equal every primary, and only a hidden change may need an operator for that.
 Task<> Auditor::wait_until_meddling_is_found() {
   for (const Instant deadline = now() + kLongestSearch;; co_await sleep_for(2s)) {
@@ -96,8 +112,11 @@ void Auditor::check_meddling_is_shown() const {
       const Timestamp after = volume->meddling->at + 1us;
       const auto gap = std::ranges::find_if(final_.gaps, [&](const Outage& one) { return one.to > after; });
       const Outage* suspect = find_outage(final_.suspect, after);
-      require(is_refused(after) || (gap != final_.gaps.end() && gap->from <= *due && suspect != nullptr &&
-                                    suspect->contains(gap->from)),
+      const bool is_marked =
+          volume->meddling->is_as_stopped && find_outage(final_.unproven, after) != nullptr;
+      require(is_refused(after) || is_marked ||
+                  (gap != final_.gaps.end() && gap->from <= *due && suspect != nullptr &&
+                   suspect->contains(gap->from)),
               "{}/{} was changed at {} after a clean stop, and is not suspect until a gap that begins by {}",
               group_.name, volume->plan.name, clock_text(after), clock_text(*due));
     }

@@ -67,17 +67,18 @@ Task<Meddler::Snapshot> Meddler::cut_off_after_a_snapshot(HostMachine& host) {
   co_return snapshot;
 }
 
-Task<bool> Meddler::has_detached(const Application& application) {
+Task<std::optional<Timestamp>> Meddler::detached_at(const Application& application) {
   const auto view = co_await estate_.attempt(estate_.admin.call_leader(
       application.group.name, DescribeVolumeRequest{.volume = application.plan.name}, 1s));
-  co_return view && view->state.session != Session{} && !view->state.attached;
+  if (!view || view->state.session == Session{} || view->state.attached) co_return std::nullopt;
+  co_return view->state.clean_at;
 }
 
 // Any subset of the disks goes back, mostly to one snapshot, and the others may be written directly.
 Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for_all) {
-  std::vector<bool> detached;
+  std::vector<std::optional<Timestamp>> detached;
   for (const Application& application : host.applications)
-    detached.push_back(co_await has_detached(application));
+    detached.push_back(co_await detached_at(application));
   const Snapshot usual = for_all ? *for_all : pick(world_, snapshots_.at(host.name()));
   const auto snapshot = [&]() -> const Snapshot& {
     return for_all || world_.chance(0.8) ? usual : pick(world_, snapshots_.at(host.name()));
@@ -94,9 +95,10 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
     Application& application = host.applications[i];
     const std::string name = fmt::format("{}/{}", application.group.name, application.plan.name);
     const Image before = application.primary_content();
-    const bool goes_back = world_.chance(share);
-    if (goes_back) {
+    std::optional<Timestamp> primary_of;
+    if (world_.chance(share)) {
       const Snapshot& old = snapshot();
+      primary_of = old.taken;
       spdlog::info("FAULT: {} goes back to {}", name, clock_text(old.taken));
       if (application.plan.is_device) application.power_cut();  // Its storage changes only between boots.
       application.primary.put_back(old.primaries[i]);
@@ -107,7 +109,7 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
     } else if (!state_of) {
       continue;
     }
-    application.note_meddling(before, detached[i], state_of, goes_back);
+    application.note_meddling(before, detached[i], state_of, primary_of);
     co_await application.primary.sync(true);
   }
 }

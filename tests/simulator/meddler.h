@@ -28,7 +28,7 @@ class Meddler {
   Snapshot take_snapshot(const HostMachine& host) const;
   Task<Snapshot> cut_off_after_a_snapshot(HostMachine& host);
   Task<> change_while_down(HostMachine& host, std::optional<Snapshot> for_all);
-  Task<bool> has_detached(const Application& application);
+  Task<std::optional<Timestamp>> detached_at(const Application& application);
 
   Estate& estate_;
   World& world_ = estate_.world;
