@@ -1,4 +1,5 @@
 // The store runs without its disk, and a group has no stored writes whose absence would give that away.
+#include "node/catalogue/ownership.h"
 #include "stored/catalogue/layout.h"
 #include "unit/ship/rig.h"
 #include "world/known_issue.h"
@@ -178,6 +179,21 @@ TEST(EmptyBucket, APackThatItTookAndNoPointNeedsIsNoLoss) {
 }
 
 // Of the label that began the era, one more upload lands when the store has just lost its disk.
+TEST(KnownIssue, RestampedLabelsStopANewCluster) {
+  expect_known_issue("has lost this cluster's label", [](bool are_both_stored_again) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      const auto etcd = site.kv.attach("test");
+      const auto direct = store.attach();
+      const Bucket bucket{*direct, site.key};
+      co_await confirm_ownership(*etcd, bucket);
+      const uint64_t cluster = (co_await read_label(bucket, 0)).value().cluster;
+      co_await write_label(bucket, 0, {cluster, 1});
+      if (are_both_stored_again) co_await write_label_at(bucket, spare_label_key(0), {cluster, 3});
+      co_await confirm_ownership(*etcd, bucket);
+    });
+  });
+}
+
 TEST(KnownIssue, RosterMakesAnEmptyBucketPassForOurs) {
   expect_known_issue("WaitShippedRequest", [](bool does_label_land) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {

@@ -1,5 +1,6 @@
 // What is no outside write opens no gap, and what cannot be proven is compared.
 #include "story.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -115,6 +116,34 @@ TEST(Proof, ACopyThatForestallsAComparisonLeavesItsPointsSuspect) {
     co_await sleep_for(30s);
     co_await story.host.expect_mirrored();
     EXPECT_NE(find_outage((co_await story.estate.state()).suspect, lacking), nullptr);
+  });
+}
+
+TEST(KnownIssue, SlowAnswerLeavesAChangeUndated) {
+  expect_known_issue("is not refused", [](bool is_slow) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      co_await host.stop();
+      co_await sleep_for(10s);
+      host.primary->tamper(make_write(0, estate.noise(8)));
+      co_await sleep_for(10s);
+      const Timestamp after = co_await Estate::moment();
+      const Session last = (co_await estate.state()).volumes.begin()->second.session;
+      co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+        if (part == 0) co_return co_await host.start();
+        // It notes a new session just before it asks to attach.
+        while (open_note((co_await host.state.load("g@v.note")).value()).sessions.back() == last)
+          co_await sleep_for(10us);
+        for (const auto& [name, machine] : estate.machines)
+          estate.network.back_off(name, "host", is_slow ? 1s : 0s, 2300ms);
+      });
+      co_await sleep_for(1min);
+      co_await host.expect_mirrored();
+      const GroupState state = co_await estate.state();
+      EXPECT_TRUE(find_outage(state.gaps, after) || find_outage(state.suspect, after));
+      EXPECT_NE(find_outage(state.gaps, after), nullptr) << "a moment after the change is not refused";
+    });
   });
 }
 
