@@ -132,6 +132,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [unread-page-hides-the-age-of-a-change](bug-unread-page-hides-the-age-of-a-change.md) | Fixed |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bug-bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
@@ -244,6 +245,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [restamped-labels-stop-a-new-cluster](bug-restamped-labels-stop-a-new-cluster.md) | Open |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
@@ -321,6 +323,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |

@@ -106,8 +106,19 @@ They covered over 16,000 runs of the first 10,000 seeds, on three builds, as oth
 
 At `4fef447a`, 1,999 of the first 2,000 seeds pass. In 1662, with no fault left, `gc` does not end within two minutes. That was [a bug](bug-absent-base-makes-a-collection-crawl.md).
 
-Of the next 60,000 seeds, 51575 and 57360 end with shipping refused, as the bucket "has lost this cluster's label". In both, each label was stored again while objects came and went. By reading, neither stamp reached etcd,
-and no roster was there to bear them out. **That is not traced further, and not fixed.** Nothing is lost, and the refusal names `varve adopt`.
+Seven more seeds failed at `60873e5f`. Four are bugs: [33293](bug-unread-page-hides-the-age-of-a-change.md), [14637](bug-slow-answer-leaves-a-change-undated.md), and [51575 and 57360](bug-restamped-labels-stop-a-new-cluster.md).
+The judge was wrong in three, which pass at that commit with the rules below. Neither rule draws a random number, so no seed shifts.
+
+**27633 and 31042** said that a moment "was a point, and is none any more". A host had lost power, the nodes had restarted, and the moments since were served as unproven. Another program then wrote the primary before the host served again.
+The splitter cannot tell that write from one that every journal has lost, so the unproven moments became a gap, [as the manual says](../docs/failures.md). The judge now allows that only for a moment that was never served as proven,
+and only if it, or an earlier one since that host went down, was served as unproven. The change must be later than the moment, with the host down throughout.
+
+**43028** said that a change "after a clean stop" was not suspect. A host of a `gap` group stopped cleanly, started alone, wrote, and went back with both its disks to one time between that stop and that start. Its disks then agree with the log, so there is nothing to find.
+The manual [promises](../docs/hosts.md#when-the-cluster-stalls) that those moments are unproven, and the judge now requires that. Disks that go back to different times, or to before the stop, are judged as before.
+
+## A planted bug that was missed
+
+`roll-forward-over-a-flush` went unnoticed, because a second guard covers its test: the last look also tells of the flush. But the look is synced up to a second later, so a power cut can take it. The test now runs without the look too, and catches the bug.
 
 ## Two seeds that failed once
 
