@@ -1,5 +1,6 @@
 #include "marked_primary.h"
 #include "rollback_rig.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -333,6 +334,27 @@ TEST(Lineage, ADeviceWithNewerWritesThanHistoryIsNotStale) {
     co_await host.protect();
     EXPECT_TRUE(host.primary->content() == newer);
     co_await host.expect_mirrored();
+  });
+}
+
+// The mark is dated by the log's reply, so it seems as much older as that is late.
+TEST(KnownIssue, LateReplyAgesARestoreMark) {
+  expect_known_issue("looks stale", [](bool is_reply_late) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost first(estate);
+      MarkedPrimary& old = give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
+      co_await work_and_stop(first);
+      TestHost second(estate);
+      co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
+      co_await second.scribble(20);
+      co_await second.stop();
+      first.state.wipe();
+      co_await sleep_for(100ms);
+      old.marked_at = runtime().wall_time();
+      if (is_reply_late) estate.network.set_latency(150ms, 150ms);
+      co_await first.start();
+    };
+    simulate(body, {}, 1);
   });
 }
 
