@@ -6,10 +6,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
 | [Lost data](#lost-data) | 1 | 13 | 79 |
-| [Wrong answers](#wrong-answers) | 3 | 16 | 74 |
+| [Wrong answers](#wrong-answers) | 3 | 16 | 75 |
 | [Access](#access) | 0 | 6 | 22 |
-| [Hangs and outages](#hangs-and-outages) | 3 | 8 | 61 |
-| [The rest](#the-rest) | 0 | 4 | 52 |
+| [Hangs and outages](#hangs-and-outages) | 4 | 8 | 61 |
+| [The rest](#the-rest) | 2 | 4 | 52 |
 
 ## Lost data
 
@@ -132,7 +132,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [unread-page-hides-the-age-of-a-change](bug-unread-page-hides-the-age-of-a-change.md) | Fixed |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bug-bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bug-bisect-loses-its-range-to-retention.md) | Fixed |
@@ -204,6 +203,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
+| [unread-page-hides-the-age-of-a-change](bug-unread-page-hides-the-age-of-a-change.md) | Fixed |
 | [waiting-client-is-told-of-an-empty-volume](bug-waiting-client-is-told-of-an-empty-volume.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bug-write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bug-writes-made-alone-lose-their-gap.md) | Fixed |
@@ -245,8 +245,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [restamped-labels-stop-a-new-cluster](bug-restamped-labels-stop-a-new-cluster.md) | Open |
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
+| [restamped-labels-stop-a-new-cluster](bug-restamped-labels-stop-a-new-cluster.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -323,6 +323,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [late-reply-ages-a-restore-mark](bug-late-reply-ages-a-restore-mark.md) | Open |
 | [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
