@@ -27,18 +27,32 @@ And a loss that a splitter reported reached back only if a recovery had cast dou
 
 A loss that a splitter reports in a frame, with no doubt on its volume, is now a gap from that splitter's last record.
 
+## A leader that stayed in its epoch
+
+A model tester of the core then took a leader back while etcd was out of reach, so no epoch changed and nothing was compared. The leader numbered its ticks with positions that the follower had already.
+The follower dropped them as resends, and answered with how far it had synced. That was only a failure to retry while it lay past the leader's end, and a commit once the ticks had caught up. A pinned bookmark restored the snapshot's bytes, with exit 0.
+
+| Option | Verdict |
+| --- | --- |
+| **An answer past the leader's end stops it for good** | Built, as the tester proposed. Not enough alone: records that queue while it reconnects can catch up before the first answer |
+| **A copy compares a resend's time with its own record's, and seals the epoch if they cannot be the same** | Built. It refuses with `kExists`, which stops the leader too |
+| Each answer names the time of its last record | Would leave no race, but changes the frame. Not tried |
+
+A stopped leader changes the epoch itself, and is barred as above. It asks for no successor, which would not know to bar it. Neither rule can fire in a sound run: an epoch has one leader, which gives each position one time.
+
 ## What is left
 
 | Case | |
 | --- | --- |
 | The lost records are newer than etcd's note, by up to 200 ms, and no live splitter says so | They are dropped, with no gap from the old end |
-| A leader that has gone back is replaced by a live follower, or restarts, before it is found out | It stays a holder, and a read of its journal may get its own records. Only a chain of checksums along the log would tell |
+| A leader's clock has gone back with it, and it catches up within one round trip, over more than one frame | The follower has no time to compare the first frame with, and its answer commits the leader's own records. The frame that reaches its tail seals the epoch, too late for those |
+| A leader that has gone back is replaced by a live follower, or restarts, before it has changed the epoch itself | It stays a holder, and a read of its journal may get its own records. Only a chain of checksums along the log would tell |
 | Every copy goes back at once, with its memory | No epoch changes, so nothing is compared, and positions are used again |
 
-These were found by reading. To avoid them, take a node's snapshots without its memory.
+These were found by reading, but under QEMU a follower did take over from a stopped leader, when etcd returned. It read its own journal, so the restores were right. To avoid them, take a node's snapshots without its memory.
 
 ## Tests and cost
 
-`GoneBack.*`. The simulated world cannot copy a process, so they move the other copy and etcd forward instead. The tester's two cases under QEMU pass too. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` shows the first case that is left.
+`GoneBack.*`. The simulated world cannot copy a process, so they move the other copy and etcd forward instead. The testers' three cases under QEMU pass too. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` shows the first case that is left.
 
 Two more reads of etcd in each change of epoch, and a new field in a span. Hosts now wait for the other copy, as they do after an old disk. A barred node cannot take that epoch's second copy, so with no third node the group is degraded until that epoch is shipped.

@@ -24,6 +24,13 @@ void verify(std::span<const Record> records) {
   }
 }
 
+// Whether a record cannot be of the same log as these. Times rise along a log, and a resend keeps its time.
+bool contradicts(const Record& record, const GroupState& committed, std::span<const Record> tail) {
+  if (record.position < committed.position) return record.time >= committed.time;
+  const uint64_t ahead = record.position - committed.position;
+  return ahead <= tail.size() && record.time != (ahead == 0 ? committed.time : tail[ahead - 1].time);
+}
+
 }  // namespace
 
 Copies::Copies(Journal& journal) : journal_(journal) {
@@ -64,6 +71,11 @@ void Copies::receive(WireLink& link, const WireFrame& frame, std::span<Record> r
   Live& live = open_epoch(head);
   live.leader.update(link, frame);
   verify(records);
+  for (const Record& record : records) {
+    if (!contradicts(record, live.committed, live.tail.all())) continue;
+    live.sealed = true;  // Its leader has gone back, and what it sends next would not follow from these.
+    throw Error(ErrorCode::kExists, "this node has another record {}", record.position);
+  }
   if (live.arriving.add(records, live.end()) || records.empty()) answer(live);
   try {
     if (live.arriving.bytes() > kMaxBytesAhead)

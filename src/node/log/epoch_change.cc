@@ -174,9 +174,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   times.note("choose");
 
   LogEnd end;
-  if (change.stop_leading) end.tail = change.stop_leading();
-  const bool went_back = change.stop_leading && end.tail.committed.position < committed;
-  if (!change.stop_leading || went_back) {
+  std::optional<LogTail> own = change.stop_leading ? change.stop_leading() : std::nullopt;
+  const bool went_back = change.stop_leading && (!own || own->committed.position < committed);
+  if (own && !went_back) {
+    end.tail = std::move(*own);
+  } else {
     Foreknowledge known{committed, went_back, std::move(change.testimonies)};
     end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
   }

@@ -27,8 +27,9 @@ struct EpochChange {
   std::optional<LostTail> loss;
   Testimonies testimonies;
 
-  // Set by a node that leads `from`: it stops committing, which stands in for the seal.
-  std::function<LogTail()> stop_leading;
+  // Set by a node that leads `from`: it stops committing, which stands in for the seal. It returns nothing
+  // if it knows that it has gone back (log_end.h).
+  std::function<std::optional<LogTail>()> stop_leading;
 };
 
 struct NewEpoch {

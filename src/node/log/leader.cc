@@ -77,10 +77,12 @@ void Leader::note_progress() {
   if (watcher_) watcher_();
 }
 
-LogTail Leader::stop() {
+std::optional<LogTail> Leader::stop() {
+  had_gone_back_ = has_gone_back();
   if (replicator_) stopped_tail_.assign(replicator_->uncommitted().begin(), replicator_->uncommitted().end());
   replicator_.reset();
-  return {committed_, stopped_tail_};
+  if (had_gone_back_) return std::nullopt;
+  return LogTail{committed_, stopped_tail_};
 }
 
 void Leader::depose() {

@@ -89,7 +89,8 @@ class Leader : public GroupLog {
   const std::optional<LostTail>& loss() const { return loss_; }
   bool can_commit() const;
   void look_at_journals();
-  LogTail stop();
+  bool has_gone_back() const { return replicator_ ? replicator_->has_gone_back() : had_gone_back_; }
+  std::optional<LogTail> stop();  // Nothing if it has gone back.
   void resume(const NewEpoch& next);
   void depose();
 
@@ -123,6 +124,7 @@ class Leader : public GroupLog {
   Timestamp served_until_;
   Semaphore serving_turn_{1};
   bool deposed_ = false;
+  bool had_gone_back_ = false;  // When it stopped.
   bool is_out_of_room_ = false;
   Epoch whole_in_;
   std::optional<LostTail> loss_;

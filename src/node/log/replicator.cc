@@ -1,5 +1,7 @@
 #include "node/log/replicator.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocol/timeouts.h"
 
 namespace varve {
@@ -104,6 +106,7 @@ void Replicator::look_after(Copy& copy) {
 }
 
 void Replicator::note_failure(Copy& copy, const Error& error) {
+  if (error.code() == ErrorCode::kExists) note_gone_back(copy);
   if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();
   copy.gone = copy.gone || error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kFailed;
   copy.failures = std::min(copy.failures + 1, 10);
@@ -117,8 +120,15 @@ void Replicator::note_failure(Copy& copy, const Error& error) {
   copy.channel.reset();
 }
 
+void Replicator::note_gone_back(const Copy& witness) {
+  if (std::exchange(has_gone_back_, true)) return;
+  spdlog::error("this node has gone back in time: {} has records that it has forgotten", witness.node);
+  if (!sealed_at_) sealed_at_ = now();
+}
+
 void Replicator::note_synced(Copy& copy, Position through) {
-  if (through > end()) throw Error(ErrorCode::kDamaged, "{} has synced what was never sent", copy.node);
+  if (through > end()) note_gone_back(copy);
+  if (has_gone_back_) return;
   if (through > copy.synced || through == end()) copy.failures = 0;
   if (through <= copy.synced) return;
   copy.in_flight -= footprint_of(between(copy.synced, std::min(through, copy.sent)));

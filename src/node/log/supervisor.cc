@@ -112,6 +112,7 @@ void Supervisor::watch_for_halt(GroupId id, Group& group) {
   if (!group.led.leader || group.led.leader->can_commit()) return group.halted_since.reset();
   if (!group.halted_since) group.halted_since = now();
   if (now() - *group.halted_since >= kHaltIsSuspicious) etcd_pulse_.take();
+  if (group.led.leader->has_gone_back()) return;  // A successor would not know to bar it.
   if (may_be_replaced(group) && group.finding_successor.size() == 0)
     group.finding_successor.spawn(ask_for_successor(id, group.led.leader));
 }

@@ -11,36 +11,59 @@ constexpr size_t kUnseen = 20;
 struct GoneBack {
   explicit GoneBack(LogCluster& in) : cluster(in), host(in) {}
 
-  // Afterwards the other copy is off.
-  Task<> happen(bool is_leader, bool is_noted = true) {
+  // The unseen records begin `pause` after the last that both copies have.
+  Task<> prepare(bool is_leader, Duration pause = {}) {
     co_await cluster.begin(3);
     co_await host.attach();
     co_await host.write();
     host.attachment.reset();
     co_await sleep_for(1s);
     const LogStatus status = co_await cluster.status();
+    leader = status.leader;
     const std::string key = placement_key(status.group.id);
-    const StreamId stream{status.group.id, (co_await load<Placement>(*cluster.kv, key)).value.open.epoch};
+    stream = {status.group.id, (co_await load<Placement>(*cluster.kv, key)).value.open.epoch};
     reverted = status.copies.at(is_leader ? 0 : 1);
     other = status.copies.at(is_leader ? 1 : 0);
     for (const NodeName node : {"n1", "n2", "n3"}) cluster.etcd.cut(node);
-    cluster.kill(other);
 
     const auto& [id, volume] = *status.state.volumes.begin();
     for (size_t count = 1; count <= kUnseen; ++count) {
       Record& record = unseen.emplace_back(make_write(0, Bytes(std::string(512, static_cast<char>(count)))));
       record.position = status.state.position + count;
-      record.time = status.state.time + (count * 1us);
+      record.time = status.state.time + pause + (count * 1us);
       record.volume = id;
       record.write = volume.last_write + count;
     }
+  }
+
+  // Afterwards the other copy is off.
+  Task<> happen(bool is_leader, bool is_noted = true) {
+    co_await prepare(is_leader);
+    cluster.kill(other);
     const auto journal = co_await Journal::open(cluster.machine(other).disk, 64 * kMiB);
     co_await journal->append(stream, unseen);
     const Reached reached{{stream.group, unseen.back().position}};
-    if (is_noted) co_await cluster.kv->commit({.changes = {{reached_key(status.leader), encode(reached)}}});
+    if (is_noted) co_await cluster.kv->commit({.changes = {{reached_key(leader), encode(reached)}}});
     // A leader that has gone back puts other records at those positions.
-    co_await failure_of(cluster.admin_rpc.call(reverted + ":1", LogStatusRequest{stream.group}, 50ms));
+    co_await tick();
     cluster.heal();
+  }
+
+  // The follower runs on. It hears that the first `committed` of the unseen records are.
+  Task<> happen_to_leader_in_its_epoch(size_t committed, Duration pause) {
+    co_await prepare(true, pause);
+    const auto network = cluster.network.attach({Role::kNode, "peer"});
+    Paths paths(*network);
+    TestChannel past(paths, other + ":1");
+    co_await past.wait_until_open();
+    past.channel.send(AppendFrame{stream.group, stream.epoch}, unseen);
+    co_await sleep_for(100ms);
+    past.channel.send(AppendFrame{stream.group, stream.epoch, unseen.front().position - 1 + committed}, {});
+    co_await sleep_for(100ms);
+  }
+
+  Task<> tick() {
+    co_await failure_of(cluster.admin_rpc.call(reverted + ":1", LogStatusRequest{stream.group}, 50ms));
   }
 
   Task<> expect_no_loss() {
@@ -54,6 +77,8 @@ struct GoneBack {
 
   LogCluster& cluster;
   TestHost host;
+  StreamId stream;
+  NodeName leader;
   NodeName reverted;
   NodeName other;
   std::vector<Record> unseen;
@@ -89,6 +114,29 @@ TEST(GoneBack, RemovingTheOtherCopyAcceptsAGap) {
     const GroupState state = (co_await test.cluster.status()).state;
     EXPECT_TRUE(!state.gaps.empty() && state.gaps.front().contains(test.unseen.front().time));
   });
+}
+
+// After a pause, the leader's own records are older than the unseen ones, as its clock has gone back too.
+TEST(GoneBack, ALeaderThatUsesItsPositionsAgainIsFoundOutWithoutEtcd) {
+  for (const auto& [committed, pause, at_once] :
+       std::vector<std::tuple<size_t, Duration, size_t>>{{0, 0s, 1},
+                                                         {kUnseen, 0s, 1},
+                                                         {kUnseen, 3s, 1},
+                                                         {0, 3s, 2 * kUnseen},
+                                                         {kUnseen, 3s, 2 * kUnseen}}) {
+    SCOPED_TRACE(fmt::format("{} committed, {} ns later, {} at once", committed, pause.count(), at_once));
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.happen_to_leader_in_its_epoch(committed, pause);
+      co_await parallel_for(2 * kUnseen, at_once, [&](size_t) { return test.tick(); });
+      co_await sleep_for(5s);
+      cluster.heal();
+      co_await sleep_for(10s);
+      co_await test.expect_no_loss();
+      cluster.kill(test.other);
+      co_await test.expect_no_loss();
+    });
+  }
 }
 
 TEST(GoneBack, NoReleasedPositionIsUsedAgain) {
