@@ -51,6 +51,11 @@ A stopped leader changes the epoch itself, and is barred as above. It asks for n
 
 These were found by reading, but under QEMU a follower did take over from a stopped leader, when etcd returned. It read its own journal, so the restores were right. To avoid them, take a node's snapshots without its memory.
 
+The tester of the core left two more notes. Neither is mended:
+
+- In one run of eight, with etcd paused, a leader that had gone back aborted on "only committed records are shipped". That was before the two rules above, and was not reproduced. The abort is a restart, so the leader is not barred.
+- An optional change of epoch that is called off never compares the leader with etcd's marks. A copy's proof does not depend on that, as it forces a change.
+
 ## Tests and cost
 
 `GoneBack.*`. The simulated world cannot copy a process, so they move the other copy and etcd forward instead. The testers' three cases under QEMU pass too. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` shows the first case that is left.
