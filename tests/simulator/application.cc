@@ -164,10 +164,13 @@ void Application::check_saved_writes(const Image& found) const {
   if (meddling && meddling->forgets_lapse && meddling->at >= last_started_ && meddling->went_back &&
       !intersect(truth.windows_of(checksum(found), false), {{.from = *meddling->state_of}}).empty())
     return;
+  // A hidden change can outlast a start, and show only when a roll forward is about to go over it.
+  const bool is_found_late =
+      meddling && meddling->is_hidden && !meddling->may_be_copied && truth.has_uncovered_foreign_bytes(found);
   // A power cut takes saved writes only if nothing may replay them: the log has lost them too, the primary is
   // kept as another's work, or the operator has agreed.
   const bool may_lack_replay = estate_.excuses.lost_until >= last_started_ ||
-                               (meddling && meddling->at >= last_started_) ||
+                               (meddling && meddling->at >= last_started_) || is_found_late ||
                                (supersedes_ && (is_confused() || meddling));
   const bool may_be_dropped = estate_.excuses.lost_until && !was_copying_;
   const bool has_all = truth.has_bytes_since_saved(found);
@@ -320,6 +323,7 @@ Task<> Application::change(splitter::Volume& volume) {
   const Defer time_it([this, since = now()] { note_wait(since); });
   was_copying_ = !volume.is_protected();
   if (was_copying_) unsaved_during_copy_[version] = range;
+  if (was_copying_ && meddling) meddling->may_be_copied = true;
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
   unsaved_during_copy_.erase(version);
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);

@@ -37,6 +37,7 @@ struct Meddling {
 
   // It need not be found before the weekly comparison.
   bool is_hidden = false;
+  bool may_be_copied = false;  // A write has been sent since, while the volume was not protected.
 };
 
 Task<> wait_until_served(splitter::Volume& volume);

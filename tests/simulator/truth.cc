@@ -101,6 +101,14 @@ bool VolumeTruth::has_foreign_bytes() const {
   return false;
 }
 
+bool VolumeTruth::has_uncovered_foreign_bytes(const Image& image) const {
+  const Meddled& flushed = *versions_[std::max(flushed_, meddled_.value())].meddled;
+  for (size_t i = 0; i < std::min({flushed.image.size(), image.size(), newest_.size()}); ++i) {
+    if (flushed.is_foreign[i] && image[i] == flushed.image[i] && image[i] != newest_[i]) return true;
+  }
+  return false;
+}
+
 void VolumeTruth::mark_saved(size_t version, Timestamp when) {
   versions_.at(version).saved = when;
   saved_ = std::max(saved_, version);

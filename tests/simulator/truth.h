@@ -43,6 +43,9 @@ class VolumeTruth {
   // Whether some of those bytes have never been written over, not by a roll forward either.
   bool has_foreign_bytes() const;
 
+  // Whether `image` holds one that only an unflushed write has covered, so that a replay would go over it.
+  bool has_uncovered_foreign_bytes(const Image& image) const;
+
   // How many of those that no write has covered have another value in `image`.
   size_t foreign_bytes_missing_from(const Image& image) const;
 
