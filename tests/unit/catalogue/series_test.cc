@@ -9,6 +9,7 @@
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/layout.h"
 #include "unit/ship/hooks.h"
+#include "world/known_issue.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -129,6 +130,27 @@ TEST_F(SeriesTest, AVersionWhoseCopyMustStayIsMarkedAsOld) {
     EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kPossible);
     store_.objects().erase(marker);
     EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kNone);
+  });
+}
+
+TEST(KnownIssue, ReturnedCopyHidesALostCatalogue) {
+  expect_known_issue("passes for the newest", [](bool does_copy_return) {
+    sim::World world;
+    sim::SimStore store(world);
+    const auto client = store.attach();
+    const Series series({*client, {1}}, "s/");
+    world.run([&]() -> Task<> {
+      co_await series.publish(1, encode(uint64_t{1}));
+      const auto old_bucket = store.objects();
+      for (const uint64_t sequence : {2, 3}) {
+        co_await series.publish(sequence, encode(sequence));
+        co_await series.supersede(sequence);
+      }
+      if (does_copy_return) store.objects().insert(old_bucket.begin(), old_bucket.end());
+      for (const char* key : {"s/0000000000000003", "s/0000000000000003-copy"}) store.objects().erase(key);
+      EXPECT_EQ((co_await series.newest()).value().later, Series::Later::kPossible)
+          << "an older version passes for the newest";
+    });
   });
 }
 
