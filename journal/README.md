@@ -113,6 +113,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [returned-copy-hides-a-lost-catalogue](bug-returned-copy-hides-a-lost-catalogue.md) | Open |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [upgrade-serves-moments-of-a-stopped-gap-host](bug-upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |

@@ -116,6 +116,10 @@ and only if it, or an earlier one since that host went down, was served as unpro
 **43028** said that a change "after a clean stop" was not suspect. A host of a `gap` group stopped cleanly, started alone, wrote, and went back with both its disks to one time between that stop and that start. Its disks then agree with the log, so there is nothing to find.
 The manual [promises](../docs/hosts.md#when-the-cluster-stalls) that those moments are unproven, and the judge now requires that. Disks that go back to different times, or to before the stop, are judged as before.
 
+At `dbb4b5b4`, 4778 is [a bug](bug-returned-copy-hides-a-lost-catalogue.md), and **892** was the judge. It said that a primary "came back without saved writes". Another program's write had left no evidence, and had outlasted a start.
+The application then wrote over its last 36 bytes, and a power cut undid that. The next start found those bytes where it was about to roll forward, and [kept the primary as it was](bug-roll-forward-over-a-direct-write.md), without its unflushed writes.
+The judge allowed that only at the first start after a change. It now also does if the primary really holds a foreign byte under an unflushed write, and no write since the change was sent during a copy. Every flushed write must still be there.
+
 ## A planted bug that was missed
 
 `roll-forward-over-a-flush` went unnoticed, because a second guard covers its test: the last look also tells of the flush. But the look is synced up to a second later, so a power cut can take it. The test now runs without the look too, and catches the bug.
