@@ -20,6 +20,6 @@ The successor started all of its volumes before the verdict, and the old splitte
 
 ## Cost and test
 
-An added primary is not locked during the handover. If a program opens it for writing just then, that volume alone fails, and says so. A primary that the old splitter had under another name still starts before the verdict.
+An added primary is not locked during the handover. If a program opens it for writing just then, that volume alone fails, and says so. A primary that the old splitter had under another name was [put off later](bug-failed-replacement-leaves-its-renamed-volume.md).
 
 `test_a_successor_that_fails_has_added_no_volume` fails without the fix.

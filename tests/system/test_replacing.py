@@ -206,9 +206,13 @@ def has_state(successor, host):
 
 def test_a_successor_that_fails_has_added_no_volume(shared_lab):
     lab, host = shared_lab, protect(shared_lab, "unadded")
-    command = (*host.command, pair(lab, "unadded/w"), "--replace")
+    alone = host.command
+    host.replace(*alone, pair(lab, "unadded/old"))
+    wait_until(lambda: len(lab.group("unadded")["volumes"]) == 2, "the second volume")
+    lab.wait("unadded", "protected")
+    command = (*alone, pair(lab, "unadded/w"), f"unadded/renamed={lab.primary('unadded/old')}")
     host.pause()
-    with Background(*command, log=lab.fresh_path("successor"), **host.options) as successor:
+    with Background(*command, "--replace", log=lab.fresh_path("successor"), **host.options) as successor:
 
         def has_it_after_a_turn():
             """The two never run at once, so it gets no verdict."""
@@ -222,8 +226,10 @@ def test_a_successor_that_fails_has_added_no_volume(shared_lab):
         time.sleep(2)
     host.resume()
     wait_until(lambda: "the successor failed" in host.log.read_text(), "it to serve on")
-    assert [volume["name"] for volume in lab.group("unadded")["volumes"]] == ["v"]
+    assert {volume["name"] for volume in lab.group("unadded")["volumes"]} == {"v", "old"}
     assert_serves(host.client("unadded/v"))
+    host.replace(*command)
+    assert_serves(host.client("unadded/renamed"))
 
 
 def test_a_successor_that_dies_at_any_moment(shared_lab):

@@ -159,9 +159,14 @@ class Takeover {
 
   // If this one fails, the other would not serve them, so their groups must not have heard of them.
   void put_off_added_primaries() {
-    for (auto& [name, primary] : station_.primaries) {
-      if (!files_.contains(name)) continue;
-      files_[name].reset();
+    for (auto& [name, file] : files_) {
+      if (wish_.kept.contains(name)) continue;
+      auto& primary = station_.primaries[name];
+      if (!primary) {  // The other has it under another name.
+        primary = splitter::begin_to_open_primary(file, has_taken_over_);
+        continue;
+      }
+      file.reset();
       primary = splitter::begin_to_open_primary(options_.paths.at(name), std::make_shared<UseCheck>(),
                                                 has_taken_over_);
     }
@@ -193,8 +198,8 @@ class Takeover {
   Task<> start(Bequest bequest, OpenFiles sockets) {
     for (const auto& [name, file] : files_) {
       // A device that has grown keeps its size until `varve volume resize`.
-      const uint64_t size = wish_.kept.contains(name) ? bequest.sizes[name] : UINT64_MAX;
-      if (!station_.primaries.contains(name)) station_.primaries[name] = splitter::open_primary(file, size);
+      if (wish_.kept.contains(name))
+        station_.primaries[name] = splitter::open_primary(file, bequest.sizes[name]);
     }
     nbd::Connections connections{std::move(acceptor_)};
     for (size_t i = 0; i < bequest.clients.size(); ++i) {

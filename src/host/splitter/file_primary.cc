@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "base/io/aligned.h"
@@ -206,9 +207,10 @@ class ThreadedPrimary : public FilePrimary {
       : open_(std::make_shared<OpenPrimary>(file, most)),
         write_back_(std::make_unique<WriteBack>(file->path())) {}
 
-  ThreadedPrimary(std::filesystem::path path, std::shared_ptr<UseCheck> check,
-                  std::optional<Promise<>> leave) {
-    opening_.spawn(open(std::move(path), std::move(check), std::move(leave)));
+  using Claim = std::function<std::shared_ptr<Descriptor>()>;
+
+  ThreadedPrimary(Claim claim, std::optional<Promise<>> leave) {
+    opening_.spawn(open(std::move(claim), std::move(leave)));
   }
 
   Task<> wait_until_open() override {
@@ -277,11 +279,12 @@ class ThreadedPrimary : public FilePrimary {
   Task<Range> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
 
  private:
-  Task<> open(std::filesystem::path path, std::shared_ptr<UseCheck> check, std::optional<Promise<>> leave) {
+  Task<> open(Claim claim, std::optional<Promise<>> leave) {
     if (leave) co_await leave->get();
-    auto work = [path = std::move(path), check = std::move(check)] {
-      auto opened = std::make_shared<OpenPrimary>(claim_primary(path, *check), UINT64_MAX);
-      return std::pair(std::move(opened), WriteBack(path));
+    auto work = [claim = std::move(claim)] {
+      const std::shared_ptr<Descriptor> file = claim();
+      auto opened = std::make_shared<OpenPrimary>(file, UINT64_MAX);
+      return std::pair(std::move(opened), WriteBack(file->path()));
     };
     try {
       auto opened = co_await in_background(std::move(work));
@@ -325,7 +328,12 @@ std::unique_ptr<FilePrimary> open_primary(const std::shared_ptr<Descriptor>& fil
 std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
                                                    std::shared_ptr<UseCheck> check,
                                                    std::optional<Promise<>> leave) {
-  return std::make_unique<ThreadedPrimary>(std::move(path), std::move(check), std::move(leave));
+  auto claim = [path = std::move(path), check = std::move(check)] { return claim_primary(path, *check); };
+  return std::make_unique<ThreadedPrimary>(std::move(claim), std::move(leave));
+}
+
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::shared_ptr<Descriptor> file, Promise<> leave) {
+  return std::make_unique<ThreadedPrimary>([file = std::move(file)] { return file; }, std::move(leave));
 }
 
 }  // namespace varve::splitter

@@ -34,4 +34,7 @@ std::unique_ptr<FilePrimary> begin_to_open_primary(std::filesystem::path path,
                                                    std::shared_ptr<UseCheck> check,
                                                    std::optional<Promise<>> leave = {});
 
+// The same for one that is claimed already.
+std::unique_ptr<FilePrimary> begin_to_open_primary(std::shared_ptr<Descriptor> file, Promise<> leave);
+
 }  // namespace varve::splitter
