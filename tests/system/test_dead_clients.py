@@ -208,6 +208,23 @@ def test_a_client_that_has_only_stopped_sending_is_served(shared_lab, over_tcp):
     assert_holds(shared_lab, host, group, OLD * 8)
 
 
+@pytest.mark.parametrize("over_tcp", [False, True], ids=["unix", "tcp"])
+def test_clients_that_have_only_stopped_sending_wait_for_each_other(lab, over_tcp):
+    host = protect(lab, "g", over_tcp)
+    clients = {}
+    lab.pause(*lab.names("node"))
+    try:
+        for offset in range(0, 3 * PIECE, PIECE):
+            client = clients[offset] = open_export(host.connect(), "g/v")
+            client.sendall(request(WRITE, offset, OLD[:512]))
+            client.shutdown(socket.SHUT_WR)
+            time.sleep(0.3)
+    finally:
+        lab.resume(*lab.names("node"))
+    for offset, client in clients.items():
+        assert client.makefile("rb").read() == struct.pack(">IIQ", 0x67446698, 0, offset)
+
+
 def test_clients_go_on_over_tcp_while_others_come_and_splitters_are_replaced(shared_lab):
     """Each newcomer makes the older ones prove that they are there, amid their reads."""
     host = protect(shared_lab, "busy", over_tcp=True)

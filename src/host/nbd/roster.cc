@@ -9,6 +9,10 @@ namespace {
 // need no proof beyond what their replies give.
 constexpr Duration kQuickestTakeover = 100ms;
 
+// A client that has stopped sending may still want its replies. It is dropped only from a crowd in a stall.
+constexpr Duration kPatienceWithSilent = 2s;
+constexpr size_t kFewSeats = 4;
+
 // Neither an acknowledgement nor another client's reply wakes the loop, so it looks, less and less often.
 Task<> poll_until(std::function<bool()> is_so) {
   constexpr Duration kLongestPause = 20ms;
@@ -29,10 +33,16 @@ Task<> Roster::Seat::wait_for_leavers() const {
   return poll_until([this] {
     const bool must_wait = std::any_of(roster_.seats_.begin(), place_,
                                        [&](const Seat* older) { return older->may_have_left(came_at_); });
-    if (must_wait && is_doubted() && wire_.peer() != Wire::Peer::kOpen)
+    if (must_wait && is_doubted() && has_given_up())
       throw Error(ErrorCode::kUnavailable, "the client has given up");
     return !must_wait;
   });
+}
+
+bool Roster::Seat::has_given_up() const {
+  const Wire::Peer peer = wire_.peer();
+  if (peer != Wire::Peer::kSilent) return peer == Wire::Peer::kGone;
+  return roster_.seats_.size() > kFewSeats && now() > came_at_ + kPatienceWithSilent;
 }
 
 // Over TCP a dead client may look open. One that lives shows so before its next change, which ends the wait.

@@ -24,7 +24,7 @@ class Roster {
     ~Seat() { roster_.seats_.erase(place_); }
 
     // Before the first request: returns once the clients that may have gone have no request in progress.
-    // Throws kUnavailable if this one hangs up meanwhile, and another has come after it.
+    // Throws kUnavailable if this one gives up meanwhile, and another has come after it.
     Task<> wait_for_leavers() const;
 
     // Before each change. If this is false, await confirm(). Both throw kUnavailable if the client has gone.
@@ -37,6 +37,7 @@ class Roster {
 
    private:
     bool may_have_left(Instant time) const;  // By then, with a request that is still in progress.
+    bool has_given_up() const;
     Wire::Peer require_peer() const;
     void hear_acknowledgements();
     bool has_outlived_others() const;
