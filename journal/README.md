@@ -250,6 +250,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restamped-labels-stop-a-new-cluster](bug-restamped-labels-stop-a-new-cluster.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
+| [tcp-clients-that-give-up-a-write-fill-the-splitter](bug-tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Open |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -269,6 +270,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [epochs-use-up-the-emergency-room](bug-epochs-use-up-the-emergency-room.md) | Fixed |
 | [failed-epochs-fill-journal-for-good](bug-failed-epochs-fill-journal-for-good.md) | Fixed |
 | [failed-replacement-leaves-its-added-volume](bug-failed-replacement-leaves-its-added-volume.md) | Fixed |
+| [failed-replacement-leaves-its-renamed-volume](bug-failed-replacement-leaves-its-renamed-volume.md) | Fixed |
 | [failed-replacement-opens-a-gap](bug-failed-replacement-opens-a-gap.md) | Fixed |
 | [failed-rollbacks-use-up-the-promises](bug-failed-rollbacks-use-up-the-promises.md) | Fixed |
 | [fill-refuses-its-own-device-after-a-reboot](bug-fill-refuses-its-own-device-after-a-reboot.md) | Fixed |
@@ -280,6 +282,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [group-deleted-in-a-rollback-keeps-clients-out](bug-group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
+| [half-closed-client-is-dropped-unanswered](bug-half-closed-client-is-dropped-unanswered.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [hung-up-clients-fill-the-splitter](bug-hung-up-clients-fill-the-splitter.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
@@ -326,6 +329,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- |
 | [late-reply-ages-a-restore-mark](bug-late-reply-ages-a-restore-mark.md) | Open |
 | [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |
+| [fill-refuses-its-copy-after-a-trim](bug-fill-refuses-its-copy-after-a-trim.md) | Open |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |

@@ -20,6 +20,6 @@ A new client waits until the requests of those that have gone have ended. That w
 
 ## Cost and test
 
-A client that has stopped sending is dropped, with none of its requests begun, if it waits behind a dead one and another follows it.
+A client that had only stopped sending was dropped too, which was [narrowed later](bug-half-closed-client-is-dropped-unanswered.md). Connections that gave up [a large write over TCP](bug-tcp-clients-that-give-up-a-write-fill-the-splitter.md) still pile up.
 
 `test_clients_that_give_up_behind_a_dead_one_do_not_pile_up` fails without the fix.
