@@ -1,6 +1,6 @@
 # A late record makes a right host side with a wrong store
 
-**Found by** a model tester of the fixes. **State:** fixed.
+**Found by** a model tester of the fixes. **State:** fixed in part.
 
 It came with the fix of [clocks that are wrong across a restart](bug-clocks-wrong-across-a-restart-mislabel-history.md).
 

@@ -1,6 +1,6 @@
 # A mended store and a failover refuse right times
 
-**Found by** a model tester of the fixes. **State:** fixed.
+**Found by** a model tester of the fixes. **State:** fixed in part.
 
 It came with the fix of [clocks that are wrong across a restart](bug-clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -28,3 +28,4 @@ A step forward cannot be larger than the time from the log's last record to the 
 `StoreClock.ThatIsMendedJustBeforeAMoveRefusesNothing`, in simulated time, so it always hits the window. It costs nothing.
 
 If a step could be hidden, as in an outage that is about as long as the store was fast, two clocks still outvote the nodes'. The log then looks just as it does after a real spell.
+`KnownIssue.MendedStoreAndAFailoverRefuseRightTimes` shows that.

@@ -1,6 +1,6 @@
 # One node's jump moves the cluster's time
 
-**Found by** a model tester of the fixes. **State:** fixed.
+**Found by** a model tester of the fixes. **State:** fixed in part.
 
 It came with the fix of [a paused machine](bug-paused-machine-mislabels-history.md).
 
@@ -29,5 +29,5 @@ until most clocks agree, or the store's does and the two are over 4 s apart.
 
 ## Test and cost
 
-`Log.ALeapOfOneOfTheOnlyTwoClocksIsADispute`, for a follower and for the leader. One more field in a node's health. The times of the dispute are refused for good, even if the leader was right.
+`Log.ALeapOfOneOfTheOnlyTwoClocksIsADispute`, for a follower and for the leader. One more field in a node's health. The times of the dispute are refused for good, [even if the leader was right](bug-paused-follower-and-a-stalled-leader-refuse-right-times.md).
 A leader that jumps an hour still leaves its log an hour ahead if it labels a record first. A jump that comes with a longer pause of the other machine, between the same two readings, is taken for part of the pause.

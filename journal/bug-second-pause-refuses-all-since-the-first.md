@@ -1,6 +1,6 @@
 # A second pause refuses all since the first
 
-**Found by** a model tester of the fixes. **State:** fixed.
+**Found by** a model tester of the fixes. **State:** open.
 
 It came with the fix of [clocks that are wrong across a restart](bug-clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -17,11 +17,11 @@ The machines of all nodes are paused for 6 s, and their clocks are mended at onc
 | Option | |
 | --- | --- |
 | Note each agreement in the log | It takes a field, and a record after each upset |
-| **Each node remembers when it last heard the store agree** | Built. The parting is dated then, but not before the last upset |
+| Date the parting from when the node last heard the store agree | Built, and undone: it [gave a wrong answer](bug-store-mended-first-leaves-a-wrong-spell-restorable.md), as a store can agree with wrong clocks |
+| The same, unless the store's clock has jumped since | Not tried. To a node whose machine was paused, the store's clock has jumped too |
 
-With no upset, a parting used to be dated when it was noticed, which is 30 s after a pause. It is now dated from the last agreement, up to two minutes back.
-A leader that has not heard the store since the last upset still dates it from there, since it knows no better.
+One part stayed. With no upset, a parting used to be dated when it was noticed, which is 30 s after a pause. It is now dated from the last agreement, up to two minutes back.
 
-## Test and cost
+## Test
 
-`StoreClock.ThatAgreedBetweenTwoPausesKeepsThoseTimes`. It costs nothing.
+`KnownIssue.SecondPauseRefusesAllSinceTheFirst` is expected to fail.

@@ -134,13 +134,13 @@ bool is_store_news(const GroupState& log, const ClockReading& clock) {
          abs(*clock.store_lead - odds->store_lead) > kAgreesWithStore;
 }
 
-// The clock may have gone wrong at the last upset, unless the store has been heard to agree since.
+// The clock may have gone wrong at the last upset. A store that agreed after that may have been as wrong.
 Timestamp start_of_odds(const GroupState& log, const ClockReading& clock) {
-  Timestamp since = clock.store_agreed_at ? log.time - kSlowestToNotice : log.time;
+  Timestamp since =
+      std::clamp(clock.store_agreed_at.value_or(log.time), log.time - kSlowestToNotice, log.time);
   for (const ClockUpset& upset : log.clock_upsets) {
     if (upset.expires >= log.time) since = upset.from;
   }
-  if (clock.store_agreed_at) since = std::max(since, std::min(*clock.store_agreed_at, log.time));
   if (log.first_point && since < *log.first_point + kFirstStoreReading)
     since = std::min(since, *log.first_point);
   return since - 1ns;

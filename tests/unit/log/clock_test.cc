@@ -350,6 +350,42 @@ TEST(KnownIssue, PausedMachineMislabelsHistory) {
   });
 }
 
+TEST(KnownIssue, PausedLeaderBesideARestartedNodeMislabelsHistory) {
+  constexpr uint64_t kSeeds = 4;  // The restarted node may win the log.
+  expect_known_issue("gives a later write", [](bool is_restarted) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          test.cluster.kill("n3");
+          co_await test.pass();
+          const NodeName leader = (co_await test.cluster.status()).leader;
+          const NodeName follower = leader == "n1" ? "n2" : "n1";
+          if (is_restarted) test.cluster.kill(follower);
+          co_await stand_still(test.cluster.machine(leader).process, 3s);
+          if (is_restarted) co_await test.cluster.start(follower);
+          const bool is_refused = co_await test.refuses(co_await test.pass());
+          const Timestamp label = (co_await test.cluster.status()).state.time;
+          EXPECT_TRUE(is_refused || test.cluster.world.true_time() - label < 1s)
+              << "a time after the pause gives a later write";
+        },
+        kSeeds);
+  });
+}
+
+TEST(KnownIssue, PausedFollowerAndAStalledLeaderRefuseRightTimes) {
+  expect_known_issue("a time after the pause is refused", [](bool does_leader_stall) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      co_await test.pass();
+      const NodeName leader = (co_await test.cluster.status()).leader;
+      sim::Process& process = test.cluster.machine(leader).process;
+      if (does_leader_stall) process.pause();
+      co_await stand_still(test.cluster.machine(leader == "n1" ? "n2" : "n1").process, 10s);
+      if (does_leader_stall) process.resume();
+      EXPECT_FALSE(co_await test.refuses(co_await test.pass())) << "a time after the pause is refused";
+    });
+  });
+}
+
 TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
   with_spells([](Spells& test) -> Task<> {
     for (const NodeName& node : test.nodes) {

@@ -1,5 +1,6 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -146,20 +147,54 @@ TEST(StoreClock, ThatIsMendedJustBeforeAMoveRefusesNothing) {
   }
 }
 
-TEST(StoreClock, ThatAgreedBetweenTwoPausesKeepsThoseTimes) {
-  with_witnesses([](Witnesses& test) -> Task<> {
-    co_await test.begin();
-    co_await test.work(90s);
-    co_await test.pause_machines(6s);
-    test.step_to({});
-    const Timestamp between = co_await test.work(90s);
-    co_await test.pause_machines(6s);
-    const Timestamp wrong = co_await test.work(20s);
-    co_await test.work(25s);
-    test.step_to({});
-    co_await test.work();
-    EXPECT_TRUE(co_await test.refuses(wrong));
-    EXPECT_FALSE(co_await test.refuses(between));
+TEST(StoreClock, ThatIsMendedBeforeTheNodesShowsTheirWholeSpell) {
+  for (const Duration error : {10s, -10s}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      const Timestamp before = co_await test.work(90s);
+      co_await test.restart_with({.nodes = error, .store = error});
+      const Timestamp wrong = co_await test.work(60s);
+      test.step_to({.nodes = error});
+      co_await test.work(60s);
+      co_await test.restart_with({});
+      const Timestamp after = co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      for (const Timestamp right : {before, after}) EXPECT_FALSE(co_await test.refuses(right));
+    });
+  }
+}
+
+TEST(KnownIssue, SecondPauseRefusesAllSinceTheFirst) {
+  expect_known_issue("a right time is refused", [](bool has_first_pause) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      co_await test.work(90s);
+      if (has_first_pause) co_await test.pause_machines(6s);
+      test.step_to({});
+      const Timestamp between = co_await test.work(90s);
+      co_await test.pause_machines(6s);
+      const Timestamp wrong = co_await test.work(20s);
+      co_await test.work(25s);
+      test.step_to({});
+      co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong));
+      EXPECT_FALSE(co_await test.refuses(between)) << "a right time is refused";
+    });
+  });
+}
+
+TEST(KnownIssue, MendedStoreAndAFailoverRefuseRightTimes) {
+  expect_known_issue("a right time is refused", [](bool is_host_wrong) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      const Duration host = is_host_wrong ? 10s : 0s;
+      co_await test.begin();
+      co_await test.work(90s);
+      test.step_to({.store = 10s, .host = host});
+      const Timestamp right = co_await test.work(90s);
+      co_await test.restart_with({.host = host});
+      co_await test.work();
+      EXPECT_FALSE(co_await test.refuses(right)) << "a right time is refused";
+    });
   });
 }
 
