@@ -113,6 +113,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [paused-leader-beside-a-restarted-node-mislabels-history](bug-paused-leader-beside-a-restarted-node-mislabels-history.md) | Open |
 | [returned-copy-hides-a-lost-catalogue](bug-returned-copy-hides-a-lost-catalogue.md) | Open |
 | [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
@@ -124,6 +125,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [lost-served-note-hides-a-loss](bug-lost-served-note-hides-a-loss.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -169,7 +171,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [mount-shows-a-dead-file-system-under-lvm](bug-mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bug-mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bug-native-aio-write-goes-unseen.md) | Fixed |
-| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bug-one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bug-one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bug-outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
@@ -202,6 +203,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stopped-gap-host-writes-alone](bug-stopped-gap-host-writes-alone.md) | Fixed |
 | [store-3-s-off-hides-a-spell-of-slow-clocks](bug-store-3-s-off-hides-a-spell-of-slow-clocks.md) | Fixed |
 | [store-check-cries-damage-after-gc](bug-store-check-cries-damage-after-gc.md) | Fixed |
+| [store-mended-first-leaves-a-wrong-spell-restorable](bug-store-mended-first-leaves-a-wrong-spell-restorable.md) | Fixed |
 | [store-restore-misses-a-gap](bug-store-restore-misses-a-gap.md) | Fixed |
 | [unfinished-fill-goes-on-over-a-wiped-target](bug-unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
 | [unread-page-hides-the-age-of-a-change](bug-unread-page-hides-the-age-of-a-change.md) | Fixed |
@@ -328,9 +330,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | Bug | State |
 | --- | --- |
 | [late-reply-ages-a-restore-mark](bug-late-reply-ages-a-restore-mark.md) | Open |
+| [paused-follower-and-a-stalled-leader-refuse-right-times](bug-paused-follower-and-a-stalled-leader-refuse-right-times.md) | Open |
+| [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Open |
 | [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |
 | [fill-refuses-its-copy-after-a-trim](bug-fill-refuses-its-copy-after-a-trim.md) | Open |
 | [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -350,10 +356,8 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gc-fails-when-a-paused-node-overtakes-it](bug-gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [hung-new-volume-shows-protected](bug-hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bug-idle-node-died-in-silence.md) | Fixed |
-| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
 | [late-store-news-shows-green](bug-late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bug-listed-thinned-points-are-refused.md) | Fixed |
-| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | Fixed |
 | [missing-volume-shows-protected](bug-missing-volume-shows-protected.md) | Fixed |
 | [mount-hides-a-hybrid-iso](bug-mount-hides-a-hybrid-iso.md) | Fixed |
 | [node-renewed-at-once-stays-revoked](bug-node-renewed-at-once-stays-revoked.md) | Fixed |
@@ -380,7 +384,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [rollback-without-etcd-blames-the-store](bug-rollback-without-etcd-blames-the-store.md) | Fixed |
 | [rotten-object-is-never-healed](bug-rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bug-scheduled-bookmarks-fail-in-silence.md) | Fixed |
-| [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Fixed |
 | [shipped-gap-needs-a-leader](bug-shipped-gap-needs-a-leader.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bug-slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bug-status-blames-etcd-for-one-nodes-link.md) | Fixed |
