@@ -15,7 +15,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [dd-after-rewritten-pages-is-rolled-forward-over](bug-dd-after-rewritten-pages-is-rolled-forward-over.md) | Open |
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bug-one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Open |
+| [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -50,7 +52,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [dead-clients-write-lands-over-a-standbys-in-a-fill](bug-dead-clients-write-lands-over-a-standbys-in-a-fill.md) | Fixed |
 | [dead-tcp-clients-write-lands-over-a-standbys](bug-dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bug-default-export-becomes-another-volume.md) | Fixed |
-| [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | Fixed |
 | [disk-that-wrote-alone-is-called-stale](bug-disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [etcd-recovery-takes-an-added-volume-away](bug-etcd-recovery-takes-an-added-volume-away.md) | Fixed |
 | [failed-state-disk-drops-saved-writes](bug-failed-state-disk-drops-saved-writes.md) | Fixed |
@@ -131,6 +132,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
+| [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
 | [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
@@ -185,7 +187,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [restarted-tcp-client-reads-under-a-dead-ones-writes](bug-restarted-tcp-client-reads-under-a-dead-ones-writes.md) | Fixed |
 | [restore-all-leaves-out-a-group](bug-restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bug-restore-all-leaves-out-a-remade-group.md) | Fixed |
-| [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Fixed |
 | [resume-trusts-partial-image](bug-resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bug-reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-does-not-wait-for-a-comparison](bug-rollback-does-not-wait-for-a-comparison.md) | Fixed |

@@ -1,6 +1,6 @@
 # A device that was put back with dd was rolled forward over
 
-Found by a model tester of the fixes. It came with the fix of [a busy device that fails a sync](bug-busy-device-that-fails-a-sync-loses-saved-writes.md), and was never released.
+Found by a model tester of the fixes. It came with the fix of [a busy device that fails a sync](bug-busy-device-that-fails-a-sync-loses-saved-writes.md), and was never released. **State:** fixed in part.
 
 ## How it showed
 
@@ -30,6 +30,7 @@ Of the options, only the last was built. The others were ruled out by reasoning.
 The look has one more field. A device's splitter keeps 16 KiB more, and awaits one unsynced write to its state directory for each quarter of the device that it edits.
 
 Both bounds are too high if over half a device was written, written again in the cache, and written back by the kernel, all since the last sync. `dd` is then missed, like any [restore without a mark](bug-restore-onto-a-thin-device-is-undone.md) that the count does not show.
+So it is [after rewrites of scattered pages](bug-dd-after-rewritten-pages-is-rolled-forward-over.md), which is open.
 
 ## Tests
 

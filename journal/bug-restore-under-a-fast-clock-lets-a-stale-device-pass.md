@@ -1,6 +1,6 @@
 # A restore under a fast clock let the device pass when it was stale
 
-Found by a model tester of the fixes. It came with the fix of [a filled device that was called stale](bug-new-filled-device-is-called-stale.md), and was never released.
+Found by a model tester of the fixes. It came with the fix of [a filled device that was called stale](bug-new-filled-device-is-called-stale.md), and was never released. **State:** fixed in part.
 
 ## How it showed
 
