@@ -63,3 +63,29 @@ Another model that had written none of these tests put the old form of several b
 | restic gets three tries | It hides nothing of Varve's. The third try must work, and the bytes are still compared |
 | `test_hung_primaries` writes once after each restart | It hides nothing. The socket opens only when a volume has started, and 25 runs of 25 pass without the write |
 | `test_an_earlier_device_may_be_restored_onto...` waits 3 s before each restore | 6 runs of 6 pass without the wait. By the code, it steps round a false refusal: a device's mark seems as much older as the log's reply is late, so a restore that ends just after the last write may not count. That was not reproduced |
+
+## A fourth reading
+
+Another model that had written none of them read the changes to existing tests and judges from `60873e5f` to `8707d04e`. It ran nothing, and saw no bug that a change hides today.
+The mends in the first table were proposed, not made.
+
+| Wider or narrower than its reason | Verdict | The mend |
+| --- | --- | --- |
+| The simulator accepts an unproven moment after both disks went back to a time since a clean stop (43028) | The old rule was wrong, and the new one is too weak. Its reason is a snapshot from before the lone start, but `is_as_stopped` also takes one from after lone writes. That host knows that it wrote alone, and the manual promises a gap | Also require that no write was sent between the stop and the snapshot |
+| It accepts a hidden write that a later start finds (892) | The old rule was wrong, and the new one is too weak. `may_be_copied` is set only by a write during a copy. If the change is found and copied while the application is idle, the excuse lasts, and could cover a roll forward that was wrongly left out. Nor does it ask for a gap | End the excuse once a gap has closed since the change, and require a gap at the start that uses it |
+| It lets unproven moments become a gap after a blackout (27633, 31042) | The old rule was wrong: the manual says so, and a moment that was served as proven is still guarded. But any two nodes that ever stopped pass for a blackout, so moments that are unproven for another cause are excused too | Note when nodes start, and require two starts between the host's stop and the moment |
+| `Proof.WhatLiesBetweenATracelessWriteAndACrashIsSuspect` waits for a checkpoint | The old one was wrong when a checkpoint fell into its 300 ms. But it nearly always crashed before a session's first checkpoint, and now never does | Run it without the wait too. If a checkpoint then comes before the kill, expect a gap at the write |
+| The simulated etcd takes 16 MiB, not 1 MiB | The limit follows the product, but has lost its margin. It counts only the changes' keys and values, while etcd counts the whole request, and the real one was tried with 10 MB | Allow half of `kMaxTransactionBytes`. The widest adoption takes about 5 MB |
+| `test_temporary_keys_stay_out_of_the_kit` expects a problem | The old one asserted [the bug](bug-doctor-passes-a-kit-that-it-never-opened.md). But no test now has the warning for a kit without keys that is only found beside the config | Also run `doctor` with that site's config beside the kit, and expect the warning |
+
+| Change | Verdict |
+| --- | --- |
+| `Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver` waits for a checkpoint | The old one was wrong: after a checkpoint no roll forward reaches those pages. Now every seed tries one. `Proof.WhatNoEvidenceShowsAfterABusyCrashTheComparisonFinds` is about a write that none reaches |
+| `EmptyBucket.GetsNoRosterFromACollectionThatIsUnderWay` | The old one took the spare label for a roster. A roster still fails it, and the bucket must now be refused too |
+| `WithoutEtcd.NotesHaveNoHolesAndNoneIsWrittenWithTwoContents` | As strict, and a note and its copy must agree |
+| `KnownIssue.LargeWritesDeadlockTwoLogs` has one seed, not three | It was disabled, and now runs. An expected failure needs only one seed to fail, so one is stricter. It needs three again once the bug is fixed |
+| `test_a_successor_that_dies_at_any_moment` stops the successor at its lock | The old one raced with the takeover. The assertions are the same. `test_a_successor_that_fails_has_added_no_volume` kills one later, but without load, and no test stops one in between |
+| `Refresh` allows 8 packs; `Ledger` looks twice; `Blackout` also loses the last look; a restarted client also uses TCP | Stricter |
+| The other disabled tests, which now run | Stricter. Those of open bugs must also pass without their trigger |
+| The cases `fill-whose-sums...` and `rollback-ignores-a-known-writer` | Each shows what a fix has left, as its row in the README says |
+| `Log.ALeaderWhoseMachineWasPaused...`, `PackQueue`, `Recovery`, `Sessions`, `RestoredOnto`, and the system tests of clocks and etcd's members | The set-up is shared, and the faults and assertions are the same |
