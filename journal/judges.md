@@ -149,3 +149,8 @@ We undid fixes one at a time, and ran only the seeds that draw their faults.
 | For an unproven moment, any prefix of the writes, also after meddling or a lost state directory | Only after the loss of every copy, and with all that was shipped before it |
 | After a lost state directory or a change to a primary, a gap from the stop | A moment while the splitter was down, and before the change, must stay a point |
 | A `gc` that never ends while faults go on | Five minutes fail the run. As with the other limits in seconds, CI leaves that to a quiet machine |
+
+## A gap after a short stall, before the first point
+
+Seed 7803 at `dbb4b5b4` fails with a gap "that no fault accounts for". Two volumes of a `gap` group went on alone during their first copies, which records no gap. Their sibling then went on alone after 200 ms, as it may while its group has no point to protect.
+The judge knows only stalls of a whole `--max-stall`. We read this from the seed's log, and take the judge to be wrong. It has not been changed, so a sweep can meet this again.

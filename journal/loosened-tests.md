@@ -67,7 +67,7 @@ Another model that had written none of these tests put the old form of several b
 ## A fourth reading
 
 Another model that had written none of them read the changes to existing tests and judges from `60873e5f` to `8707d04e`. It ran nothing, and saw no bug that a change hides today.
-The mends in the first table were proposed, not made.
+Of the first table's mends, those for 43028, the simulated etcd and the kit have been made. The other three have not.
 
 | Wider or narrower than its reason | Verdict | The mend |
 | --- | --- | --- |

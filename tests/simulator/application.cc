@@ -212,7 +212,8 @@ void Application::note_meddling(const Image& before, std::optional<Timestamp> de
               .is_forgotten = lacks_state};
   if (forgets_lapse) {
     meddling->forgets_lapse = true;
-    meddling->is_as_stopped = detached_at && primary_of == state_of && state_of >= detached_at;
+    meddling->is_as_stopped = detached_at && primary_of == state_of && state_of >= detached_at &&
+                              !truth.was_changed_within({*detached_at, *state_of});
     estate_.excuses.note_unheard(group.name, *state_of);
   }
   if (meddling->is_evident) must_be_kept_ = left;

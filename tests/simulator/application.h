@@ -32,7 +32,7 @@ struct Meddling {
   // It has gone back to before it went on alone, so those writes are on no disk.
   bool forgets_lapse = false;
 
-  // Both disks have gone back to one time after the stop that the log heard last, so they agree with the log.
+  // Both disks have gone back to one time between the stop that the log heard last and the next write.
   bool is_as_stopped = false;
 
   // It need not be found before the weekly comparison.

@@ -109,6 +109,11 @@ bool VolumeTruth::has_uncovered_foreign_bytes(const Image& image) const {
   return false;
 }
 
+bool VolumeTruth::was_changed_within(Window when) const {
+  return std::ranges::any_of(versions_,
+                             [&](const Version& one) { return when.from < one.sent && one.sent < when.to; });
+}
+
 void VolumeTruth::mark_saved(size_t version, Timestamp when) {
   versions_.at(version).saved = when;
   saved_ = std::max(saved_, version);

@@ -43,6 +43,8 @@ class VolumeTruth {
   // Whether some of those bytes have never been written over, not by a roll forward either.
   bool has_foreign_bytes() const;
 
+  bool was_changed_within(Window when) const;
+
   // Whether `image` holds one that only an unflushed write has covered, so that a replay would go over it.
   bool has_uncovered_foreign_bytes(const Image& image) const;
 

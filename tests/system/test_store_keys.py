@@ -93,3 +93,5 @@ def test_temporary_keys_stay_out_of_the_kit(shared_lab, tmp_path):
     assert set(tomllib.loads(kit.read_text())["store"]) == {"url", "encryption_key"}
     assert "short-lived" in (tmp_path / "site" / "nodes" / "node1" / "node.toml").read_text()
     assert kit_findings(lab, "--kit", kit, expect=1) == ["problem"]
+    (beside := kit.with_name("daily.toml")).write_text(lab.admin_config.read_text())
+    assert kit_findings(lab, config=beside) == ["warning"]

@@ -16,7 +16,7 @@ void check_limits(const KvTransaction& transaction) {
     bytes += change.key.size() + (change.value ? change.value->size() : 0);
     invariant(keys.insert(change.key).second, "a transaction changes each key once");
   }
-  invariant(transaction.expect.size() <= 128 && keys.size() <= 128 && bytes <= kMaxTransactionBytes,
+  invariant(transaction.expect.size() <= 128 && keys.size() <= 128 && bytes <= kMaxTransactionBytes / 2,
             "a transaction is within etcd's limits");
 }
 
