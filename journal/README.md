@@ -5,11 +5,11 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Kind | Open | Fixed in part | Fixed |
 | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 1 | 13 | 79 |
-| [Wrong answers](#wrong-answers) | 3 | 16 | 75 |
+| [Lost data](#lost-data) | 2 | 14 | 78 |
+| [Wrong answers](#wrong-answers) | 5 | 18 | 74 |
 | [Access](#access) | 0 | 6 | 22 |
-| [Hangs and outages](#hangs-and-outages) | 4 | 8 | 61 |
-| [The rest](#the-rest) | 2 | 4 | 52 |
+| [Hangs and outages](#hangs-and-outages) | 5 | 8 | 63 |
+| [The rest](#the-rest) | 5 | 6 | 49 |
 
 ## Lost data
 
@@ -19,18 +19,18 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bug-one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Open |
 | [device-put-back-with-dd-is-rolled-forward-over](bug-device-put-back-with-dd-is-rolled-forward-over.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [fill-trusts-its-state-folder](bug-fill-trusts-its-state-folder.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [hollowed-pack-goes-to-an-empty-store](bug-hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#lost-data) |
 | [late-etcd-member-loses-saved-writes](bug-late-etcd-member-loses-saved-writes.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [node-reverted-with-its-memory-cuts-the-log-short](bug-node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [rebuilt-pack-goes-to-an-empty-store](bug-rebuilt-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [reverted-node-reuses-shipped-positions](bug-reverted-node-reuses-shipped-positions.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [lost-write-on-a-known-page-stops-the-roll-forward](bug-lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../README.md#lost-data) |
+| [mend-spoils-points-though-the-object-returns](bug-mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../README.md#lost-data) |
+| [node-reverted-with-its-memory-cuts-the-log-short](bug-node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../README.md#lost-data) |
+| [old-journal-opens-a-false-gap-after-adopt](bug-old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../README.md#lost-data) |
+| [pack-with-gzip-is-not-rebuilt](bug-pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../README.md#lost-data) |
+| [rebuilt-pack-goes-to-an-empty-store](bug-rebuilt-pack-goes-to-an-empty-store.md) | [Fixed in part](../README.md#lost-data) |
+| [reverted-node-reuses-shipped-positions](bug-reverted-node-reuses-shipped-positions.md) | [Fixed in part](../README.md#lost-data) |
 | [roll-forward-over-a-direct-write](bug-roll-forward-over-a-direct-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [roster-makes-an-empty-bucket-pass-for-ours](bug-roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../README.md#lost-data) |
+| [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bug-thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../README.md#lost-data) |
 | [absent-base-loses-its-bases](bug-absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bug-added-volume-hides-saved-writes.md) | Fixed |
 | [address-of-dead-node-reused](bug-address-of-dead-node-reused.md) | Fixed |
@@ -114,28 +114,28 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [paused-leader-beside-a-restarted-node-mislabels-history](bug-paused-leader-beside-a-restarted-node-mislabels-history.md) | Open |
 | [returned-copy-hides-a-lost-catalogue](bug-returned-copy-hides-a-lost-catalogue.md) | Open |
-| [copied-stale-disk-becomes-latest](bug-copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [stale-copy-passes-after-a-trim](bug-stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../README.md#without-a-known-fix) |
 | [upgrade-serves-moments-of-a-stopped-gap-host](bug-upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |
 | [clocks-wrong-across-a-restart-mislabel-history](bug-clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [deleted-groups-leader-answers-to-its-name](bug-deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../README.md#wrong-answers) |
 | [group-without-catalogues-passes-check](bug-group-without-catalogues-passes-check.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [killed-fill-is-rolled-forward-over](bug-killed-fill-is-rolled-forward-over.md) | [Fixed in part](../README.md#wrong-answers) |
 | [leaderless-restore-ignores-an-unshipped-gap](bug-leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [lost-catalogue-while-deletes-fail](bug-lost-catalogue-while-deletes-fail.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [lost-served-note-hides-a-loss](bug-lost-served-note-hides-a-loss.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [lost-served-note-hides-a-loss](bug-lost-served-note-hides-a-loss.md) | [Fixed in part](../README.md#wrong-answers) |
+| [one-nodes-jump-moves-the-clusters-time](bug-one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../README.md#wrong-answers) |
+| [paused-machine-mislabels-history](bug-paused-machine-mislabels-history.md) | [Fixed in part](../README.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bug-recopy-hides-an-outside-write.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [relisted-points-bring-back-collected-moments](bug-relisted-points-bring-back-collected-moments.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restore-onto-a-thin-device-is-undone](bug-restore-onto-a-thin-device-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restore-onto-after-a-kill-is-undone](bug-restore-onto-after-a-kill-is-undone.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restore-under-a-fast-clock-lets-a-stale-device-pass](bug-restore-under-a-fast-clock-lets-a-stale-device-pass.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [rollback-ignores-a-known-writer](bug-rollback-ignores-a-known-writer.md) | [Fixed in part](../README.md#wrong-answers) |
 | [stale-disk-passes-after-a-log-replay](bug-stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [thaw-outlives-its-crashed-splitter](bug-thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../README.md#wrong-answers) |
 | [touched-stale-disk-becomes-latest](bug-touched-stale-disk-becomes-latest.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [a-while-ago-counts-a-clock-correction](bug-a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bug-bad-sector-ends-the-weekly-comparisons.md) | Fixed |
@@ -216,12 +216,12 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
-| [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../README.md#access) |
+| [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | [Fixed in part](../README.md#access) |
+| [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | [Fixed in part](../README.md#access) |
+| [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#access) |
+| [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#access) |
+| [withheld-revocation-list-is-never-read-again](bug-withheld-revocation-list-is-never-read-again.md) | [Fixed in part](../README.md#access) |
 | [audit-entries-die-with-their-node](bug-audit-entries-die-with-their-node.md) | Fixed |
 | [dead-token-returns-with-its-name](bug-dead-token-returns-with-its-name.md) | Fixed |
 | [denied-lock-rule-reads-as-no-lock](bug-denied-lock-rule-reads-as-no-lock.md) | Fixed |
@@ -254,14 +254,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [tcp-clients-that-give-up-a-write-fill-the-splitter](bug-tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Open |
-| [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#wrong-answers) |
+| [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#hangs-and-outages) |
+| [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#hangs-and-outages) |
+| [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../README.md#without-a-known-fix) |
-| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [absent-base-makes-a-collection-crawl](bug-absent-base-makes-a-collection-crawl.md) | Fixed |
 | [adopt-refuses-a-rotten-label-without-its-spare](bug-adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
@@ -330,14 +330,14 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [fill-refuses-its-copy-after-a-trim](bug-fill-refuses-its-copy-after-a-trim.md) | Open |
 | [late-reply-ages-a-restore-mark](bug-late-reply-ages-a-restore-mark.md) | Open |
 | [paused-follower-and-a-stalled-leader-refuse-right-times](bug-paused-follower-and-a-stalled-leader-refuse-right-times.md) | Open |
 | [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Open |
 | [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |
-| [fill-refuses-its-copy-after-a-trim](bug-fill-refuses-its-copy-after-a-trim.md) | Open |
-| [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
-| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | [Fixed in part](../README.md#what-some-fixes-leave) |
+| [fill-whose-sums-found-no-room-refuses-its-target](bug-fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../README.md#the-rest) |
+| [late-record-makes-a-right-host-side-with-the-store](bug-late-record-makes-a-right-host-side-with-the-store.md) | [Fixed in part](../README.md#wrong-answers) |
+| [mended-store-and-a-failover-refuse-right-times](bug-mended-store-and-a-failover-refuse-right-times.md) | [Fixed in part](../README.md#wrong-answers) |
 | [no-memory-is-called-damage](bug-no-memory-is-called-damage.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [node-without-etcd-calls-a-remade-group-deleted](bug-node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [restored-device-makes-history-suspect](bug-restored-device-makes-history-suspect.md) | [Fixed in part](../README.md#without-a-known-fix) |
