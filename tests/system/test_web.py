@@ -138,7 +138,7 @@ def test_the_console(lab, browser):
     see("3 of 3")
     click("//a[.='g']")
     click("//button[.='good']")
-    see("varve restore g@20", "#answer")
+    see("varve restore g@good --to ./g-20", "#answer")
     click("//button[.='Pick the moment before']")
     see("can be restored", "#answer")
     enter("point", "2001-01-01T00:00:00Z")
