@@ -8,7 +8,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [Lost data](#lost-data) | 2 | 14 | 78 |
 | [Wrong answers](#wrong-answers) | 5 | 18 | 74 |
 | [Access](#access) | 0 | 6 | 22 |
-| [Hangs and outages](#hangs-and-outages) | 5 | 8 | 63 |
+| [Hangs and outages](#hangs-and-outages) | 5 | 9 | 62 |
 | [The rest](#the-rest) | 5 | 6 | 49 |
 
 ## Lost data
@@ -254,6 +254,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [tcp-clients-that-give-up-a-write-fill-the-splitter](bug-tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Open |
+| [absent-base-makes-a-collection-crawl](bug-absent-base-makes-a-collection-crawl.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#wrong-answers) |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#hangs-and-outages) |
@@ -262,7 +263,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [stop-waits-for-a-hung-primary](bug-stop-waits-for-a-hung-primary.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [switch-to-gap-does-not-free-hosts](bug-switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../README.md#without-a-known-fix) |
 | [three-copies-wait-for-one-hung-disk](bug-three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../README.md#hangs-and-outages) |
-| [absent-base-makes-a-collection-crawl](bug-absent-base-makes-a-collection-crawl.md) | Fixed |
 | [adopt-refuses-a-rotten-label-without-its-spare](bug-adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bug-bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bug-client-of-a-starting-volume-is-dropped.md) | Fixed |

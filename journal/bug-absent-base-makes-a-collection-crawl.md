@@ -1,6 +1,6 @@
 # An absent base made a collection crawl
 
-**Found by** the simulator: seeds 1662, 3534 and 13238, in which a collection took over two minutes with no fault left. **State:** fixed.
+**Found by** the simulator: seeds 1662, 3534 and 13238, in which a collection took over two minutes with no fault left. **State:** fixed in part.
 
 ## Cause
 
@@ -28,3 +28,8 @@ Not built: to skip the packs that the ledger says cannot lean on the base, or th
 ## Test and cost
 
 `Dispensable.TheVerdictTakesNoRoundTripForEachPack` takes 20 s of simulated time without the fix, and allows 6. A base that really is lost is known a few seconds later, since up to 100,000 pieces are gathered before the first is read.
+
+## What is left
+
+Before the fix, about one seed in 5,000 failed so. At `b7d9ec53`, 7310 and 20352 of the first 24,000 still do. In both, packs are away for a while, each collection meanwhile takes about a minute, and `gc` does not end within two minutes of their return.
+We have not traced which step is slow, nor shown that it ends. Only those seeds show it.

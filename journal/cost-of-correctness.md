@@ -56,3 +56,24 @@ The same method, after about fifty more.
 The restore is still slower in every run, now by 0.4 s in the median. The other ranges overlap. The medians are worse by 3% for lone reads, 0.3 s for shipping and 7% for CPU.
 
 Not measured: a rollback, which now [reads back what it overwrites](bug-rollback-over-damaged-history-cannot-be-undone.md); writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
+
+## The last fixes, and reduction
+
+The same method, after about thirty more. Each run then also sent two captures of 300 MB through `-m bench.streams` at 50 MB/s (`SEED=7 TEXT=/usr/share/fpcsrc`), so its CPU seconds are not those of the tables above.
+
+| | 619139f | b7d9ec53 |
+| --- | --- | --- |
+| Random writes of 4 KiB, one at a time, a second | 1,454, 1,353, 1,162 | 1,224, 1,247, 1,124 |
+| Random writes of 8 KiB, 32 at a time | 19,756, 19,091, 16,610 | 17,949, 17,565, 13,691 |
+| Random reads of 4 KiB, one at a time | 9,784, 9,083, 8,202 | 7,484, 8,484, 8,366 |
+| Writes of 256 KiB, 8 at a time | 1,972, 1,618, 1,782 | 1,626, 1,577, 1,787 |
+| Until all is shipped, in s | 4.3, 4.4, 4.6 | 5.3, 5.2, 5.6 |
+| The restore, in s | 2.6, 2.7, 2.7 | 2.9, 2.7, 3.1 |
+| Host bytes for each uploaded byte: LevelDB | 9.41 each time | 9.41 each time |
+| Rotated logs | 5.27 each time | 5.27 each time |
+| Highest lag, in s: LevelDB | 14.6 each time | 16.6, 14.6, 14.6 |
+| Rotated logs | 14.6 each time | 16.6 each time |
+| CPU seconds of the whole run | 201, 205, 211 | 221, 220, 226 |
+
+Reduction is unchanged on these two streams. Every other median but LevelDB's lag is worse: by 8 to 10% for the four loads, whose ranges overlap, and by 0.2 s for the restore.
+Shipping (0.9 s), the logs' lag (2 s) and CPU (8%) are worse in every run. We have not traced which fixes cost that.
