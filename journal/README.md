@@ -7,9 +7,9 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- | --- | --- |
 | [Lost data](#lost-data) | 2 | 14 | 78 |
 | [Wrong answers](#wrong-answers) | 5 | 18 | 74 |
-| [Access](#access) | 0 | 6 | 22 |
-| [Hangs and outages](#hangs-and-outages) | 5 | 9 | 62 |
-| [The rest](#the-rest) | 5 | 6 | 49 |
+| [Access](#access) | 1 | 7 | 21 |
+| [Hangs and outages](#hangs-and-outages) | 6 | 10 | 61 |
+| [The rest](#the-rest) | 6 | 6 | 49 |
 
 ## Lost data
 
@@ -216,8 +216,10 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 
 | Bug | State |
 | --- | --- |
+| [restarted-fast-node-deletes-live-tokens](bug-restarted-fast-node-deletes-live-tokens.md) | Open |
 | [etcd-member-without-its-companion-admits-the-revoked](bug-etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../README.md#access) |
 | [failing-listings-stop-revocations](bug-failing-listings-stop-revocations.md) | [Fixed in part](../README.md#access) |
+| [one-fast-clock-erases-everyones-tokens](bug-one-fast-clock-erases-everyones-tokens.md) | [Fixed in part](../README.md#access) |
 | [one-lost-object-forgets-every-revocation](bug-one-lost-object-forgets-every-revocation.md) | [Fixed in part](../README.md#access) |
 | [renewed-config-of-a-revoked-node-keeps-etcd](bug-renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#access) |
 | [revoked-node-keeps-etcd](bug-revoked-node-keeps-etcd.md) | [Fixed in part](../README.md#access) |
@@ -233,7 +235,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [nbd-ignores-revoked-certificates](bug-nbd-ignores-revoked-certificates.md) | Fixed |
 | [node-without-etcd-serves-the-revoked](bug-node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bug-old-revocation-list-shuts-every-client-out.md) | Fixed |
-| [one-fast-clock-erases-everyones-tokens](bug-one-fast-clock-erases-everyones-tokens.md) | Fixed |
 | [one-rotten-bit-in-audit-pending-breaks-varve-audit](bug-one-rotten-bit-in-audit-pending-breaks-varve-audit.md) | Fixed |
 | [operator-deletes-bookmarks](bug-operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bug-recovering-etcd-forgets-revocations.md) | Fixed |
@@ -252,11 +253,13 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [move-at-the-start-of-an-etcd-outage-stops-writes](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
 | [restamped-labels-stop-a-new-cluster](bug-restamped-labels-stop-a-new-cluster.md) | Open |
 | [slow-disks-leave-etcd-leaderless](bug-slow-disks-leave-etcd-leaderless.md) | Open |
+| [stall-drops-live-clients-that-said-goodbye](bug-stall-drops-live-clients-that-said-goodbye.md) | Open |
 | [stall-during-a-replacement-holds-a-gap-group](bug-stall-during-a-replacement-holds-a-gap-group.md) | Open |
 | [tcp-clients-that-give-up-a-write-fill-the-splitter](bug-tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Open |
 | [absent-base-makes-a-collection-crawl](bug-absent-base-makes-a-collection-crawl.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [freeze-under-timeout-ends-after-its-thaw](bug-freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../README.md#wrong-answers) |
 | [gc-takes-minutes-under-faults](bug-gc-takes-minutes-under-faults.md) | [Fixed in part](../README.md#hangs-and-outages) |
+| [half-closed-client-is-dropped-unanswered](bug-half-closed-client-is-dropped-unanswered.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bug-large-writes-deadlock-two-logs.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [leader-crashes-starve-shipping](bug-leader-crashes-starve-shipping.md) | [Fixed in part](../README.md#hangs-and-outages) |
 | [new-filled-device-is-called-stale](bug-new-filled-device-is-called-stale.md) | [Fixed in part](../README.md#without-a-known-fix) |
@@ -285,7 +288,6 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | [gap-group-hangs-after-a-large-write](bug-gap-group-hangs-after-a-large-write.md) | Fixed |
 | [gap-group-hangs-behind-a-slow-one](bug-gap-group-hangs-behind-a-slow-one.md) | Fixed |
 | [group-deleted-in-a-rollback-keeps-clients-out](bug-group-deleted-in-a-rollback-keeps-clients-out.md) | Fixed |
-| [half-closed-client-is-dropped-unanswered](bug-half-closed-client-is-dropped-unanswered.md) | Fixed |
 | [healed-pack-crashes-reader](bug-healed-pack-crashes-reader.md) | Fixed |
 | [hung-up-clients-fill-the-splitter](bug-hung-up-clients-fill-the-splitter.md) | Fixed |
 | [idle-clients-fail-the-journal](bug-idle-clients-fail-the-journal.md) | Fixed |
@@ -332,6 +334,7 @@ This page lists the bugs. The [README](../README.md#known-issues) says how to av
 | --- | --- |
 | [fill-refuses-its-copy-after-a-trim](bug-fill-refuses-its-copy-after-a-trim.md) | Open |
 | [late-reply-ages-a-restore-mark](bug-late-reply-ages-a-restore-mark.md) | Open |
+| [one-wrong-clock-hides-an-overdue-drill](bug-one-wrong-clock-hides-an-overdue-drill.md) | Open |
 | [paused-follower-and-a-stalled-leader-refuse-right-times](bug-paused-follower-and-a-stalled-leader-refuse-right-times.md) | Open |
 | [second-pause-refuses-all-since-the-first](bug-second-pause-refuses-all-since-the-first.md) | Open |
 | [slow-answer-leaves-a-change-undated](bug-slow-answer-leaves-a-change-undated.md) | Open |

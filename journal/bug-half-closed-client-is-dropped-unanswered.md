@@ -1,6 +1,6 @@
 # A client that had only stopped sending was dropped unanswered
 
-**Found by** a model's reading of the fix of [closed connections that piled up](bug-hung-up-clients-fill-the-splitter.md), which brought it. **State:** fixed.
+**Found by** a model's reading of the fix of [closed connections that piled up](bug-hung-up-clients-fill-the-splitter.md), which brought it. **State:** fixed, but for [a narrower case](bug-stall-drops-live-clients-that-said-goodbye.md).
 
 ## How it showed
 
