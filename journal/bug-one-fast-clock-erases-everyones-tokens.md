@@ -1,6 +1,6 @@
 # One node's fast clock erased everyone's tokens
 
-Found by a model tester that recorded histories under faults.
+Found by a model tester that recorded histories under faults. Fixed, but for [a narrower case](bug-restarted-fast-node-deletes-live-tokens.md).
 
 ## How it showed
 

@@ -37,9 +37,7 @@ def scenario():
         lab.kill(fast, down)
         lab.set_clock(fast, 0 if os.environ.get("CONTROL") else 7200)
         lab.start(fast, env=lab.clock_env(fast))
-        say(
-            f"{fast} has restarted. It answers the token with {ask(fast, token)}, and {right} with {ask(right, token)}"
-        )
+        say(f"restarted, {fast} answers the token with {ask(fast, token)}, and {right} {ask(right, token)}")
         lab.varve("token", "--set", f"cluster.nodes={nodes[fast]['address']}")
         lab.set_clock(fast, 0)
         lab.start(down)
