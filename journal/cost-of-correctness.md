@@ -20,7 +20,7 @@ runs each load for 4 s, in the table's order, with data that compresses to half.
 ## What it shows
 
 The ranges overlap in every row. The medians are worse for lone writes (3%), lone reads (4%), large writes (8%), shipping (0.6 s) and the restore (0.2 s). We had expected lone reads to lose much more, since
-[they now wake a worker](bug-small-read-of-a-stuck-disk-stops-the-host.md). The later shipping would fit [the proof of the bucket in each commit](bug-one-node-ships-to-the-old-bucket.md), but three runs do not show that.
+[they now wake a worker](bugs/small-read-of-a-stuck-disk-stops-the-host.md). The later shipping would fit [the proof of the bucket in each commit](bugs/one-node-ships-to-the-old-bucket.md), but three runs do not show that.
 
 ## The later fixes
 
@@ -55,7 +55,7 @@ The same method, after about fifty more.
 
 The restore is still slower in every run, now by 0.4 s in the median. The other ranges overlap. The medians are worse by 3% for lone reads, 0.3 s for shipping and 7% for CPU.
 
-Not measured: a rollback, which now [reads back what it overwrites](bug-rollback-over-damaged-history-cannot-be-undone.md); writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
+Not measured: a rollback, which now [reads back what it overwrites](bugs/rollback-over-damaged-history-cannot-be-undone.md); writes during a first copy or a fill, which are now synced; several TCP connections to one export; a start after a crash; collection of a large store.
 
 ## The last fixes, and reduction
 

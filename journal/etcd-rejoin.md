@@ -28,7 +28,7 @@ disk then lost the group that only the fresh one held. With the right order it k
 - Every ordinary restart changes the membership twice. For that moment the cluster has two members, and no spare.
 - When one member is silent the other two wait five seconds for it, and then go on. If the silent one had the only
   fresh disk, and one of the two was old, changes were lost. Waiting for ever would instead keep a site down after a power
-  cut that killed one machine. [The nodes now bear the two out](bug-late-etcd-member-loses-saved-writes.md).
+  cut that killed one machine. [The nodes now bear the two out](bugs/late-etcd-member-loses-saved-writes.md).
 - It reads etcd's log format, though only two fields of two kinds of record.
 
 ## A wrong turn: recovering from the last disk

@@ -11,7 +11,7 @@ A model that had written none of them took each out, and put back only what the 
 | An evident change is suspect until any later gap | Suspect without a break until a gap that begins by the file's change time, or by the start if a snapshot has taken that time back | That is the manual's table |
 | Where another program wrote, any byte will do | Its byte, or one that the volume had just before | A roll forward has no third source |
 | A roll forward may go over another's write | Not after a kill outside a copy, if the start took under 2 s, no read failed, and history still has each version | See below |
-| In a `gap` group, or after harm to a node, no moment need be marked for lacking another's write | Only if the change was not evident, and a stall or a start really opened a gap after it | That copy expects a difference, so [no evidence is left](bug-recopy-hides-an-outside-write.md) |
+| In a `gap` group, or after harm to a node, no moment need be marked for lacking another's write | Only if the change was not evident, and a stall or a start really opened a gap after it | That copy expects a difference, so [no evidence is left](bugs/recopy-hides-an-outside-write.md) |
 | After a power cut in a copy, with short retention, the primary may be any mix of sent bytes | It is one whole version, outside the ranges of the writes that were in flight into that copy | Those were never acknowledged, so a disk may tear them. Thinned history no longer says which bytes they wrote |
 | A host without its state directory may lose unflushed writes. Every start had `--supersede` | It must have them all, or be refused. Only the next start has `--supersede`. A refusal needs a wiped or meddled host | The operator has then agreed to the loss |
 | Once two nodes were harmed or a host was meddled with, any later power cut may take unflushed writes | Only the first start after that event | A start syncs the primary |
@@ -27,11 +27,11 @@ Three failures came of this, all of them the judge's:
 - In one, a fenced cluster's last catalogue landed after the adopter had read the bucket. For a second a reader found it, with a bookmark that had never been called shipped, and with the right bytes. An adopter promises only what was called shipped.
 
 We first demanded that no roll forward ever goes over another program's write. Seven of 362 seeds with meddling broke that. In the five that we traced, the start had taken over 2 s amid other faults,
-which is when it stops asking history. That is [what its fix leaves](bug-roll-forward-over-a-direct-write.md), and the price of a start that needs no store.
+which is when it stops asking history. That is [what its fix leaves](bugs/roll-forward-over-a-direct-write.md), and the price of a start that needs no store.
 Opening a gap whenever history is silent would instead cost one after each kill during an outage.
 
 With the narrower demand, 3 seeds of 10,000 failed. In one the primary could not be read, and in one it was in its first copy, where history has nothing to compare with. The third was
-[a bug](bug-restart-of-nodes-hides-a-direct-write.md).
+[a bug](bugs/restart-of-nodes-hides-a-direct-write.md).
 
 ## Two bounds on the faults that stay
 
@@ -48,9 +48,9 @@ With the narrower demand, 3 seeds of 10,000 failed. In one the primary could not
 | Compressed files and copies of copies, with caches from 128 KiB and a collection about every second | Nothing |
 
 The first form emptied the bucket before the cluster had used it. Three seeds then stopped shipping, and asked for `adopt` or `check`. That is right: nothing tells a new bucket from a store without its disk,
-and what was shipped there is really gone. The fault now waits for the first roster. Seven later seeds were [a bug](bug-roster-makes-an-empty-bucket-pass-for-ours.md).
+and what was shipped there is really gone. The fault now waits for the first roster. Seven later seeds were [a bug](bugs/roster-makes-an-empty-bucket-pass-for-ours.md).
 
-After that fix, 4 of 1,258 seeds with absent objects failed. Two were what it had left, one was [another bug](bug-pack-from-an-empty-store-is-needed.md), and the fourth is 8664, below.
+After that fix, 4 of 1,258 seeds with absent objects failed. Two were what it had left, one was [another bug](bugs/pack-from-an-empty-store-is-needed.md), and the fourth is 8664, below.
 
 ## Where the judge was too strict
 
@@ -80,7 +80,7 @@ The manual promises [a gap from that write, and all that was flushed](../docs/fa
 | Look at the gaps when the run ends | Expiry has forgotten them by then |
 | **Ask the leader soon after such a start** | The last saved write must have been sent while the volume was protected, and now lie in a gap that begins by the harm. Only a run that would have failed asks, so no other seed shifts |
 
-The log of that run also gave a wrong reason for the copy, which led to [a bug](bug-lost-write-on-a-known-page-stops-the-roll-forward.md).
+The log of that run also gave a wrong reason for the copy, which led to [a bug](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md).
 
 ## Excuses that were wider than their faults
 
@@ -98,15 +98,15 @@ They covered over 16,000 runs of the first 10,000 seeds, on three builds, as oth
 
 | Seed | Cause |
 | --- | --- |
-| 908, 5083 | Both labels were stored again at once, and [neither counted](bug-roster-makes-an-empty-bucket-pass-for-ours.md) |
-| 1185 | [A bug](bug-hollowed-pack-goes-to-an-empty-store.md) that could lose a pack |
-| 6031 | [A bug](bug-switch-to-gap-lets-a-snapshot-void-points.md) that voided points |
-| 8927 | [A bug](bug-crash-in-a-resize-hides-a-direct-write.md) that overwrote another program's write |
+| 908, 5083 | Both labels were stored again at once, and [neither counted](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) |
+| 1185 | [A bug](bugs/hollowed-pack-goes-to-an-empty-store.md) that could lose a pack |
+| 6031 | [A bug](bugs/switch-to-gap-lets-a-snapshot-void-points.md) that voided points |
+| 8927 | [A bug](bugs/crash-in-a-resize-hides-a-direct-write.md) that overwrote another program's write |
 | 9952 | The judge. A late duplicate brought a pack's first version back, its second was then away, and a collection stored that again. Either content has all that is needed. The other faults that take packs away allowed this already |
 
-At `4fef447a`, 1,999 of the first 2,000 seeds pass. In 1662, with no fault left, `gc` does not end within two minutes. That was [a bug](bug-absent-base-makes-a-collection-crawl.md).
+At `4fef447a`, 1,999 of the first 2,000 seeds pass. In 1662, with no fault left, `gc` does not end within two minutes. That was [a bug](bugs/absent-base-makes-a-collection-crawl.md).
 
-Seven more seeds failed at `60873e5f`. Four are bugs: [33293](bug-unread-page-hides-the-age-of-a-change.md), [14637](bug-slow-answer-leaves-a-change-undated.md), and [51575 and 57360](bug-restamped-labels-stop-a-new-cluster.md).
+Seven more seeds failed at `60873e5f`. Four are bugs: [33293](bugs/unread-page-hides-the-age-of-a-change.md), [14637](bugs/slow-answer-leaves-a-change-undated.md), and [51575 and 57360](bugs/restamped-labels-stop-a-new-cluster.md).
 The judge was wrong in three, which pass at that commit with the rules below. Neither rule draws a random number, so no seed shifts.
 
 **27633 and 31042** said that a moment "was a point, and is none any more". A host had lost power, the nodes had restarted, and the moments since were served as unproven. Another program then wrote the primary before the host served again.
@@ -116,8 +116,8 @@ and only if it, or an earlier one since that host went down, was served as unpro
 **43028** said that a change "after a clean stop" was not suspect. A host of a `gap` group stopped cleanly, started alone, wrote, and went back with both its disks to one time between that stop and that start. Its disks then agree with the log, so there is nothing to find.
 The manual [promises](../docs/hosts.md#when-the-cluster-stalls) that those moments are unproven, and the judge now requires that. Disks that go back to different times, or to before the stop, are judged as before.
 
-At `dbb4b5b4`, 4778 is [a bug](bug-returned-copy-hides-a-lost-catalogue.md), and **892** was the judge. It said that a primary "came back without saved writes". Another program's write had left no evidence, and had outlasted a start.
-The application then wrote over its last 36 bytes, and a power cut undid that. The next start found those bytes where it was about to roll forward, and [kept the primary as it was](bug-roll-forward-over-a-direct-write.md), without its unflushed writes.
+At `dbb4b5b4`, 4778 is [a bug](bugs/returned-copy-hides-a-lost-catalogue.md), and **892** was the judge. It said that a primary "came back without saved writes". Another program's write had left no evidence, and had outlasted a start.
+The application then wrote over its last 36 bytes, and a power cut undid that. The next start found those bytes where it was about to roll forward, and [kept the primary as it was](bugs/roll-forward-over-a-direct-write.md), without its unflushed writes.
 The judge allowed that only at the first start after a change. It now also does if the primary really holds a foreign byte under an unflushed write, and no write since the change was sent during a copy. Every flushed write must still be there.
 
 ## A planted bug that was missed

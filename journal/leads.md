@@ -4,16 +4,16 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 
 | Lead | On the real programs |
 | --- | --- |
-| A group that is made again is called deleted | Shown, with two more behind it: [open](bug-node-without-etcd-calls-a-remade-group-deleted.md) |
-| A kill between the renames of `restore --to` | [Shown and fixed](bug-restore-killed-while-naming-cannot-go-on.md) |
-| `--onto` cuts a file that has two names | [Shown and fixed](bug-restore-onto-two-names-of-a-file-cuts-it.md) |
+| A group that is made again is called deleted | Shown, with two more behind it: [open](bugs/node-without-etcd-calls-a-remade-group-deleted.md) |
+| A kill between the renames of `restore --to` | [Shown and fixed](bugs/restore-killed-while-naming-cannot-go-on.md) |
+| `--onto` cuts a file that has two names | [Shown and fixed](bugs/restore-onto-two-names-of-a-file-cuts-it.md) |
 | A volume that is retired in a handover is added again | Shown in five tries of six, and no bug. The successor's command line names the volume, and the manual says that the next start adds it anew. The client kept its disk each time |
-| A freeze outlives a killed splitter | [Shown and fixed](bug-freeze-outlives-its-crashed-splitter.md) |
-| A finished fill cuts a grown file | [Shown and fixed](bug-finished-fill-cuts-a-grown-volume.md) |
-| A short answer without a length is taken as whole | [Shown and fixed](bug-cut-body-without-a-length-is-called-damage.md) |
-| A fenced cluster without etcd gives the adopter's catalogue | [Shown and fixed](bug-fenced-cluster-without-etcd-restores-the-adopters-bytes.md) |
-| etcd's recovery retires a volume that never shipped | [Shown and fixed](bug-etcd-recovery-takes-an-added-volume-away.md) |
-| Old journals open a false gap after `adopt` | [Shown and fixed](bug-old-journal-opens-a-false-gap-after-adopt.md) |
-| While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bug-dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bug-dead-rollback-keeps-clients-out-while-time-stands-still.md) |
-| A leader that is reverted with its memory has its older log believed | [Shown, and fixed in part](bug-node-reverted-with-its-memory-cuts-the-log-short.md) |
+| A freeze outlives a killed splitter | [Shown and fixed](bugs/freeze-outlives-its-crashed-splitter.md) |
+| A finished fill cuts a grown file | [Shown and fixed](bugs/finished-fill-cuts-a-grown-volume.md) |
+| A short answer without a length is taken as whole | [Shown and fixed](bugs/cut-body-without-a-length-is-called-damage.md) |
+| A fenced cluster without etcd gives the adopter's catalogue | [Shown and fixed](bugs/fenced-cluster-without-etcd-restores-the-adopters-bytes.md) |
+| etcd's recovery retires a volume that never shipped | [Shown and fixed](bugs/etcd-recovery-takes-an-added-volume-away.md) |
+| Old journals open a false gap after `adopt` | [Shown and fixed](bugs/old-journal-opens-a-false-gap-after-adopt.md) |
+| While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bugs/dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bugs/dead-rollback-keeps-clients-out-while-time-stands-still.md) |
+| A leader that is reverted with its memory has its older log believed | [Shown, and fixed in part](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) |
 | The limit of 20,000 gaps | Not tried, but for the unit tests of merging them |

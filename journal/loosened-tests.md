@@ -13,13 +13,13 @@ The judges have [a file of their own](judges.md).
 | `Proof.AHostThatWentBackStaysBack` | It had been given a second write and a pause of 0.3 s, after one seed failed | The write is gone again, and 280 runs pass. The pause is the manual's limit: a snapshot that lacks less passes for a power cut |
 | `test_every_promise_holds_under_faults` has four shares, not three | No failure was behind it, and each kind of fault still runs. But every seed has other faults now, and the aftermath follows a quarter of them, not a third | Two shares run the aftermath |
 | `lab/promises` draws the pause before a change to a primary | The short pauses are new and stricter. With them it does not ask that an earlier moment stays a point, so a seed may never ask that | A revert waits 2 s again. A write is made twice: after 2 s, and after the drawn pause |
-| `WithoutEtcd.AMomentAfterARestartThatIsNotShippedIsRestored` | It waits 2 s before etcd fails, since seed 27 met [an open bug](bug-move-at-the-start-of-an-etcd-outage-stops-writes.md) | The wait is gone. Seed 27, which runs only on request, shows that bug |
+| `WithoutEtcd.AMomentAfterARestartThatIsNotShippedIsRestored` | It waits 2 s before etcd fails, since seed 27 met [an open bug](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | The wait is gone. Seed 27, which runs only on request, shows that bug |
 
 ## The old one was wrong, or the new one is as strict
 
 | Test | Why |
 | --- | --- |
-| `Proof`: a gap from the stop or the crash | That was [the bug](bug-restoring-a-host-voids-a-pinned-bookmark.md). They now ask for the suspect stretch, its bytes and the later gap |
+| `Proof`: a gap from the stop or the crash | That was [the bug](bugs/restoring-a-host-voids-a-pinned-bookmark.md). They now ask for the suspect stretch, its bytes and the later gap |
 | `Doubt`, `Recovery.TwoDamagedTails...`, `Encryption.PinsTheMoment...` | The first asserted that moments restore which may lack saved writes. The second still asks for a refusal, and the third for the same days |
 | `Rollback.NeverOverwrites...` | It asserted that a torn group is served. Its helper now also takes a gap for a refusal, but the test that sweeps moments still asserts that there is no gap |
 | `Restart` and `Blackout`: a start reads 128 KiB, not nothing | That is the sample of 32 pages, and far less than a comparison or a copy reads |
@@ -29,7 +29,7 @@ The judges have [a file of their own](judges.md).
 | `Damage.AGroupThatBeginsToLean...`, `Ledger.NoCollectionThatBegan...`, `Adoption.OutlivesALostRoster...`, `EtcdRule`, `S3QuirksTest`, `OverlayLog.ATornFlush...` | The set-up follows the product, and the assertions are the same |
 | `PackQueue.EveryNodeHollows...` | It restored a moment that had expired. It now pins it |
 | The attention tests wait until all surfaces are clear at once | Each look asks the nodes anew. It would not notice a cause that comes and goes, which `late-store-news-shows-green` is about |
-| `Restart` and `Blackout`: a start reads only the pages that it changes | That can be more than the sample, which was [the bug](bug-roll-forward-over-a-direct-write.md). It is nothing if no page changes |
+| `Restart` and `Blackout`: a start reads only the pages that it changes | That can be more than the sample, which was [the bug](bugs/roll-forward-over-a-direct-write.md). It is nothing if no page changes |
 | `Rollback` and `Proof`, split into several files | The assertions, faults and waits are the same |
 | `Leaderless` cuts the third node off, and lets another host write first | Otherwise that node, or the store, would know the gap, and etcd and the copies would go untested |
 | `EmptyBucket.IsNotTakenForOursByANewGroup`, `LogCluster`, `read_the_configs` | The set-up follows the product, and the assertions are the same |
@@ -76,7 +76,7 @@ Of the first table's mends, those for 43028, the simulated etcd and the kit have
 | It lets unproven moments become a gap after a blackout (27633, 31042) | The old rule was wrong: the manual says so, and a moment that was served as proven is still guarded. But any two nodes that ever stopped pass for a blackout, so moments that are unproven for another cause are excused too | Note when nodes start, and require two starts between the host's stop and the moment |
 | `Proof.WhatLiesBetweenATracelessWriteAndACrashIsSuspect` waits for a checkpoint | The old one was wrong when a checkpoint fell into its 300 ms. But it nearly always crashed before a session's first checkpoint, and now never does | Run it without the wait too. If a checkpoint then comes before the kill, expect a gap at the write |
 | The simulated etcd takes 16 MiB, not 1 MiB | The limit follows the product, but has lost its margin. It counts only the changes' keys and values, while etcd counts the whole request, and the real one was tried with 10 MB | Allow half of `kMaxTransactionBytes`. The widest adoption takes about 5 MB |
-| `test_temporary_keys_stay_out_of_the_kit` expects a problem | The old one asserted [the bug](bug-doctor-passes-a-kit-that-it-never-opened.md). But no test now has the warning for a kit without keys that is only found beside the config | Also run `doctor` with that site's config beside the kit, and expect the warning |
+| `test_temporary_keys_stay_out_of_the_kit` expects a problem | The old one asserted [the bug](bugs/doctor-passes-a-kit-that-it-never-opened.md). But no test now has the warning for a kit without keys that is only found beside the config | Also run `doctor` with that site's config beside the kit, and expect the warning |
 
 | Change | Verdict |
 | --- | --- |

@@ -64,7 +64,7 @@ only copy, an unlinked file, unprotected. So the splitter goes on protecting wha
 
 Keeping each volume's last 10 s in the journals until its host has synced them would always allow a start. It would also let one dead host
 hold its group's journal, and it touches everything that reads "released". Instead the splitter reads what the journals still have. That
-covers any crash during an outage, since nothing is freed then. After a kill it once began at the last look, which [lost writes](bug-remounted-primary-loses-saved-writes-while-the-store-is-down.md).
+covers any crash during an outage, since nothing is freed then. After a kill it once began at the last look, which [lost writes](bugs/remounted-primary-loses-saved-writes-while-the-store-is-down.md).
 Replaying records in order was the first idea. A crash halfway would leave older bytes over flushed ones, so only the newest are written.
 
 A stopped host of a `gap` group that starts alone writes where the log believes nothing changes. The simulator showed such a restore in

@@ -31,11 +31,11 @@ A node that is down, or whose store fails, has no vote, or one node's outage wou
 
 - What the store acknowledged and then lost is lost, unless a node's cache or a primary has it. The proof keeps more from being built on it.
 - If no group has committed since a copy was made, and all nodes are switched to it at once, it is the bucket. That is what a move is.
-- While no other node can answer, a node goes by [what etcd knows of the latest commits](bug-one-node-ships-to-the-old-bucket.md#when-no-other-node-answers).
+- While no other node can answer, a node goes by [what etcd knows of the latest commits](bugs/one-node-ships-to-the-old-bucket.md#when-no-other-node-answers).
 - A record of 0.2.0 names no objects, so a group is covered from its first write after the upgrade.
 
 ## The cost
 
 A commit with writes takes one more round trip to the store, and about seven more GETs, which cost about half a PUT. An idle commit takes one more GET. Each node asks each other node for one GET a minute.
 
-It shows most when leaders are short-lived: [that bug's page](bug-leader-crashes-starve-shipping.md) has the figures, and what won it back.
+It shows most when leaders are short-lived: [that bug's page](bugs/leader-crashes-starve-shipping.md) has the figures, and what won it back.

@@ -18,7 +18,7 @@ struct Options {
   bool yes = false;
   // Lets an adoption go on although a group has lost history. Off, since objects that are only away would be
   // given up for good. Name a group once you know that they will not return. The gain is no figure: see
-  // journal/bug-adopt-drops-group-whose-catalogues-are-away.md.
+  // journal/bugs/adopt-drops-group-whose-catalogues-are-away.md.
   std::vector<std::string> accepted_losses;
 };
 

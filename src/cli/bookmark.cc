@@ -16,11 +16,11 @@ struct Options {
   std::string name;
   // Keeps the point past its retention. Off, since the store then bills for its data until it is unpinned,
   // which was not measured. Use it for a point that must outlive the policy.
-  // journal/bug-pinning-needs-the-store.md tells how a pin is checked; the default has no entry.
+  // journal/bugs/pinning-needs-the-store.md tells how a pin is checked; the default has no entry.
   bool pin = false;
   // Gives a point at which the application was at rest, and not one like a power cut. Off, since it needs
   // hooks, and the application waits until the thaw. Use it for one that recovers badly from a crash. Neither
-  // gain nor wait was measured: see journal/bug-freeze-ends-after-its-thaw.md.
+  // gain nor wait was measured: see journal/bugs/freeze-ends-after-its-thaw.md.
   bool freeze = false;
   bool yes = false;
   std::string at;

@@ -11,7 +11,7 @@ struct Options {
   bool dry_run = false;
   // Frees what is kept in case lost objects come back; how much was not measured. Off, since they would then
   // be useless if they did. Use it once you know that they are gone. See
-  // journal/bug-hold-ends-and-gc-deletes-a-needed-base.md.
+  // journal/bugs/hold-ends-and-gc-deletes-a-needed-base.md.
   bool accept_loss = false;
   bool yes = false;
 };

@@ -21,7 +21,7 @@ struct Options {
   std::vector<std::string> volumes;
   // Serves disks that lack writes which history has. Off, since a stale disk would silently become `latest`.
   // Use it after a refusal, if going back is what you want. The gain is no figure: see
-  // journal/bug-touched-stale-disk-becomes-latest.md.
+  // journal/bugs/touched-stale-disk-becomes-latest.md.
   std::string supersede;
   uint64_t copy_rate = splitter::kDefaultCopyRate;
   // Keeps clients connected: writes wait 0.04 s with 4 volumes and 0.78 s with 1,024, against 3 to 6 s or an

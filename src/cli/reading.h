@@ -10,7 +10,7 @@ namespace varve::cli {
 struct ReadingOptions {
   // With a kit it reads the store alone, and needs no cluster. Off, since it cannot see what is unshipped.
   // Use it when the cluster is lost, or to prove the kit. The gain is no figure: see
-  // journal/bug-store-restore-misses-a-gap.md for what it cannot know.
+  // journal/bugs/store-restore-misses-a-gap.md for what it cannot know.
   std::string kit;
   std::string scratch;
   uint64_t cache = kGiB;

@@ -15,7 +15,7 @@ struct Options {
 
   // Saves shipping the backlog and downloading what has changed, and stores nothing. Off, since damage that
   // nobody has found would then cost the present for good. It is for a store that takes no writes, or a
-  // present that is worth nothing: see journal/bug-rollback-over-damaged-history-cannot-be-undone.md.
+  // present that is worth nothing: see journal/bugs/rollback-over-damaged-history-cannot-be-undone.md.
   bool skips_undo_check = false;
 };
 

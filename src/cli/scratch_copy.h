@@ -43,7 +43,7 @@ struct TrialOptions {
   std::vector<std::string> command;
   // Lets a command that speaks no NBD open the copies as files. Off, since it needs nbdfuse, and a process
   // for each volume. Use it for such a command. Its speed was not measured: see
-  // journal/bug-files-stop-at-128-volumes.md.
+  // journal/bugs/files-stop-at-128-volumes.md.
   bool files = false;
 };
 

@@ -38,7 +38,7 @@ struct NodeConfig {
   std::filesystem::path data_dir = "/var/lib/varve/node";
   // Copies go to different zones, so that losing one loses no saved write. Off, since only the operator knows
   // what fails together. Set it when nodes are in several racks or rooms. Its cost in latency was not
-  // measured: see journal/bug-copies-stay-in-one-rack.md.
+  // measured: see journal/bugs/copies-stay-in-one-rack.md.
   std::string zone;
   uint64_t journal_size = 64 * kGiB;
   uint64_t cache_size = 768 * kMiB;    // Recent data that new writes are compared with.
@@ -91,7 +91,7 @@ struct Config {
   Authorities authorities;
   // By group. They let a bookmark catch an application at rest. None by default, since only its owner knows
   // the commands, and a freeze stops it. Set them before using `--freeze`. Neither gain nor wait was
-  // measured: see journal/bug-freeze-ends-after-its-thaw.md.
+  // measured: see journal/bugs/freeze-ends-after-its-thaw.md.
   std::map<std::string, Hooks> hooks;
 };
 

@@ -1,4 +1,4 @@
-"""Each case shows a bug of the README's known issues, so it is expected to fail. No outcome fails the run."""
+"""Each case shows a bug of docs/known-issues.md, so it is expected to fail. No outcome fails the run."""
 
 import contextlib
 import os

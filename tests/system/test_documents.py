@@ -6,7 +6,7 @@ from pathlib import Path
 from lab.harness.programs import VARVE, run
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
 
 
 def test_each_test_that_a_promise_rests_on_exists():

@@ -1,4 +1,4 @@
-// The test of an open bug, which the README's known issues name.
+// The test of an open bug, which docs/known-issues.md name.
 #pragma once
 
 #include <gmock/gmock.h>

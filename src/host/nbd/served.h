@@ -14,7 +14,7 @@ struct ServedOptions {
   bool warms_up = false;
   // A read waits for the store and the cluster, for as long as it takes, so an application gets no I/O error.
   // Off, since a drill or a search should fail and not hang. It is for `serve`. The gain is no figure: see
-  // journal/bug-store-outage-fails-a-running-fills-reads.md.
+  // journal/bugs/store-outage-fails-a-running-fills-reads.md.
   bool outlasts_outages = false;
 };
 

@@ -26,7 +26,7 @@ struct ServerOptions {
   // and loopback addresses are allowed.
   // Off, since it needs certificates, and a replacement cannot hand TLS clients over. Set it for clients on
   // other machines. Its cost in speed was not measured: see journal/replacing-a-splitter.md and
-  // journal/bug-nbd-ignores-revoked-certificates.md.
+  // journal/bugs/nbd-ignores-revoked-certificates.md.
   std::optional<std::string> tls_certificates;
 
   // For a client's own part of its handshake. Waiting for an export to start does not count.

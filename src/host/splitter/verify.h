@@ -12,7 +12,7 @@ namespace varve::splitter {
 struct VerifyOptions {
   // What differs, or cannot be read from history, is copied again, so later points are right. Off, since that
   // also takes another program's bytes into history. Use it when the primary is the one to believe. The gain
-  // is no figure: see journal/bug-rollback-over-damaged-history-cannot-be-undone.md.
+  // is no figure: see journal/bugs/rollback-over-damaged-history-cannot-be-undone.md.
   bool repair = false;
   uint64_t check = 0;          // As in DigestVolumeRequest.
   uint64_t span = UINT64_MAX;  // It stops once it has covered so much of the volume.

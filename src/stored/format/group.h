@@ -31,7 +31,7 @@ struct GroupPolicy {
   // Zero for no scheduled bookmarks. They give named points, and with `bookmark_freezes` ones at which the
   // application was at rest. Off, since any moment restores without them, and a freeze needs hooks and stops
   // the application. Set both for one that recovers badly from a crash. Neither gain nor cost was measured:
-  // see journal/bug-scheduled-bookmarks-fail-in-silence.md.
+  // see journal/bugs/scheduled-bookmarks-fail-in-silence.md.
   Duration bookmark_every{};
   bool bookmark_freezes = false;  // See above, and Config::hooks.
   bool operator==(const GroupPolicy&) const = default;

@@ -1,27 +1,0 @@
-# A deleted group's leader went on answering to its name
-
-Found by the models that develop Varve, while they tried [an old lead](bug-node-without-etcd-calls-a-remade-group-deleted.md).
-
-## How it showed
-
-A group's leader was cut from etcd, and the group was deleted and made again. The new group's splitter found the old leader, and was refused as stale against the old group's volume, in one run of three.
-
-## Cause
-
-Nodes learnt of a deletion only from etcd. The log went on until the other copy tidied up, within 5 s. If both copies lacked etcd it went on for as long as they did, and saved writes that would be dropped.
-
-## Options
-
-| Option | |
-| --- | --- |
-| Seal the log before the deletion, and refuse without that | A group whose nodes are dead could never be deleted |
-| Seal it afterwards, and no more | It saves no write then, but an idle leader does not notice, and still answers |
-| **Tell the holders afterwards** | Each seals its copy and stops leading. One that is reached is enough to end all writes |
-
-Holders that lack etcd and that the deleting node cannot reach either, all of them, still go on. A host would have to reach them nevertheless.
-
-## Test and cost
-
-`Sessions.HoldersWithoutEtcdDoNotAnswerForADeletedGroup`. There is one new call between nodes, and a deletion waits up to 2 s for a silent holder.
-
-`KnownIssue.DeletedGroupsLeaderAnswersToItsName` shows what is left, and is expected to fail.

@@ -1,24 +1,0 @@
-# A fill refuses an exact copy of its target once its sampled write has been discarded
-
-**Found by** a model tester of the hosts. **State:** open.
-
-## How it shows
-
-An application writes two blocks within a second, and trims the first. The fill is killed, and run again on a copy of its target. The copy has the second write, every sum and the stamps, and is refused, in 2 of 2 runs.
-Nothing is lost, and at a terminal the fill asks.
-
-## Cause
-
-`Filling::note_change` samples one write a second, and a zeroing that covers a sample leaves none in its place. `recognise` takes a copy only if it holds a sample, and decides that before the stamps are read.
-
-## Options
-
-| Option | |
-| --- | --- |
-| Sample the zeroing | Any blank disk has those bytes |
-| Sample every write | Each would wait for the plan to be saved |
-| Let a stamp prove a copy, if the sums agree | A copy that was taken earlier in the fill has the stamps too. It would need the comparison with the moment, or a refusal could become a wrong answer. Not tried |
-
-## Test
-
-[Its case](../tests/known_issues/truth/fill-refuses-its-copy-after-a-trim.py) is expected to fail.

@@ -1,33 +1,0 @@
-# A node without etcd calls a group deleted that has been made again
-
-A lead from the model testers of 0.2.0, shown by the models that develop Varve. It is fixed.
-
-## How it showed
-
-One node is cut from etcd, and a group is deleted and made again under its name. `restore` exits with 1, "group g has been deleted", whenever it happens to ask that node for the catalogue.
-
-## Cause
-
-Without etcd a node turns a name into an id by what it last heard, so it gives the old group's catalogue, or an empty one with the old id. The reader then hears the new id from the leader, and takes the first id for the newer.
-By reading, if the new group has neither a leader nor a catalogue in the store, the old group's shipped history would be given instead, with the warning that etcd is down. That was not tried.
-
-## The fix
-
-We first blamed the old group's leader, which went on answering to the name. That was [a bug too](bug-deleted-groups-leader-answers-to-its-name.md), but this one stayed after its fix.
-
-| Option | |
-| --- | --- |
-| Tell every node of a deletion | One that is paused or cut off does not hear it |
-| Believe the store's catalogue if it has another id | Just after a group is made again, it is the store that has the old one |
-| Let a reader that gets a catalogue without etcd ask the other nodes too | It would also find bookmarks, but doubles the wait of each restore while etcd is really down |
-| Let that reader ask the nodes only whether they know the id to be deleted | Built |
-
-They answer from memory, and an id is never used again, so one node's word is final. The reader then asks that node for the catalogue. If no node that answers has heard of the deletion, nothing tells it from an outage of etcd alone.
-
-## Test
-
-`WithoutEtcd.ANodeThatMissedADeletionDoesNotHideTheGroupThatWasMadeAgain`.
-
-## Cost
-
-One more call to each node when a command first gets a catalogue without etcd, and 1 s if one of them is silent.

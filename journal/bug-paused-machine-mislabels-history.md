@@ -1,34 +1,0 @@
-# A leader whose machine was paused labelled writes too early
-
-Found by a model tester of the core.
-
-## How it showed
-
-One node of three was down. The leader's machine was paused for 15 s, so that both its clocks stood still. It woke, kept its log, and labelled each write 15 s early until its time service stepped it.
-A time in the pause restored with a write that was sent 12 s later.
-
-## Cause
-
-The cluster's time is carried on the monotonic clock, which was trusted. The node's own wall clock, and the silent node, both counted for that stale time, and outvoted the one right answer.
-
-## Options
-
-| Option | |
-| --- | --- |
-| Let no silent node count | One wrong wall clock of two would move the time, or put it in dispute |
-| Compare the nodes' cluster times | Those also step when most wall clocks do |
-| Let a copy refuse a record that is labelled too early | It cannot tell that from a slow message, and it is on every write's path |
-| **Compare monotonic clocks** | Built. Such a clock loses time far more easily than it gains any, so one witness is enough, [if it ran meanwhile](bug-one-nodes-jump-moves-the-clusters-time.md) |
-
-A node that finds the others' monotonic clocks over a second further on than when it last read them moves its time on by that much, as far as their wall clocks bear it out. Of several answers it takes the lower median, so
-one clock that jumps moves nobody while a third node answers. That is a *standstill*, and no step: it mends nothing, and says nothing about other nodes' labels. A log whose last record lies between the
-reading before and the correction refuses that stretch. Any other log refuses nothing.
-
-## What is left
-
-The node finds out with its next reading, within about a second. If it labels a write in that second, and loses the log before it has noted the stretch, that label stays.
-`KnownIssue.PausedMachineMislabelsHistory` shows it. No fix has been tried. The next leader would have to hear of the standstill from another node.
-
-## Test and cost
-
-`Log.ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly`. One more field in a node's health.

@@ -1,0 +1,60 @@
+# Clocks that were wrong from a restart mislabelled history
+
+Found by a model tester of the core.
+
+## How it showed
+
+Nodes booted with clocks ten minutes ahead, and were corrected. A time in between restored without a write that was saved 4 s before it.
+
+## The cause
+
+The step forward happened while every node was down, so nobody saw it. The step back refused only the times that it stepped over. What a node knew of steps was in its memory alone.
+
+## The fix
+
+| Option | Verdict |
+| --- | --- |
+| Refuse each outage's times | Nearly all outages have right clocks, and the times after it would still be wrong |
+| After any step, refuse all back to the last restart | One bad answer from a time server would cost months |
+| Never lift a refusal | A minute in 1970 would cost all of history |
+| The log notes the last step and the last restart, and a step looks back a day | Built (`mistiming.h`) |
+
+The clock is taken to be right now. A step refuses the times back to a restart of every copy, or an opposite step, within the last day. A step that undoes the last one
+puts back the refusals from before that one, and adds the spell between. The note now goes before the first record with the new time, so no log ends between the two.
+
+The first version dated a step by the next record. In an idle log that was 30 s late, which an existing test caught.
+
+## Tests
+
+`Log.ClocksThatWereWrongSinceARestartAreRefusedOnceTheyAreMended`, for four errors. The lifting of refusals proved unsound, and [another rule](clocks-wrong-in-two-steps-mislabel-history.md) has replaced it.
+
+## Cost
+
+Two fields in `GroupState`. A lasting step of over a second within a day of a power cut refuses the times since, though not bookmarks or `latest`.
+
+## The second fix: witnesses from outside
+
+That left clocks that were wrong for over a day, or that one restart put wrong and another mended. Inside the cluster there is no evidence of either. A spell between two restarts gives the same records
+as right clocks with outages of other lengths. Outside it there is some: the `Date` of the store's answers, and the hosts' clocks.
+
+| Option | |
+| --- | --- |
+| Set the cluster's time by the store's | One wrong clock would mislabel every group |
+| Refuse times while the two differ | One wrong clock would refuse them all |
+| Refuse a spell in which they differed, once they agree again | A store that is wrong for months, and then mended, would cost those months |
+| The same, if they came to agree across a restart | The store may stand in the same room, and have been mended by the same power cut. One wrong clock is likelier than most of the nodes' |
+| **The same, if it is the cluster's clock that has moved** | Built. A step that a leader saw proves that. Across a new epoch it takes a second witness: a host whose last check showed the store's time |
+
+The log notes when the two part by over 4 s, dated from the last upset, and when they are within 2 s again. Nothing expires, so the spell may be of any length. The rule also covers what two other fixes left:
+[a group that is made in a spell](group-made-under-slow-clocks-gives-later-writes.md), and [an epoch that was not taken for a restart](slow-clocks-mended-by-two-reboots-give-later-writes.md).
+
+No request is made for it. A store whose clock has jumped has no say for 30 s, so one whose servers disagree adds no records. The lab's store sent no `Date`, and does now.
+
+The `StoreClock` tests run real nodes through both kinds of spell, and through wrong stores and hosts that must refuse nothing. `Mistiming.TheStoresClockShowsASpellOfOverADay` has the long one.
+It costs a field in `GroupState`, one in each volume's state, and the host's time in each check.
+
+## What is left
+
+- An error of under about 5 s, since a `Date` has whole seconds.
+- A spell in which the store's clock was wrong too, or the store was never reached. One that reboots ended also needs a host that ran, with a right clock. Without those, each observation is the same as with right nodes and one other clock that is wrong.
+- The times of a spell are refused only once it has ended, and the store has answered.

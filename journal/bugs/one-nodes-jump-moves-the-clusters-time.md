@@ -1,0 +1,33 @@
+# One node's jump moves the cluster's time
+
+**Found by** a model tester of the fixes. **State:** fixed in part.
+
+It came with the fix of [a paused machine](paused-machine-mislabels-history.md).
+
+## How it shows
+
+One node of three is down, and both clocks of a follower jump 10 s ahead, as a virtual machine's can. The leader, whose clocks are right, logs that they "have stood still for 10.0s", and labels each write 10 s late from then on. Times in the first 10 s exit with 5. Each later time exits with 0, and lacks the last 10 s of saved writes.
+
+It is enough that the third node is paused for 3 s. After a jump of an hour the leader then follows and steps back, and every time of the next hour is refused.
+
+## Cause
+
+`ClusterClock::make_up_for_standstill` takes the word of one node if no other answers. The survey then counts the silent node for the new offset, so that stays.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Require most nodes | A pause while one node is down would mislabel writes again |
+| Ask the store alone | It may be down, and a follower seldom hears it |
+| Make every lone witness a dispute | A plain pause would refuse all times until a third node answers |
+| **Ask whether the witness ran through the time that it gained** | Built |
+
+Each node wakes four times a second, and adds up the waits of over 750 ms as *leapt*. A witness that ran while it gained proves a standstill, as before. If over half of the gain was leapt, either clock may be right:
+a jump looks like a stall beside a paused machine. Unless most nodes show the same, that is a dispute, on both sides, so a leader that jumps finds out too. Both nodes take the earlier wall clock, and times are refused
+until most clocks agree, or the store's does and the two are over 4 s apart.
+
+## Test and cost
+
+`Log.ALeapOfOneOfTheOnlyTwoClocksIsADispute`, for a follower and for the leader. One more field in a node's health. The times of the dispute are refused for good, [even if the leader was right](paused-follower-and-a-stalled-leader-refuse-right-times.md).
+A leader that jumps an hour still leaves its log an hour ahead if it labels a record first. A jump that comes with a longer pause of the other machine, between the same two readings, is taken for part of the pause.
