@@ -50,7 +50,7 @@ const Registration kHost([](CLI::App& varve) {
   add_examples(
       add_runner(add_family(varve, "host", "List the hosts"), "list",
                  "List every enrolled host, when it was last heard, its version and its volumes", list),
-      {"varve host list", "varve host list --json | jq -r '.[] | select(.version != \"0.3.0\").name'"});
+      {"varve host list", "varve host list --json | jq -r '.[] | select(.version != \"0.4.0\").name'"});
 });
 
 }  // namespace

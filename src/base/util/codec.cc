@@ -142,6 +142,15 @@ double Encoded::as_real() const { return std::bit_cast<double>(expect(item_, Typ
 bool Encoded::is_nil() const { return item_->type == Type::kNil; }
 size_t Encoded::size() const { return expect(item_, Type::kArray).number; }
 
+size_t Encoded::count_fields(size_t known) const {
+  if (size() > known && unknown_ == UnknownFields::kRefuse) {
+    throw Error(
+        ErrorCode::kFailed,
+        "a later release of Varve wrote this, with fields that this one does not know: use that release");
+  }
+  return size();
+}
+
 int64_t Encoded::as_signed() const {
   if (!std::in_range<int64_t>(item_->number)) malformed("a number is out of range");
   return static_cast<int64_t>(item_->type == Type::kNegative ? ~item_->number : as_unsigned());
@@ -158,7 +167,7 @@ Bytes Encoded::as_bytes() const {
 
 Encoded Encoded::operator[](size_t index) const {
   if (index >= size()) malformed("an array is too short");
-  return {item_->items + index, *source_};
+  return {item_->items + index, *source_, unknown_};
 }
 
 Document::Document(Bytes source)

@@ -1,7 +1,11 @@
 // Turns plain structs into CBOR and back, for messages and stored metadata.
 //
-// A struct is an array of its fields in order. Fields that the input lacks keep their defaults and
-// extra ones are skipped, so a format grows by appending fields. Never reorder or remove one.
+// A struct is an array of its fields in order. Fields that the input lacks keep their defaults, so a format
+// grows by appending fields. Never reorder or remove one: scripts/layouts checks that.
+//
+// A program that knows only part of a value would erase the rest by writing it back, or pass on less than it
+// was given. So decode() refuses fields that it does not know, with kFailed: a later release wrote them.
+//
 // Large Bytes are shared, not copied, in both directions. Malformed input throws kDamaged.
 #pragma once
 
@@ -18,6 +22,13 @@
 #include "base/util/error.h"
 
 namespace varve {
+
+// Keeps the place of a stored field that is no longer used, whatever its type was.
+struct Unused {
+  auto operator<=>(const Unused&) const = default;
+};
+
+enum class UnknownFields : uint8_t { kRefuse, kSkip };
 
 class Encoder {
  public:
@@ -43,7 +54,8 @@ class Encoder {
 class Encoded {
  public:
   struct Item;
-  Encoded(const Item* item, const Bytes& source) : item_(item), source_(&source) {}
+  Encoded(const Item* item, const Bytes& source, UnknownFields unknown)
+      : item_(item), source_(&source), unknown_(unknown) {}
 
   uint64_t as_unsigned() const;
   int64_t as_signed() const;
@@ -52,17 +64,19 @@ class Encoded {
   Bytes as_bytes() const;
   bool is_nil() const;
   size_t size() const;
+  size_t count_fields(size_t known) const;
   Encoded operator[](size_t index) const;
 
  private:
   const Item* item_;
   const Bytes* source_;
+  UnknownFields unknown_;
 };
 
 class Document {
  public:
   explicit Document(Bytes source);
-  Encoded root() const { return {root_, source_}; }
+  Encoded root(UnknownFields unknown = UnknownFields::kRefuse) const { return {root_, source_, unknown}; }
 
  private:
   Bytes source_;
@@ -180,7 +194,7 @@ void get(Encoded in, T& value) {
   } else if constexpr (std::ranges::sized_range<T>) {
     get_range(in, value);
   } else if constexpr (!std::is_empty_v<T>) {
-    const size_t size = in.size();
+    const size_t size = in.count_fields(boost::pfr::tuple_size_v<T>);
     boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
       if (index < size) get(in[index], field);
     });
@@ -205,6 +219,14 @@ template <class T>
 T decode(Bytes source) {
   const Document document(std::move(source));
   return codec::get<T>(document.root());
+}
+
+// Skips the fields that it does not know. Only for what releases tell each other about themselves, such as a
+// version number. Never store the result, or pass it on.
+template <class T>
+T peek(Bytes source) {
+  const Document document(std::move(source));
+  return codec::get<T>(document.root(UnknownFields::kSkip));
 }
 
 }  // namespace varve

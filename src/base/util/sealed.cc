@@ -38,7 +38,7 @@ Bytes SealedKind::seal_in_pages(const Bytes& body) const {
 }
 
 Bytes SealedKind::open(const Bytes& sealed) const {
-  const auto envelope = decode<Envelope>(sealed);
+  const auto envelope = peek<Envelope>(sealed);
   if (envelope.magic != magic || envelope.checksum != checksum(envelope.body, envelope.version))
     throw Error(ErrorCode::kDamaged, "it fails its checksum");
   if (envelope.version != version)

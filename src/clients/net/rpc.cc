@@ -9,9 +9,8 @@
 namespace varve {
 namespace {
 
-// Appending a field or a method needs no new version. A server refuses one that it does not speak, and every
-// reply names its own, so that a later caller can step down to it.
-constexpr uint8_t kProtocolVersion = 3;
+// A release that changes any message has a new version. A program speaks only its own.
+constexpr uint8_t kProtocolVersion = 4;
 
 // As a connection's first call, it makes a link of the connection.
 constexpr std::string_view kLinkMethod = "link.open";
@@ -59,7 +58,7 @@ std::pair<Header, Bytes> unframe(const Bytes& message) {
   if (message.empty() || message.data()[0] >= message.size())
     throw Error(ErrorCode::kFailed, "malformed message");
   const size_t header_size = message.data()[0];
-  return {decode<Header>(message.slice(1, header_size)), message.slice(1 + header_size)};
+  return {peek<Header>(message.slice(1, header_size)), message.slice(1 + header_size)};
 }
 
 // Such a node counts as down: it says nothing about the others.

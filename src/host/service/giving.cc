@@ -40,7 +40,7 @@ Task<Wish> hear_wish(Station& station, LocalLink& link) {
     files.push_back(primary->file());
   }
   co_await link.send({encode(inventory), std::move(files)});
-  co_return decode<Wish>((co_await link.receive()).message);
+  co_return peek<Wish>((co_await link.receive()).message);
 }
 
 Task<std::optional<Successor>> await_successor(Station& station) {

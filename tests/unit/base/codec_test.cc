@@ -39,8 +39,32 @@ TEST(Codec, RoundTripsAndSharesLargePayloads) {
 }
 
 TEST(Codec, FieldsCanBeAppended) {
-  EXPECT_EQ(decode<Older>(encode(sample())).name, "name");
   EXPECT_EQ(decode<Newer>(encode(Older{{7}, "name"})).rate, 2.5);
+  EXPECT_EQ(peek<Older>(encode(sample())).name, "name");
+}
+
+// It is no damage: what is damaged gets mended or replaced.
+TEST(Codec, RefusesAValueOfWhichItKnowsOnlyPart) {
+  const auto outcome = [](auto read) -> std::optional<ErrorCode> {
+    try {
+      read();
+      return std::nullopt;
+    } catch (const Error& error) {
+      return error.code();
+    }
+  };
+  EXPECT_EQ(outcome([] { decode<Older>(encode(sample())); }), ErrorCode::kFailed);
+  const Bytes nested = encode(std::map<int, std::optional<Newer>>{{1, sample()}});
+  EXPECT_EQ(outcome([&] { decode<std::map<int, std::optional<Older>>>(nested); }), ErrorCode::kFailed);
+}
+
+TEST(Codec, AnUnusedFieldKeepsItsPlace) {
+  struct Retired {
+    Unused first;
+    std::string name;
+  };
+  const auto read = decode<Retired>(encode(Older{{7}, "name"}));
+  EXPECT_EQ(decode<Retired>(encode(read)).name, "name");
 }
 
 TEST(Codec, RefusesTruncatedAndMistypedInput) {

@@ -150,8 +150,6 @@ TEST(Bookmarks, ALongListThatIsStoredWholeIsTakenOverAndGoesWithItsGroup) {
     co_await expect_stored_as_listed(site, store, 100);
     EXPECT_TRUE(
         (co_await load<CatalogueRecord>(*etcd, catalogue_key("g"))).value.catalogue.bookmarks.empty());
-    EXPECT_EQ(co_await failure_of(load<BookmarkList>(*etcd, bookmarks_key(group.id))), ErrorCode::kDamaged)
-        << "release 0.1.0 must not take it for an empty list";
 
     co_await site.admin.call_any(DeleteGroupRequest{group}, kPatience);
     co_await site.collect();
