@@ -120,6 +120,7 @@ Task<> with_moment(Invocation& invocation, const ReadingOptions& options, std::s
 Json with_caveats(Json result, const Moment& moment, std::string_view group_at_point) {
   const Caveats caveats =
       caveats_of(moment.source(), parse_group_point(group_at_point).point, moment.mark().time);
+  result["position"] = moment.position().value;
   result["unproven"] = caveats.is_unproven;
   result["warnings"] = caveats.warnings;
   return result;

@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 #include "base/util/names.h"
 #include "base/util/units.h"
+#include "history/last_change.h"
 #include "protocol/spoiled_messages.h"
 #include "stored/format/outages.h"
 
@@ -19,6 +21,9 @@ constexpr Duration kWaitForVouch = 3s;
 constexpr Duration kWaitForDamage = 1s;
 constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for running splitters to reconnect.
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
+constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
+
+constexpr std::string_view kPositionPrefix = "position:";
 
 std::string nearest_points(Timestamp time, const GroupState& state, const Retention& kept) {
   const auto before = point_at_or_before(time, state, kept, Naming::kByTime);
@@ -27,6 +32,28 @@ std::string nearest_points(Timestamp time, const GroupState& state, const Retent
     return fmt::format("The nearest points are {} and {}.", format_time(*before), format_time(*after));
   if (before || after) return fmt::format("The nearest point is {}.", format_time(before ? *before : *after));
   return "The group has no point to restore yet.";
+}
+
+// Throws `refusal`, which ends with the nearest points of `time`, and adds their positions.
+Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& state, const Retention& kept) {
+  std::vector<std::string> positions;
+  const auto look_up = [&]() -> Task<> {
+    std::vector<std::string> found;
+    for (const auto point : {point_at_or_before(time, state, kept, Naming::kByTime),
+                             point_at_or_after(time, state, kept, Naming::kByTime)}) {
+      if (point)
+        found.push_back(
+            fmt::format("{}{}", kPositionPrefix, (co_await last_change(source, {*point})).position));
+    }
+    positions = std::move(found);
+  };
+  try {
+    co_await with_timeout(kWaitForPositions, "looking positions up", look_up());
+  } catch (const Error& error) {
+    spdlog::debug("the nearest points have no positions: {}", error.what());
+  }
+  if (positions.empty()) throw std::move(refusal);
+  throw Error(refusal.code(), "{} In the log: {}.", refusal.what(), fmt::join(positions, " and "));
 }
 
 std::string how_to_give_up(const std::set<std::string>& hosts, bool is_shipped) {
@@ -157,7 +184,7 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
   throw Error(
       ErrorCode::kNotFound,
       "group {0} has no bookmark {1}. A point is a bookmark (see `varve bookmark list {0}`), latest, a "
-      "time such as 2027-03-01T14:30:00Z, or a while ago such as -15m.",
+      "time such as 2027-03-01T14:30:00Z, a while ago such as -15m, or a position such as position:1234.",
       catalogue.group.name, *name);
 }
 
@@ -175,12 +202,23 @@ Task<GroupState> without_spoiled(Source& source, GroupState state, const Retenti
   co_return point_at_or_before(Timestamp::max(), whole, kept, Naming::kByTime) ? whole : state;
 }
 
+Error refusal_of(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
+                 bool is_shipped) {
+  if (state.volumes.empty() && !state.first_point)
+    return {ErrorCode::kNotRetained, "group {} has no volume {}yet", group,
+            is_shipped ? "in the store " : ""};
+  const auto [code, reason] = explain(time, state, is_shipped);
+  return {code,   "{}@{} cannot be restored: {}. {}", group, format_time(time),
+          reason, nearest_points(time, state, kept)};
+}
+
 Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
                      bool is_shipped) {
   if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   if (point_at_or_before(time, state, kept) == time) co_return;
-  check_point(source.group(), time, co_await without_spoiled(source, state, kept), kept, is_shipped);
+  const GroupState whole = co_await without_spoiled(source, state, kept);
+  co_await refuse(source, refusal_of(source.group(), time, whole, kept, is_shipped), time, whole, kept);
 }
 
 // Bookmarks, `latest` and an alert's last clean moment name records, so no step of the clock affects them.
@@ -210,6 +248,38 @@ Task<Timestamp> last_point_until(Source& source, const Catalogue& catalogue, Tim
   if (const auto recent = point_at_or_before(time, state, {catalogue.timeline.all_since})) co_return *recent;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   co_return point_at_or_before(time, state, kept).value_or(time);
+}
+
+// The volumes stay as they are from one change to the next. So a position names the first point of that
+// stretch, or else its start, which is then refused.
+Task<Timestamp> time_of(Source& source, Position position) {
+  const auto catalogue = co_await (source.has_cluster() ? source.reload() : source.catalogue());
+  const bool is_in_journals = source.has_cluster() && position > catalogue->state.position;
+  const GroupState state = is_in_journals ? (co_await source.status()).state : catalogue->state;
+  try {
+    if (position > state.position) {
+      throw Error(ErrorCode::kNotRetained, "{} ends at {}{}",
+                  is_in_journals ? "the log" : "what the store has", kPositionPrefix, state.position);
+    }
+    const Mark change = co_await last_change(source, {.position = position});
+    if (point_at_or_after(change.time, state, {catalogue->timeline.all_since}) == change.time)
+      co_return change.time;
+    const Retention kept = co_await load_retention(source.archive().bucket, catalogue->timeline);
+    const auto next = point_at_or_after(change.time, state, kept);
+    co_return next && (co_await last_change(source, {*next})) == change ? *next : change.time;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kInGap) throw;
+    throw Error(error.code(), "{0}@{1}{2} cannot be restored: {3}. `varve group show {0}` lists the points.",
+                source.group(), kPositionPrefix, position, error.what());
+  }
+}
+
+Position parse_position(std::string_view digits) {
+  Position position;
+  const auto [end, problem] = std::from_chars(digits.begin(), digits.end(), position.value);
+  if (problem != std::errc() || end != digits.end())
+    throw Error(ErrorCode::kUsage, "a position is a whole number, as in position:1234, not {:?}", digits);
+  return position;
 }
 
 Task<Timestamp> resolve_in_store(Source& source, Point point) {
@@ -265,6 +335,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
 Point parse_point(std::string_view text) {
   if (text == "latest") return Latest{};
   if (text.starts_with('-')) return parse_duration(text.substr(1));
+  if (text.starts_with(kPositionPrefix)) return parse_position(text.substr(kPositionPrefix.size()));
   if (text.find(':') != std::string_view::npos) return parse_time(text);
   check_name("bookmark", text);
   return std::string(text);
@@ -282,6 +353,8 @@ GroupPoint parse_group_point(std::string_view text) {
 Task<Timestamp> resolve_point(Source& source, Point point) {
   for (int attempt = 1;; ++attempt) {
     try {
+      if (const auto* position = std::get_if<Position>(&point))
+        point = Resolved{co_await time_of(source, *position)};
       const bool is_stored = std::holds_alternative<LatestStored>(point);
       const Timestamp time = co_await (source.has_cluster() && !is_stored
                                            ? resolve_in_cluster(source, point)
@@ -357,13 +430,7 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
 
 void check_point(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
                  bool is_shipped) {
-  if (point_at_or_before(time, state, kept) == time) return;
-  if (state.volumes.empty() && !state.first_point)
-    throw Error(ErrorCode::kNotRetained, "group {} has no volume {}yet", group,
-                is_shipped ? "in the store " : "");
-  const auto [code, reason] = explain(time, state, is_shipped);
-  throw Error(code, "{}@{} cannot be restored: {}. {}", group, format_time(time), reason,
-              nearest_points(time, state, kept));
+  if (point_at_or_before(time, state, kept) != time) throw refusal_of(group, time, state, kept, is_shipped);
 }
 
 Task<> check_point_again(Source& source, const Catalogue& catalogue, Timestamp time) {

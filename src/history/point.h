@@ -18,8 +18,8 @@ struct Resolved {
 // What `latest` would be if only the store were left.
 struct LatestStored {};
 
-// The newest point, a bookmark's name, a time, a while ago, or one of the two above.
-using Point = std::variant<Latest, std::string, Timestamp, Duration, Resolved, LatestStored>;
+// The newest point, a bookmark's name, a time, a while ago, a position of the log, or one of the two above.
+using Point = std::variant<Latest, std::string, Timestamp, Duration, Position, Resolved, LatestStored>;
 
 // The moment of unfinished work.
 struct Begun {

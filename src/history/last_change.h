@@ -1,0 +1,13 @@
+// Between the two names of a moment: its time, and its position in the log.
+#pragma once
+
+#include "history/source.h"
+#include "stored/timeline/timeline.h"
+
+namespace varve {
+
+// The time and the position of the last change that `until` includes. The log must have reached `until`.
+// Throws kNotRetained if that part of history is gone, and kInGap if the log has lost it.
+Task<Mark> last_change(Source& source, Mark until);
+
+}  // namespace varve
