@@ -35,7 +35,8 @@ struct WritesFrame {
 };
 
 // From a leader: records with consecutive positions, or none. The refusal is kFenced if the epoch is sealed
-// there, and kNotFound if the node has restarted since it was opened.
+// there, kNotFound if the node has restarted or gone back since it was opened, and kExists if they are of
+// another log than its own.
 struct AppendFrame {
   GroupId group;
   Epoch epoch;
@@ -48,6 +49,8 @@ struct SyncedFrame {
   Position through;
   double fullness = 0;  // These two are its journal's Pressure.
   double group_limit = 0;
+  uint64_t hash = 0;  // Of its record at `through`.
+  Timestamp wall_time;
 };
 
 // It ends the channel.

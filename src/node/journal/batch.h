@@ -39,7 +39,7 @@ struct Entry {
 
   Label label;
   Bytes payload;
-  std::array<uint8_t, 112> fields;
+  std::array<uint8_t, 144> fields;
   uint8_t fields_size = 0;
   bool is_trimmed = false;  // Before it was synced.
   Instant queued;

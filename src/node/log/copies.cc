@@ -107,6 +107,7 @@ void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record>
   intake_.add_stored(bytes);
   live.rate = head.rate;
   live.heard = now();
+  live.heard_by_wall = runtime().wall_time();
 }
 
 void Copies::follow(StreamId stream, std::function<void(Position)> on_synced) {
@@ -124,7 +125,8 @@ void Copies::note_synced(StreamId stream, Position through) {
 
 void Copies::answer(const Live& live) {
   const Pressure own = pressure();
-  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit});
+  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced),
+                                 runtime().wall_time()});
 }
 
 Task<SealReply> Copies::handle(SealRequest request) {
@@ -132,7 +134,7 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto live = live_.find(request.stream); live != live_.end()) {
     live->second.sealed = true;
     const auto tail = live->second.tail.all();
-    reply.live = {live->second.committed, {tail.begin(), tail.end()}};
+    reply.live = {live->second.committed, {tail.begin(), tail.end()}, live->second.heard_by_wall};
   }
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;

@@ -80,6 +80,7 @@ class Copies {
     bool sealed = false;
     double rate = 0;
     Instant heard;
+    Timestamp heard_by_wall;
     Instant trimmed;
     uint64_t room = 0;  // Kept for its next large record.
     Instant room_until;
@@ -88,6 +89,10 @@ class Copies {
     std::function<void(Position)> own_leader;
 
     Position end() const { return committed.position + tail.size(); }
+    uint64_t hash_at(Position position) const {
+      return position <= committed.position ? committed.hash
+                                            : tail.all()[position - committed.position - 1].hash;
+    }
   };
 
   Live& open_epoch(const AppendFrame& head);

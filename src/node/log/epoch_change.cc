@@ -68,6 +68,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   Record snapshot = make_record(RecordKind::kSnapshot, encode(state));
   snapshot.position = state.position;
   snapshot.time = time;
+  snapshot.hash = snapshot.hash_after(state.hash);
   return snapshot;
 }
 

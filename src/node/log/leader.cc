@@ -143,6 +143,7 @@ void Leader::sequence(Record record, Timestamp clock) {
   if (record.kind == RecordKind::kWrite)
     record.texture = textures_[record.volume].measure(record, head_.volumes.at(record.volume).size);
   if (record.kind == RecordKind::kRetire) textures_.erase(record.volume);
+  record.hash = record.hash_after(head_.hash);
   head_.apply(record);
   since_snapshot_ += record.footprint();
   written_.add(record.footprint());

@@ -28,6 +28,7 @@ struct OpenRequest {
 struct LogTail {
   GroupState committed;
   std::vector<Record> records;  // Those after `committed`. Any of them may have been acknowledged.
+  Timestamp heard;  // The copy's wall clock when its last record arrived. Zero for a leader's own tail.
 };
 
 struct SealReply {

@@ -50,7 +50,7 @@ Replicator::Copy::Copy(Replicator& of, NodeName on, uint64_t in_life, Position o
 }
 
 void Replicator::Copy::on_answer(const FrameBody& answer) {
-  const auto& [through, fullness, group_limit] = std::get<SyncedFrame>(answer);
+  const auto& [through, fullness, group_limit, hash, wall_time] = std::get<SyncedFrame>(answer);
   owner.context_.peers.note_pressure(node, {fullness, group_limit});
   owner.note_synced(*this, through);
 }

@@ -364,6 +364,8 @@ void GroupState::apply(const Record& record) {
   }
   position = record.position;
   time = record.time;
+  hash = record.hash;
+  if (last_news == position) news_hash = hash;
   switch (record.kind) {
     case RecordKind::kTick:
     case RecordKind::kSnapshot:
@@ -395,6 +397,7 @@ void GroupState::apply(const Record& record) {
       if (!apply_from_splitter(*this, volumes.at(record.volume), record)) return;
   }
   last_news = position;
+  news_hash = hash;
 }
 
 void GroupState::close_finished_outages() {

@@ -202,6 +202,11 @@ struct GroupState {
   std::optional<ClockSetback> clock_setback;
   std::optional<ClockOdds> clock_odds;
 
+  uint64_t hash = 0;  // Of the records at `position` and at `last_news`.
+  uint64_t news_hash = 0;
+
+  LogMark mark() const { return {position, hash}; }
+
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().
   void apply(const Record& record);
 

@@ -1,6 +1,7 @@
 // One entry of a group's log.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/util/bytes.h"
@@ -49,6 +50,17 @@ enum class Texture : uint8_t {
   kEncrypted,
 };
 
+// A place in one log. Two logs that have the same mark are equal up to it.
+struct LogMark {
+  Position position;
+  uint64_t hash = 0;  // Zero if it is not known, as for the records of releases up to 0.3.0.
+
+  bool contradicts(const LogMark& other) const {
+    return position == other.position && hash != other.hash && hash != 0 && other.hash != 0;
+  }
+  bool operator==(const LogMark&) const = default;
+};
+
 struct Record {
   RecordKind kind = RecordKind::kTick;
   Position position;
@@ -63,6 +75,16 @@ struct Record {
   uint32_t uncommitted = 0;  // How many records before this one were uncommitted when it was made.
   std::optional<uint64_t> expanded_checksum;  // If set, the payload is compressed: see lz4_record.h.
   Texture texture = Texture::kUnknown;
+  uint64_t hash = 0;  // Of this record and of the hash before it, so of the whole log up to here.
+
+  LogMark mark() const { return {position, hash}; }
+  uint64_t hash_after(uint64_t parent) const;
+
+  // False if it is the next record after `before` in another log only.
+  bool may_follow(const LogMark& before) const {
+    return position != before.position + 1 || before.hash == 0 || hash == 0 ||
+           hash == hash_after(before.hash);
+  }
 
   bool changes_content() const {
     return kind == RecordKind::kWrite || kind == RecordKind::kZero || kind == RecordKind::kResize;
@@ -73,6 +95,20 @@ struct Record {
   size_t footprint() const { return payload.size() + 64; }
   size_t expanded_footprint() const { return expanded_checksum ? length + 64 : footprint(); }
 };
+
+// Compression does not change it, and it is never zero.
+inline uint64_t Record::hash_after(uint64_t parent) const {
+  const std::array<uint64_t, 9> words = {parent,
+                                         (static_cast<uint64_t>(kind) << 1) | (is_copy ? 1 : 0),
+                                         position.value,
+                                         static_cast<uint64_t>(time.time_since_epoch().count()),
+                                         volume.value,
+                                         write.value,
+                                         offset,
+                                         length,
+                                         expanded_checksum.value_or(checksum)};
+  return varve::checksum({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}) | 1;
+}
 
 inline size_t footprint_of(std::span<const Record> records) {
   size_t bytes = 0;
