@@ -25,4 +25,7 @@ All of them are stopped, until a search finds no more, and then killed: the chil
 
 `test_steps_of_a_freeze_that_leave_its_process_group_end_before_the_thaw`, at a stop and after a crash. A hook has no controlling terminal. A kill reads `/proc` at least twice more.
 
-[The case](../../tests/known_issues/hangs/freeze-under-timeout-ends-after-its-thaw.py) shows the daemon, and is expected to fail. A token in the environment would find it, but cannot tell it from a service that the hook has restarted.
+## The daemon
+
+A step that made itself a daemon still escaped. [One rule](../hooks.md) closed that: the hook's outer shell is a subreaper, and a freeze that has not succeeded leaves nothing running.
+`test_steps_of_a_freeze_that_leave_its_session_end_before_the_thaw` and `test_a_freeze_that_fails_leaves_no_daemon_to_freeze_later` show it.

@@ -18,4 +18,4 @@ The marker names the thaw too, but is saved while that runs. Saving it first wou
 
 `test_a_thaw_that_outlives_its_splitter_cannot_end_the_next_freeze`. A thaw saves the marker once more. One whose splitter dies during that save is still not named.
 
-[The case](../../tests/known_issues/wrong/thaw-outlives-its-crashed-splitter.py) shows that, and is expected to fail. The thaw's shell could be started and named before the freeze, and wait at its gate. That has not been tried.
+[Naming the commands before the freeze](../hooks.md) closed that, and removed the second save.

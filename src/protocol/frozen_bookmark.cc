@@ -6,21 +6,18 @@
 namespace varve {
 namespace {
 
-// Those whose applications may be running. A splitter that is being replaced keeps its clients.
-std::vector<std::string> volumes_in_use(const GroupState& state) {
+// An application outlives its splitter, so a host without one is not known to be at rest.
+std::vector<std::string> volumes_to_freeze(const std::string& group, const GroupState& state) {
   std::vector<std::string> names;
   for (const auto& [id, volume] : state.volumes) {
-    if (volume.attached || volume.is_replaced) names.push_back(volume.name);
+    if (!volume.attached) {
+      throw Error(ErrorCode::kFailed,
+                  "{} cannot be frozen, since {}/{} has no splitter there: start it, or retire the volume",
+                  volume.host, group, volume.name);
+    }
+    names.push_back(volume.name);
   }
   return names;
-}
-
-void require_none_but(const std::vector<std::string>& frozen, const GroupState& state) {
-  for (const std::string& name : volumes_in_use(state)) {
-    if (std::ranges::count(frozen, name) == 0)
-      throw Error(ErrorCode::kFailed, "the splitter of {} started meanwhile, and was not frozen: try again",
-                  name);
-  }
 }
 
 }  // namespace
@@ -41,7 +38,7 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
     co_await sleep_for(50ms);
     log = co_await ask(LogStatusRequest{});
   }
-  const std::vector<std::string> volumes = volumes_in_use(log.state);
+  const std::vector<std::string> volumes = volumes_to_freeze(group, log.state);
 
   // Or the hosts that run would stay frozen while a dead one is waited for.
   (co_await order_all(cluster, group, volumes, {.kind = OrderKind::kReport})).rethrow();
@@ -57,7 +54,8 @@ Task<Bookmark> create_frozen_bookmark(ClusterClient& cluster, std::string group,
                   group);
     }
     log = co_await ask(LogStatusRequest{.to_read = true});
-    require_none_but(volumes, log.state);
+    if (volumes_to_freeze(group, log.state) != volumes)
+      throw Error(ErrorCode::kFailed, "the volumes of {} changed while its hosts froze: try again", group);
     request.time = log.state.time;
   } catch (const Error&) {
     frozen.failure = std::current_exception();

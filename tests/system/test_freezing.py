@@ -81,15 +81,16 @@ def count_living(pids, trace):
 
 
 @pytest.mark.parametrize("crashes", [False, True])
-def test_steps_of_a_freeze_that_leave_its_process_group_end_before_the_thaw(shared_lab, folder, crashes):
+def test_steps_of_a_freeze_that_leave_its_session_end_before_the_thaw(shared_lab, folder, crashes):
     lab, group, pids, trace = shared_lab, f"strays{crashes:d}", folder / "pids", folder / "trace"
     step = f"sh -c 'echo $$ >> {pids}; exec sleep 600'"
-    freeze = f"timeout 600 {step} & (timeout 600 {step} &); setsid {step} & wait"
+    freeze = f"timeout 600 {step} & (timeout 600 {step} &); setsid {step} & "
+    freeze += f"env -i setsid --fork {step}; wait"
     lab.create_group(group)
     config = config_with_hooks(lab, group, freeze, count_living(pids, trace))
     with lab.protect(f"{group}/v", config=config) as host:
         with lab.start_varve("bookmark", "create", group, "b", "--freeze") as command:
-            wait_until(lambda: pids.exists() and len(pids.read_text().split()) == 3, "the steps")
+            wait_until(lambda: pids.exists() and len(pids.read_text().split()) == 4, "the steps")
             host.kill() if crashes else host.stop()
             command.kill()
         if crashes:
@@ -98,17 +99,29 @@ def test_steps_of_a_freeze_that_leave_its_process_group_end_before_the_thaw(shar
         assert trace.read_text().split() == ["0"]
 
 
+def test_a_freeze_that_fails_leaves_no_daemon_to_freeze_later(shared_lab, folder):
+    lab, pids, trace = shared_lab, folder / "pids", folder / "trace"
+    daemon = f"setsid --fork sh -c 'echo $$ > {pids}; exec sleep 600'"
+    freeze = f"{daemon}; until [ -s {pids} ]; do sleep 0.1; done; exit 7"
+    lab.create_group("fails")
+    with lab.protect("fails/v", config=config_with_hooks(lab, "fails", freeze, count_living(pids, trace))):
+        assert "exited with 7" in lab.varve("bookmark", "create", "fails", "b", "--freeze", expect=1).stderr
+        wait_until(lambda: trace.exists() and trace.read_text(), "the thaw")
+        assert trace.read_text().split() == ["0"]
+
+
 def test_a_thaw_that_outlives_its_splitter_cannot_end_the_next_freeze(shared_lab, folder):
+    """The marker is put back as it was before the thaw, as a splitter that dies at once leaves it."""
     lab, pid, trace, state = shared_lab, folder / "pid", folder / "trace", folder / "state"
     thaw = f"if [ -s {pid} ]; then {count_living(pid, trace)}; else echo $$ > {pid}; exec sleep 600; fi"
     lab.create_group("lingers")
-    config = config_with_hooks(lab, "lingers", "true", thaw)
+    config = config_with_hooks(lab, "lingers", f"cp {state}/lingers.frozen {folder}/marker", thaw)
     with lab.protect("lingers/v", config=config, state=state) as host:
         with lab.start_varve("bookmark", "create", "lingers", "b", "--freeze") as command:
-            number = wait_until(lambda: pid.exists() and pid.read_text().strip(), "the thaw")
-            wait_until(lambda: (state / "lingers.frozen").read_text().startswith(f"{number} "), "its name")
+            wait_until(lambda: pid.exists() and pid.read_text().strip(), "the thaw")
             host.kill()
             command.kill()
+        (state / "lingers.frozen").write_bytes((folder / "marker").read_bytes())
         host.start()
         wait_until(lambda: trace.exists() and trace.read_text(), "the second thaw")
         assert trace.read_text().split() == ["0"]
@@ -126,9 +139,6 @@ def test_a_thaw_that_is_killed_leaves_the_server_that_it_waits_for(shared_lab, f
             number = int(wait_until(lambda: pid.exists() and pid.read_text().strip(), "the server"))
             try:
                 if crashes:
-                    marker = folder / "state" / f"{group}.frozen"
-                    shell = psutil.Process(number).ppid()
-                    wait_until(lambda: marker.read_text().startswith(f"{shell} "), "the thaw's name")
                     host.kill()
                     host.start()
                 wait_until(lambda: trace.exists() and trace.read_text(), "the second thaw")

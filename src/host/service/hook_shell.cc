@@ -1,36 +1,81 @@
 #include "host/service/hook_shell.h"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <thread>
 
 #include "base/io/descriptor.h"
-#include "base/runtime/child.h"
+#include "base/runtime/background.h"
+#include "base/util/defer.h"
+#include "host/service/process_family.h"
 
 namespace varve::service {
 namespace {
 
-// It waits for a line. If the splitter dies before it has sent one, the command never runs.
-constexpr const char* kGate = R"(read -r line && exec /bin/sh -c "$1" </dev/null)";
+// An outer shell carries the command's name, by which any splitter finds it. After a freeze that has failed
+// it sends the exit code and stays, so that what the freeze has left running is still its family.
+constexpr const char* kThaw = R"(/bin/sh -c "$1" </dev/null; exit)";
+constexpr const char* kFreeze = R"(/bin/sh -c "$1" </dev/null && exit
+code=$?; trap '' PIPE; echo $code >&0; while :; do kill -STOP $$; done)";
+
+std::string name_of(const splitter::ShellCommand& command, bool is_thaw) {
+  return fmt::format("varve-{}-{}", is_thaw ? "thaw" : "freeze", command.name);
+}
+
+Task<> end_family(pid_t leader, bool is_thaw) {
+  for (Duration pause = 5ms; !co_await in_background([=] { return kill_family(leader, is_thaw); });
+       pause = std::min<Duration>(2 * pause, 500ms)) {
+    co_await sleep_for(pause);
+  }
+}
+
+Task<> end_earlier_commands(const splitter::ShellCommand& command) {
+  for (const bool is_thaw : {false, true}) {
+    const auto find = [name = name_of(command, is_thaw)] { return find_families(name); };
+    for (const pid_t leader : co_await in_background(find)) co_await end_family(leader, is_thaw);
+  }
+}
+
+// For a splitter that is stopping. A family that takes longer to end is left for the next one to find.
+void abandon(pid_t leader, bool is_thaw) {
+  for (int tries = 0; tries < 100; ++tries) {
+    if (kill_family(leader, is_thaw)) return void(::waitpid(leader, nullptr, 0));
+    std::this_thread::sleep_for(10ms);
+  }
+}
 
 }  // namespace
 
 Task<> run_in_shell(splitter::ShellCommand command) {
-  co_await race(Child::kill_named(command.leftover), command.kill.get());
+  co_await race(end_earlier_commands(command), command.kill.get());
   if (command.kill.settled()) throw Error(ErrorCode::kFailed, "an earlier command has not ended");
   std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
-  const auto input = Descriptor::adopt(ends[0], "a pipe");
-  const auto gate = Descriptor::adopt(ends[1], "a pipe");
-  Child shell({"/bin/sh", "-c", kGate, "sh", command.text},
-              {.input = input->number(), .has_session = true, .spares_sessions = command.may_start_daemons});
-  if (command.before_start) co_await command.before_start(shell.name());
-  if (!command.kill.settled() && ::write(gate->number(), "\n", 1) != 1) throw_errno("cannot start it");
-  while (!shell.poll() && !command.kill.settled()) co_await sleep_for(5ms);
-  co_await shell.kill();
-  if (const int code = co_await shell.wait(); code != 0)
-    throw Error(ErrorCode::kFailed, "it exited with {}", code);
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) throw_errno("cannot make a pipe");
+  const auto heard = Descriptor::adopt(ends[0], "a pipe");
+  const auto told = Descriptor::adopt(ends[1], "a pipe");
+  const bool is_thaw = command.is_thaw;
+  const pid_t leader = start_family(
+      {"/bin/sh", "-c", is_thaw ? kThaw : kFreeze, name_of(command, is_thaw), command.text}, told->number());
+  int status = 0;
+  bool is_reaped = false;
+  const auto has_ended = [&] { return is_reaped = is_reaped || ::waitpid(leader, &status, WNOHANG) != 0; };
+  const Defer if_cancelled([&] {
+    if (!is_reaped) runtime().submit(Pool::kBlocking, [=] { abandon(leader, is_thaw); });
+  });
+
+  std::array<char, 8> sent{};
+  while (!has_ended() && !command.kill.settled() &&
+         ::read(heard->number(), sent.data(), sent.size() - 1) <= 0)
+    co_await sleep_for(5ms);
+  if (!is_reaped) co_await end_family(leader, is_thaw);
+  while (!has_ended()) co_await sleep_for(5ms);
+  const long code = sent[0] != 0        ? std::strtol(sent.data(), nullptr, 10)
+                    : WIFEXITED(status) ? WEXITSTATUS(status)
+                                        : 128 + WTERMSIG(status);
+  if (code != 0) throw Error(ErrorCode::kFailed, "it exited with {}", code);
 }
 
 }  // namespace varve::service

@@ -24,7 +24,7 @@ Freezer::Freezer(Disk& state, std::string group, Hooks hooks, Shell shell, std::
 
 Task<> Freezer::start() {
   if (const std::optional<Bytes> marker = co_await state_.load(marker_)) {
-    leftover_ = marker->text();
+    name_ = marker->text();
     work_.spawn(keep_thawing());
   }
 }
@@ -68,7 +68,8 @@ Task<> Freezer::thaw(uint64_t token) {
 Task<> Freezer::freeze_and_thaw() {
   enter(Stage::kFreezing);
   try {
-    co_await state_.save(marker_, Bytes(std::string(leftover_)));
+    if (name_.empty()) name_ = fmt::format("{:016x}", runtime().random());
+    co_await state_.save(marker_, Bytes(std::string(name_)));
   } catch (const Error& error) {
     fail(error.what());
     co_return enter(Stage::kIdle);
@@ -121,19 +122,7 @@ Task<> Freezer::run(const std::string& command) {
     fail(fmt::format("the {} command of {} timed out", is_thaw ? "thaw" : "freeze", group_));
     kill.set();
   });
-  ShellCommand call{.text = command, .kill = kill, .leftover = leftover_, .may_start_daemons = is_thaw};
-  Scope naming;
-  call.before_start = [&](std::string name) -> Task<> {
-    Task<> save = state_.save(marker_, Bytes(std::move(name)));
-    if (!is_thaw) co_return co_await save;
-    naming.spawn(deliver(std::move(save), Promise<>()));  // A frozen application must not wait for a disk.
-  };
-  const Promise<> outcome;
-  co_await deliver(shell_(std::move(call)), outcome);
-  timer.cancel();
-  co_await naming.join();
-  co_await outcome.get();
-  leftover_.clear();
+  co_await shell_({.text = command, .kill = kill, .name = name_, .is_thaw = is_thaw});
 }
 
 Task<> Freezer::wait_until_idle(Duration limit) {

@@ -13,13 +13,13 @@ struct ShellCommand {
   std::string text;
   Promise<> kill;  // Setting it kills the command, whose run then ends once all of its processes have.
 
-  // If it is set, the command begins only once this has returned. It gets a name for the command's processes.
-  std::function<Task<>(std::string name)> before_start;
+  // Shared by one group's commands on this host, also by those of a splitter that crashed with a thaw owed.
+  // Any of them that still runs is ended first.
+  std::string name;
 
-  // Such a name, of an earlier splitter's command. What is left of that one is ended first.
-  std::string leftover;
-
-  bool may_start_daemons = false;  // As a thaw does that starts the application. Those are never killed.
+  // What a thaw starts in another session, such as the application, is never killed. A freeze that does not
+  // succeed leaves nothing running.
+  bool is_thaw = false;
 };
 
 // Throws unless the command succeeds. Cancelling it kills the command.
@@ -55,8 +55,8 @@ class Freezer {
 
   Disk& state_;
   std::string group_;
-  std::string marker_;    // The file that exists while a thaw is owed. It names the last command,
-  std::string leftover_;  // as here if that was an earlier splitter's, and may not have ended.
+  std::string marker_;  // The file that exists while a thaw is owed,
+  std::string name_;    // and what it holds: the name that the commands run under.
   Hooks hooks_;
   Shell shell_;
   std::function<bool()> is_stalled_;

@@ -260,7 +260,7 @@ TEST_F(Freeze, AHostThatIsBeingReplacedIsWaitedForAndFrozen) {
   });
 }
 
-TEST_F(Freeze, AHostThatStartsWhileTheOthersFreezeLeavesNoBookmark) {
+TEST_F(Freeze, AHostWhoseSplitterHasStoppedLeavesNoBookmark) {
   simulate([&](Estate& estate) -> Task<> {
     TestHost host(estate);
     TestHost other(estate, kSize, "other");
@@ -269,13 +269,28 @@ TEST_F(Freeze, AHostThatStartsWhileTheOthersFreezeLeavesNoBookmark) {
     co_await protect(host);
     co_await protect(other);
     co_await other.stop();
-    co_await create_frozen_bookmark(estate.admin, "g", {.name = "while-it-is-stopped"});
-    on_freeze_ = [&] { return other.start(); };
+    EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "early"})),
+              ErrorCode::kFailed);
+    EXPECT_THAT(ran_, IsEmpty());
+    co_await other.start();
+    co_await create_frozen_bookmark(estate.admin, "g", {.name = "b"});
+    EXPECT_THAT(ran_, ElementsAre("freeze", "freeze", "thaw", "thaw"));
+    EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s),
+                ElementsAre(Field(&Bookmark::name, "b")));
+  });
+}
+
+TEST_F(Freeze, AHostThatJoinsWhileTheOthersFreezeLeavesNoBookmark) {
+  simulate([&](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    TestHost other(estate, kSize, "other");
+    other.volume_name = "w";
+    co_await protect(host);
+    on_freeze_ = [&] { return other.protect(); };
     EXPECT_EQ(co_await failure_of(create_frozen_bookmark(estate.admin, "g", {.name = "b"})),
               ErrorCode::kFailed);
-    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw", "freeze", "thaw"));
-    EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s),
-                ElementsAre(Field(&Bookmark::name, "while-it-is-stopped")));
+    EXPECT_THAT(ran_, ElementsAre("freeze", "thaw"));
+    EXPECT_THAT(co_await estate.admin.call_leader("g", ListBookmarksRequest{}, 10s), IsEmpty());
   });
 }
 

@@ -1,0 +1,118 @@
+#include "host/service/process_family.h"
+
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "base/util/error.h"
+
+namespace varve::service {
+namespace {
+
+struct Process {
+  pid_t id = 0;
+  pid_t parent = 0;
+  pid_t session = 0;
+  std::filesystem::path folder;
+};
+
+// Without zombies, which nobody may ever reap.
+std::vector<Process> living_processes() {
+  std::vector<Process> living;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator entry("/proc", gone), end; entry != end; entry.increment(gone)) {
+    Process process{.id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10)),
+                    .folder = entry->path()};
+    if (process.id <= 1) continue;
+    std::string line;
+    std::getline(std::ifstream(process.folder / "stat"), line, '\0');
+    char state = 0;
+    pid_t group = 0;
+    std::istringstream columns(line.substr(line.rfind(')') + 1));
+    if (columns >> state >> process.parent >> group >> process.session && state != 'Z')
+      living.push_back(std::move(process));
+  }
+  return living;
+}
+
+// It shares the memory of a process with other threads, so it makes only system calls. Signals are blocked.
+[[noreturn]] void become_leader(char* const* words, int input) {
+  constexpr std::array<uint64_t, 4> kDefaultAction{};
+  constexpr uint64_t kNoSignals = 0;
+  for (int signal = 1; signal < NSIG; ++signal)
+    ::syscall(SYS_rt_sigaction, signal, kDefaultAction.data(), nullptr, sizeof kNoSignals);
+  if (::setsid() >= 0 && ::prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 && ::dup2(input, STDIN_FILENO) >= 0 &&
+      ::dup2(STDERR_FILENO, STDOUT_FILENO) >= 0) {
+    ::closefrom(STDERR_FILENO + 1);
+    ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kNoSignals, nullptr, sizeof kNoSignals);
+    ::execv(words[0], words);
+  }
+  ::_exit(127);
+}
+
+}  // namespace
+
+// posix_spawn() cannot make a subreaper, and fork() would copy the tables of all our buffers.
+pid_t start_family(std::vector<std::string> words, int input) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  const pid_t leader = ::vfork();
+  if (leader == 0) become_leader(pointers.data(), input);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (leader < 0) throw_errno("cannot run " + words.front());
+  return leader;
+}
+
+std::vector<pid_t> find_families(const std::string& word) {
+  std::vector<pid_t> leaders;
+  for (const Process& process : living_processes()) {
+    // To read another program's arguments waits while it is stuck on a disk, so only shells' are read.
+    std::string program;
+    struct stat facts{};
+    if (process.id != process.session || !(std::ifstream(process.folder / "comm") >> program) ||
+        program != "sh" || ::stat(process.folder.c_str(), &facts) != 0 || facts.st_uid != ::geteuid()) {
+      continue;
+    }
+    std::ifstream arguments(process.folder / "cmdline");
+    for (std::string argument; std::getline(arguments, argument, '\0');) {
+      if (argument == word) leaders.push_back(process.id);
+    }
+  }
+  return leaders;
+}
+
+bool kill_family(pid_t leader, bool spares_other_sessions) {
+  ::kill(leader, SIGSTOP);
+  std::multimap<pid_t, Process> children;
+  for (Process& process : living_processes()) children.emplace(process.parent, std::move(process));
+  bool any_lives = false;
+  // Parents go first, so that none goes on to its next step.
+  std::vector<pid_t> family{leader};
+  for (size_t next = 0; next < family.size(); ++next) {
+    for (auto [child, end] = children.equal_range(family[next]); child != end; ++child) {
+      const Process& member = child->second;
+      family.push_back(member.id);
+      const bool is_in_session = member.session == leader;
+      if (!is_in_session && spares_other_sessions) continue;
+      // Another user's command is waited for. Its daemon is not, since only the thaw may be able to end it.
+      any_lives |= ::kill(member.id, SIGKILL) == 0 || is_in_session;
+    }
+  }
+  if (!any_lives) ::kill(leader, SIGKILL);
+  return !any_lives;
+}
+
+}  // namespace varve::service

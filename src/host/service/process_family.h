@@ -1,0 +1,22 @@
+// The processes that a hook has started, found through /proc. Calls block.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+namespace varve::service {
+
+// Runs `words` as the leader of a new session, and as a subreaper, so that no orphan leaves its family. It
+// has `input` to read or write as descriptor 0, and prints to our standard error.
+pid_t start_family(std::vector<std::string> words, int input);
+
+// This user's shells that lead a session, and have `word` among their arguments.
+std::vector<pid_t> find_families(const std::string& word);
+
+// Kills the leader's descendants, and the leader once none lives. Returns whether it has come to that: a
+// process that waits inside the kernel ends only after its call has, and that call may still take effect.
+bool kill_family(pid_t leader, bool spares_other_sessions);
+
+}  // namespace varve::service
