@@ -38,29 +38,31 @@ void EncryptionWatch::see(Timestamp first, uint64_t plain_bytes, uint64_t encryp
   encrypted += encrypted_bytes;
 }
 
+// A copy's bytes tell what the volume holds, and never when an attack began.
 void EncryptionWatch::see(const Record& write, uint64_t volume_size) {
   if (write.texture == Texture::kUnknown) return;
-  uint64_t bytes = write.length;
-  Timestamp first = write.time;
-  if (write.texture != Texture::kPlain) {
+  if (write.texture == Texture::kPlain) {
+    if (!write.is_copy) return see(write.time, write.length, 0, volume_size);
+    plain += write.length;
+    return;
+  }
+  if (write.is_copy) {
+    unjudged_copy += write.length;
+  } else {
     if (unjudged == 0 || write.time - unjudged_since > kVerdictWithin) {
       unjudged = 0;
       unjudged_since = write.time;
     }
     unjudged += write.length;
-    if (write.texture == Texture::kDense) return;
-    bytes = std::exchange(unjudged, 0);
-    first = unjudged_since;
-    if (write.texture == Texture::kCompressed) {
-      compressed_since = first;
-    } else if (lead == 0 && write.time - compressed_since <= kVerdictWithin) {
-      first = compressed_since;
-    }
   }
-  const uint64_t encrypted_bytes = write.texture == Texture::kEncrypted ? bytes : 0;
-  if (!write.is_copy) return see(first, bytes - encrypted_bytes, encrypted_bytes, volume_size);
-  plain += bytes - encrypted_bytes;
-  encrypted += encrypted_bytes;
+  if (write.texture == Texture::kDense) return;
+  const bool is_encrypted = write.texture == Texture::kEncrypted;
+  (is_encrypted ? encrypted : plain) += std::exchange(unjudged_copy, 0);
+  const uint64_t bytes = std::exchange(unjudged, 0);
+  if (bytes == 0 || write.time - unjudged_since > kVerdictWithin) return;
+  if (!is_encrypted) return see(compressed_since = unjudged_since, bytes, 0, volume_size);
+  const bool follows_compressed = lead == 0 && write.time - compressed_since <= kVerdictWithin;
+  see(follows_compressed ? compressed_since : unjudged_since, 0, bytes, volume_size);
 }
 
 std::vector<Timestamp> EncryptionWatch::candidates(Timestamp time, uint64_t volume_size) const {

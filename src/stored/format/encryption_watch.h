@@ -30,6 +30,7 @@ struct EncryptionWatch {
   uint64_t unjudged = 0;
   Timestamp unjudged_since;
   Timestamp compressed_since;  // The last sample that was judged so. It may have ended in encrypted writes.
+  uint64_t unjudged_copy = 0;
 
   // Writes of an application, of which the first was made at `first`.
   void see(Timestamp first, uint64_t plain_bytes, uint64_t encrypted_bytes, uint64_t volume_size);

@@ -54,7 +54,9 @@ bool GroupState::is_protected() const {
 
 std::map<std::string, EncryptionAlert> GroupState::live_alerts() const {
   std::map<std::string, EncryptionAlert> live;
-  for (const auto& [name, alert] : alerts) live[name] = {alert.raised, before_outages(alert.last_clean)};
+  for (const auto& [name, alert] : alerts)
+    live[name] = {alert.raised,
+                  std::max(before_outages(alert.last_clean), first_point.value_or(Timestamp{}))};
   return live;
 }
 

@@ -84,6 +84,21 @@ TEST_P(Encryption, PinsTheMomentBeforeItBeganAndNoLaterAlertMovesThat) {
   EXPECT_FALSE(retained().keeps(clean));
 }
 
+TEST_P(Encryption, ACopyOfCompressedFilesDoesNotDateIt) {
+  write(text(), true);
+  write(encoders::zstd(3)(text()), true);
+  const Timestamp clean = write(cipher(2 * kMiB));
+  EXPECT_EQ(alert().last_clean, clean);
+}
+
+TEST_P(Encryption, OneThatBeganInTheFirstCopyNamesTheFirstPoint) {
+  state_.first_point.reset();
+  write(text(), true);
+  write(cipher(2 * kMiB));
+  state_.first_point = state_.time += 1s;
+  EXPECT_EQ(alert().last_clean, *state_.first_point);
+}
+
 TEST_P(Encryption, KeepsTheMomentWhileItIsNotYetSure) {
   write(text());
   const Timestamp clean = write(cipher(kMiB / 2));
