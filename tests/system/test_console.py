@@ -48,6 +48,14 @@ def test_a_frozen_or_dead_node_shows_and_logging_out_lasts(lab, console):
     console.wait(lambda: console.browser.get_cookies() == [])
 
 
+def download(console, folder):
+    downloads = {"behavior": "allow", "downloadPath": str(folder / "downloads")}
+    console.browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)
+    console.click("//button[.='Download the image']")
+    (file,) = wait_until(lambda: list(folder.glob("downloads/g-v-*.img")), "the download")
+    return file.read_bytes()
+
+
 def test_picking_stepping_and_downloading(lab, console, folder):
     image = os.urandom(MiB)
     lab.primary("g/v").write_bytes(image)
@@ -164,7 +172,7 @@ def test_the_answer_follows_a_gap_that_swallows_its_moment(lab, console):
     assert "can be restored." not in console.find("#answer").text
 
 
-def test_a_bookmark_from_before_a_step_of_the_clocks_is_offered_by_its_name(lab, console, folder):
+def test_a_bookmark_from_before_a_step_of_the_clocks_is_offered_by_its_position(lab, console, folder):
     step_clocks = lab.restart_nodes_with_one_clock(lead=10)
     lab.primary("g/v").write_bytes(image := os.urandom(MiB))
     lab.protect("g/v")
@@ -176,16 +184,25 @@ def test_a_bookmark_from_before_a_step_of_the_clocks_is_offered_by_its_name(lab,
         120,
         0.5,
     )
-    downloads = {"behavior": "allow", "downloadPath": str(folder / "downloads")}
-    console.browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)
     console.enter("token", token(lab)["token"])
     console.click("//td//a[.='g']")
     console.enter("point", "good")
-    console.see("varve restore g@good --to", "#answer")
-    console.click("//button[.='Download the image']")
-    file = folder / "downloads" / f"g-v-{its_time.replace(':', '')}.img"
-    wait_until(file.exists, "the download")
-    assert file.read_bytes() == image
+    console.see("varve restore g@position:", "#answer")
+    assert download(console, folder) == image
+
+
+def test_a_download_is_of_the_moment_shown_though_its_bookmark_is_made_again(lab, console, folder):
+    lab.primary("g/v").write_bytes(image := os.urandom(MiB))
+    client = lab.protect("g/v").client("g/v")
+    lab.bookmark("g", "good")
+    console.enter("token", token(lab)["token"])
+    console.click("//td//a[.='g']")
+    console.enter("point", "good")
+    console.see("can be restored", "#answer")
+    client.pwrite(b"later" * 1024, 0)
+    lab.varve("bookmark", "delete", "g", "good", "--yes")
+    lab.bookmark("g", "good")
+    assert download(console, folder) == image
 
 
 def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):

@@ -131,6 +131,7 @@ Task<WebResponse> HistoryApi::point(std::string group, const WebRequest& request
     volumes.push_back({{"name", volume.name}, {"size", volume.size}});
   co_return json_response({{"group", group},
                            {"time", format_time(reading->moment->mark().time)},
+                           {"position", reading->moment->position().value},
                            {"volumes", volumes},
                            {"unproven", reading->caveats.is_unproven},
                            {"warnings", reading->caveats.warnings}});

@@ -67,8 +67,8 @@ export function picker(name, session, onPicked) {
     if (turn !== asked || !answer.isConnected) return;
     // Those of `latest` are not given again for its time.
     if (shown?.warnings && found.warnings) found.warnings = [...new Set([...shown.warnings, ...found.warnings])];
-    // A bookmark stays one: after a step of the clocks, its time may name nothing.
-    const fixed = found.error || isBookmark(point) ? point : found.time;
+    // A bookmark's name can be given to another moment, and its time may be one that the clocks cannot place.
+    const fixed = found.error ? point : isBookmark(point) ? `position:${found.position}` : found.time;
     const verdict = found.error?.message ?? JSON.stringify(found);
     if (verdict !== shown?.verdict) answer.replaceChildren(...(found.error ? refusal(found.error.message, point) : waysBack(found, fixed, session)));
     shown = { point: fixed, verdict, warnings: found.warnings, at: Date.now() };
