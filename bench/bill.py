@@ -58,7 +58,7 @@ def main() -> int:
     planned = None
     if not args.no_plan:
         given = {"rate": args.rate * MB, "reduction": 4, "uplink": 400 * MB, "groups": args.groups}
-        plan = json.loads(run(VARVE, "plan", "--json", *flags(given)).stdout)
+        plan = json.loads(run(VARVE, "plan", "--json", *flags(given), expect=None).stdout)
         planned = (plan["write_requests_a_month"] + plan["read_requests_a_month"]) / MONTH
     score.add("commits a second", (last - first) / seconds)
     score.add("requests a second", requests, most=planned)

@@ -168,7 +168,7 @@ def main() -> int:
     rates = {"rate": STEADY * uplink, "burst_rate": BURST * uplink, "uplink": uplink}
     given = {name: f"{rate:.0f}B/s" for name, rate in rates.items()}
     given |= {"burst": f"{args.burst}s", "reduction": str(REDUCTION), "nodes": str(NODES)}
-    plan = json.loads(run(VARVE, "plan", "--json", *flags(given)).stdout)
+    plan = json.loads(run(VARVE, "plan", "--json", *flags(given), expect=None).stdout)
     journal_size = plan["journal_size"] // (1 if args.case == "ample" else 4)
     policy = {"on_overload": "gap", "max_stall": f"{MAX_STALL}s"} if args.case == "gap" else {}
 

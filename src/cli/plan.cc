@@ -58,6 +58,8 @@ Json describe(const Workload& workload, const Plan& plan) {
                  {"read_requests_a_month", plan.store.reads},
                  {"uploaded_bytes_a_month", plan.store.uploaded_bytes},
                  {"downloaded_bytes_a_month", plan.store.downloaded_bytes},
+                 {"download_rate", plan.download_rate},
+                 {"downloads_fit", plan.downloads_fit},
                  {"disk_cache", plan.disk_cache},
                  {"disk_cache_memory", plan.disk_cache_memory}};
   if (!plan.keeps_up) {
@@ -133,7 +135,13 @@ Task<> run(Invocation& invocation, const Options& options) {
     workload.data_reduction = std::min(workload.reduction, kUsualDataReduction);
   const Plan plan = make_plan(workload);
   invocation.print(describe(workload, plan), format_plan(workload, plan));
-  if (plan.keeps_up) co_return;
+  if (plan.downloads_fit) co_return;
+  if (plan.keeps_up) {
+    throw Error(ErrorCode::kFailed,
+                "upkeep may download {}, and the link carries {}: collection and the scrub would fall "
+                "behind. Keep less history, or give --downlink if the link is faster that way",
+                format_rate(plan.download_rate), format_rate(workload.download_limit()));
+  }
   if (plan.uplink_rate <= workload.mean_rate()) {
     throw Error(ErrorCode::kFailed, "the backlog would grow for ever: the uplink must be over {}",
                 format_rate(plan.least_reduction / workload.reduction * workload.uplink));
@@ -154,6 +162,7 @@ const Registration kPlan([](CLI::App& varve) {
   add_duration(command, "--burst", workload.burst, "How long the burst lasts");
   command.add_option("--reduction", workload.reduction, "Host bytes for each uploaded byte");
   add_rate(command, "--uplink", workload.uplink, "What the link to the store carries");
+  add_rate(command, "--downlink", workload.downlink, "What it carries back, if that is not as much");
   add_size(command, "--data", workload.data, "What the volumes hold");
   command.add_option("--data-reduction", workload.data_reduction, "How far that reduces by itself")
       ->default_str("2, or --reduction if less");

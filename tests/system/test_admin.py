@@ -153,7 +153,10 @@ def test_a_drain_does_not_wait_for_idle_groups_to_ship_by_themselves(lab):
 
 
 def test_a_plan_says_when_the_uplink_cannot_keep_up(shared_lab):
-    workload = ("plan", "--rate", "600MB/s", "--reduction", "4", "--uplink")
+    even = ("plan", "--rate", "600MB/s", "--reduction", "4", "--uplink", "400MB/s")
+    assert "the link carries 400 MB/s" in shared_lab.varve(*even, expect=1).stderr
+    assert shared_lab.json(*even, expect=1)["downloads_fit"] is False
+    workload = ("plan", "--rate", "600MB/s", "--reduction", "4", "--downlink", "10GB/s", "--uplink")
     assert shared_lab.json(*workload, "400MB/s")["peak_lag_seconds"] == 15
     short = shared_lab.json(*workload, "100MB/s", expect=1)
     assert (short["keeps_up"], short["journal_size"], short["least_reduction"]) == (False, None, 6)

@@ -78,11 +78,16 @@ Plan make_plan(const Workload& workload) {
   plan.journal_size =
       as_count(std::ceil(std::max(kSmallestJournal, busiest / Intake::kSlowFrom) / kMiB) * kMiB);
 
-  plan.first_copy_time = as_duration(workload.data / (plan.drain_rate - mean_rate));
+  // Data at rest has no earlier versions to lean on, so it takes more of the uplink than writes do.
+  const double spare_uplink = workload.uplink - (mean_rate / workload.reduction);
+  const double copy_rate = std::min(spare_uplink * workload.data_reduction, plan.nodes_rate - mean_rate);
+  plan.first_copy_time = as_duration(workload.data / copy_rate);
   const double cache = kCachedTwice * static_cast<double>(workload.working_set) / survivors;
   plan.disk_cache = as_count(cache);
   plan.disk_cache_memory = as_count(kMemoryOfDiskCache * cache);
   plan.store = plan_store(workload);
+  plan.download_rate = plan.store.downloaded_bytes / to_seconds(kBillingPeriod);
+  plan.downloads_fit = plan.download_rate <= workload.download_limit();
   return plan;
 }
 

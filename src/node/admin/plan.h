@@ -22,6 +22,8 @@ struct Plan {
   uint64_t disk_cache = 0;  // For each node. Zero without a working set.
   uint64_t disk_cache_memory = 0;
   StorePlan store;
+  double download_rate = 0;  // Bytes a second, for upkeep.
+  bool downloads_fit = false;
 };
 
 // The fewest that ship a day's writes in a day, while one is dead.

@@ -9,7 +9,7 @@ namespace varve {
 namespace {
 
 constexpr double kDay = 86400;
-constexpr double kMonth = 30 * kDay;
+constexpr double kMonth = std::chrono::duration<double>(kBillingPeriod).count();
 
 // The worst of the loads that were measured. See docs/performance/collection.md.
 constexpr double kGarbage = 1.5;    // What the store holds, against what retained points need.

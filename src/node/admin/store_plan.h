@@ -6,12 +6,14 @@
 
 namespace varve {
 
+constexpr Duration kBillingPeriod = 30 * 24h;
+
 struct StorePlan {
   uint64_t stored_each_day = 0;
   uint64_t size = 0;
   uint64_t billed_size = 0;  // With what has been deleted, and is billed for the minimum storage time.
 
-  // In 30 days, without restores.
+  // In a billing period, without restores.
   uint64_t writes = 0;  // Requests that put, list or delete.
   uint64_t reads = 0;
   uint64_t uploaded_bytes = 0;

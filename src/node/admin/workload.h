@@ -23,7 +23,9 @@ struct Workload {
   Duration minimum_storage{};       // The store bills each object for this long at least.
   Duration lock{};                  // The period of Object Lock.
   uint64_t node_rate = 70'000'000;  // Host bytes a second that one node ships: docs/performance/reduction.md.
+  uint64_t downlink = 0;            // Zero if it is as fast as the uplink.
 
+  double download_limit() const { return static_cast<double>(downlink == 0 ? uplink : downlink); }
   double peak_rate() const { return static_cast<double>(std::max(rate, burst_rate)); }
   double mean_rate() const {
     return std::lerp(static_cast<double>(rate), peak_rate(), to_seconds(burst) / to_seconds(24h));

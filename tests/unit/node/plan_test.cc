@@ -58,6 +58,24 @@ TEST(Plan, WritesThatReduceWellDoNotShrinkTheFirstCopy) {
   EXPECT_GT(make_plan(workload).store.size, workload.data / 2);
 }
 
+TEST(Plan, TheFirstCopyTakesTheUplinkAtTheRatioOfDataAtRest) {
+  Workload workload = customer(6);
+  workload.burst_rate = 0;
+  workload.burst = 0s;
+  EXPECT_NEAR(to_seconds(make_plan(workload).first_copy_time), 180e12 / 2 / (400e6 - 100e6), 1);
+  workload.node_rate = 70'000'000;
+  EXPECT_NEAR(to_seconds(make_plan(workload).first_copy_time), 180e12 / (770e6 - 600e6), 1);
+}
+
+TEST(Plan, UpkeepsDownloadsMustFitTheLink) {
+  Workload workload = customer(4);
+  const Plan plan = make_plan(workload);
+  EXPECT_GT(plan.store.downloaded_bytes, 400e6 * 30 * 86400);
+  EXPECT_FALSE(plan.downloads_fit);
+  workload.downlink = 1'000'000'000;
+  EXPECT_TRUE(make_plan(workload).downloads_fit);
+}
+
 TEST(Plan, ThinnedPointsHoldNoMoreThanTheVolumesAndTheBasesOfTheirDeltas) {
   Workload workload = customer(2);
   workload.data = 2'000'000'000;
