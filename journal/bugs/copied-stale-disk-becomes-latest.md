@@ -1,6 +1,6 @@
 # A copy of a stale disk becomes `latest`
 
-Open, without a known fix. Found by the models that develop Varve, as a part of [a touched stale disk](touched-stale-disk-becomes-latest.md).
+**State:** fixed. Found by the models that develop Varve, as a part of [a touched stale disk](touched-stale-disk-becomes-latest.md).
 
 ## How it shows
 
@@ -38,6 +38,10 @@ A model that had not written this tried to refute it, and could not. A restore w
 equals the very moment T does not help: T is `latest` when the old host dies, so it is the point that a recovery restores most often. The proof holds only while a restored copy must be accepted without consent.
 The last option above would close the hole at that price, so this is a choice between two promises. The same goes for [a trimmed disk](stale-copy-passes-after-a-trim.md).
 
-## Test
+## The fix
 
-[The case](../../tests/known_issues/wrong/copied-stale-disk-becomes-latest.py) is expected to fail. `Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted` is the second history.
+The proof holds, so the operator now says which history it is: [one rule for every disk](../which-disk.md). In the second, `restore` prints `--from` with T, which is checked. In the first, the copy differs from `latest`, and is refused.
+
+## Tests
+
+`Lineage.AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor` and `test_a_stale_disk_and_its_copy_need_a_true_claim`. The simulator offers stale disks too.

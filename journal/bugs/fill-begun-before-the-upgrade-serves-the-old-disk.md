@@ -27,3 +27,7 @@ We had thought that no release writes such plans. But a fill that 0.2.0 began ge
 A true copy with writes from before the upgrade that were never sampled now needs an answer at a terminal. A disk that lacks nothing but such writes leaves no evidence, as with [other changes that have no sum](fill-takes-the-old-disk-after-a-log-replay.md).
 
 `test_an_earlier_estate_carries_on` now finishes each fixture's fill, and offers it a damaged copy. It fails without the fix.
+
+## The last case
+
+That disk still passed, so the first option has replaced the third: a fill that lacks some sums takes no copy of its target without an answer at a terminal. The same test shows that such fixtures ask.

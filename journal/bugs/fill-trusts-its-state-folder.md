@@ -31,4 +31,8 @@ All samples may have been overwritten, so a refusal could strand the right devic
 ## A fill that 0.2.0 began
 
 Its plan has no identity and no samples. If no client has written, it now asks as a new fill does. Otherwise no evidence exists. 0.2.0 noted where clients wrote but not what, and not how far it had copied, so the right target may hold any bytes at all:
-its old ones, and the clients'. An inode's birth time would refuse a copied target, and devices have none. Refusing all such fills would strand the only copy of their writes, so they go on, and have an identity from then on.
+its old ones, and the clients'. An inode's birth time would refuse a copied target, and devices have none. So they used to go on, with whatever disk the path led to. Now such a fill changes nothing until a person at a terminal says that this is its target, which strands no write. It has an identity from then on.
+
+We also weighed passing a disk that differs from the moment in each changed range and nowhere else. An earlier copy of the target does that too, if clients rewrote those ranges, so it would be one more guess.
+
+`test_an_earlier_estate_carries_on` shows that each such fixture asks, and then has its client's write.

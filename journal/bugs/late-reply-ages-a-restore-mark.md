@@ -1,6 +1,6 @@
 # A late reply makes a device's restore mark look older
 
-**Found by** a model that read a wait in `test_devices.py`, and asked what it hides. It shows in the simulated world, and has not been shown on the real programs. **State:** open.
+**Found by** a model that read a wait in `test_devices.py`, and asked what it hides. It shows in the simulated world, and has not been shown on the real programs. **State:** fixed.
 
 ## How it showed
 
@@ -20,6 +20,10 @@ None was built.
 | Convert by the time at which the request was sent | The same error, in the unsafe direction |
 | Ask again while the mark is within a round trip of the last write | It narrows the window to the best round trip, and is the one to try |
 
-## Test
+## The fix
 
-`KnownIssue.LateReplyAgesARestoreMark`, which is expected to fail.
+There are no marks any more: see [one rule for every disk](../which-disk.md).
+
+## Tests
+
+`Lineage.ADeviceThatWasRestoredOntoIsTakenOnItsClaimAndMakesNoPointSuspect`, in which replies take 150 ms.

@@ -38,7 +38,10 @@ A device with an earlier primary's identity was still refused if it was given a 
 
 Only root can set or see that attribute, and it ends with a reboot. Without it such a device is refused as before, and `--supersede` gets past that.
 
+## The fix
+
+The marks have given way to [one rule for every disk](../which-disk.md). A restore or a fill prints the option that its result needs, which works for any user, on any machine, and after a reboot.
+
 ## Tests
 
-`Lineage.ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted`, `Lineage.ANewDiskMayHaveTheNewestPointOrOneFromBeforeAChangeOfDisks`, `Lineage.AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid`
-and `test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt`.
+`Lineage.ADeviceThatWasRestoredOntoIsTakenOnItsClaimAndMakesNoPointSuspect` and `test_a_fill_prints_a_command_that_protects_its_writes_and_no_later_stale_disk`.

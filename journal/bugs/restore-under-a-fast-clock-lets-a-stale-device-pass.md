@@ -1,6 +1,6 @@
 # A restore under a fast clock let the device pass when it was stale
 
-Found by a model tester of the fixes. It came with the fix of [a filled device that was called stale](new-filled-device-is-called-stale.md), and was never released. **State:** fixed in part.
+Found by a model tester of the fixes. It came with the fix of [a filled device that was called stale](new-filled-device-is-called-stale.md), and was never released. **State:** fixed.
 
 ## How it showed
 
@@ -22,6 +22,10 @@ Only its time ended a restore's mark on a device: the mark counted while that wa
 
 One system call for a marked device. Only root sees or removes the mark, so it stays if root restores, another user's splitter protects the device, and root's then finds it again within the clock's error.
 
-## Test
+## The fix
 
-`Lineage.AMarkFromAFastClockEndsOnceItsDeviceHasBeenProtected`.
+There are no marks any more: see [one rule for every disk](../which-disk.md). No clock has a say.
+
+## Tests
+
+`Lineage.AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor`, which covers devices, and `Lineage.ADeviceThatWasRestoredOntoIsTakenOnItsClaimAndMakesNoPointSuspect`.

@@ -30,6 +30,10 @@ The same went for a fill's handover on that device, and for a new device of the 
 
 Such a start reads one page from history, and waits up to 3 s for it. A device that has no mark, and whose newest page is the same, is still compared, and its points are called suspect if it differs: it looks just like one with an outside write.
 
+## The fix
+
+By [one rule for every disk](../which-disk.md), a disk without its state directory is compared before it is served. A difference is a refusal, which `--from` or `--supersede` answers, and casts no doubt on any point.
+
 ## Tests
 
-`RestoredOnto.ADeviceWithAnEmptyStateDirectoryMakesNoPointSuspect`, `RestoredOnto.NeitherAnOldMarkNorAWriteInsideTheNewestHidesAnOutsideWrite` and `test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt`.
+`Lineage.ADeviceThatWasRestoredOntoIsTakenOnItsClaimAndMakesNoPointSuspect`.

@@ -32,6 +32,10 @@ One more read for the first writes on a new disk, about 160 bytes of state for e
 A successor that is killed within a look of its first changes has not reported them, and its next start samples later ones.
 An old disk on which the same replay has run, with real changes, holds an early point of its successor. It cannot be told from one that was given that point with `dd`.
 
+## The fix
+
+The samples have given way to [one rule for every disk](../which-disk.md). An old disk passes only if every byte is that of `latest`, and then nothing is lost.
+
 ## Tests
 
-`Lineage.AnOldDiskIsRefusedThoughItsSuccessorBeganWithAReplay` and `Lineage.AnOldDeviceWithTheNewestPointIsAcceptedThoughTheFirstChangesWereUndone`.
+`Lineage.AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor`.

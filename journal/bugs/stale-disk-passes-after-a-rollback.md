@@ -27,6 +27,10 @@ Up to 32 pages are read after a rollback. A `checked` record may now list an ent
 
 The sample stays void if the application itself changes all eight pages back, as by a trim, or if the splitter is killed within a look of the rollback's end.
 
-## Test
+## The fix
 
-`Lineage.AnOldDiskIsRefusedThoughTheFirstChangesWereRolledBack`.
+The samples have given way to [one rule for every disk](../which-disk.md). An old disk passes only if every byte is that of `latest`, and then nothing is lost.
+
+## Tests
+
+`Lineage.AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor`.

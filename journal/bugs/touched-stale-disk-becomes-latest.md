@@ -32,6 +32,10 @@ About 80 bytes of state for each volume. The old disks' last writes are no longe
 
 Still accepted are [a copy](copied-stale-disk-becomes-latest.md), and a touched one that was left under 0.2.0, whose log kept no identities. [A log replay](stale-disk-passes-after-a-log-replay.md) needed a fix of its own.
 
+## The fix
+
+All of the above has given way to [one rule for every disk](../which-disk.md). It reads no times and no earlier identities, so it does not matter under which release the disk was left.
+
 ## Tests
 
-`Lineage.AnOldFileIsRefusedThoughItHasBeenWrittenSince` and `test_only_a_restore_makes_an_old_disk_fresh`.
+`Lineage.AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor` and `test_a_stale_disk_and_its_copy_need_a_true_claim`.

@@ -80,15 +80,22 @@ class Lab(Cluster):
         config: Path | None = None,
         wait: bool = True,
         state: Path | None = None,
+        holds: Point | str | None = None,
+        supersede: bool = False,
     ) -> NbdServer:
-        """Starts a host's splitter. A volume that has no primary yet gets an empty one."""
+        """Starts a host's splitter. A volume that has no primary yet gets an empty one.
+
+        For a disk that is not its volume's present one, name the point that it `holds`, or let it `supersede`.
+        """
         for path in map(self.primary, volumes):
             if not path.exists():
                 path.touch()
                 os.truncate(path, size)
         state = state or self.fresh_path("host")
         pairs = [f"{volume}={self.primary(volume)}" for volume in volumes]
-        command = ("protect", "--state", state, *pairs)
+        claim = ("--from", holds) if holds else ()
+        consent = ("--supersede", "2200-01-01T00:00:00Z") if supersede else ()
+        command = ("protect", "--state", state, *claim, *consent, *pairs)
         host = self._export(state, command, volumes, config or self.host_config, port)
         for group in sorted({volume.split("/")[0] for volume in volumes}) if wait else ():
             self.wait(group, "protected")

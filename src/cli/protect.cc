@@ -2,10 +2,13 @@
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/listening.h"
 #include "config/pki.h"
+#include "history/point.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
 #include "host/service/hook_shell.h"
@@ -19,9 +22,10 @@ struct Options {
   std::string state;
   nbd::ServerOptions server;
   std::vector<std::string> volumes;
-  // Serves disks that lack writes which history has. Off, since a stale disk would silently become `latest`.
-  // Use it after a refusal, if going back is what you want. The gain is no figure: see
-  // journal/bugs/touched-stale-disk-becomes-latest.md.
+  std::vector<std::string> from;
+  // Serves disks that are no point of history. Off, since a stale disk would silently become `latest`. Use it
+  // after a fill, or after a refusal if that disk is the one you want. The gain is no figure: see
+  // journal/which-disk.md.
   std::string supersede;
   uint64_t copy_rate = splitter::kDefaultCopyRate;
   // Keeps clients connected: writes wait 0.04 s with 4 volumes and 0.78 s with 1,024, against 3 to 6 s or an
@@ -42,6 +46,34 @@ std::map<std::string, std::string> parse_volumes(const std::vector<std::string>&
       throw Error(ErrorCode::kUsage, "{} is named twice", name);
   }
   return paths;
+}
+
+// A node resolves the points, so a local time gets its zone here.
+std::map<std::string, std::string> parse_claims(const std::vector<std::string>& arguments,
+                                                const std::map<std::string, std::string>& paths) {
+  std::map<std::string, std::string> claims;
+  for (const std::string& argument : arguments) {
+    const size_t at = argument.find('@');
+    if (at == std::string::npos)
+      throw Error(ErrorCode::kUsage, "--from takes GROUP@POINT or GROUP/VOLUME@POINT, not {:?}", argument);
+    const std::string name = argument.substr(0, at);
+    const auto is_meant = [&](const auto& entry) { return (entry.first + "/").starts_with(name + "/"); };
+    if (std::ranges::none_of(paths, is_meant))
+      throw Error(ErrorCode::kUsage, "--from {:?} names none of the groups and volumes to protect", argument);
+    const std::string text = argument.substr(at + 1);
+    const Point point = parse_point(text);
+    const auto* time = std::get_if<Timestamp>(&point);
+    if (!claims.emplace(name, time == nullptr ? text : format_time(*time)).second)
+      throw Error(ErrorCode::kUsage, "--from names {} twice", name);
+  }
+  return claims;
+}
+
+// A hypervisor gives each clone its own. Only root can read it.
+std::string machine_uuid() {
+  std::string uuid;
+  std::ifstream("/sys/class/dmi/id/product_uuid") >> uuid;
+  return uuid;
 }
 
 Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announcer) {
@@ -84,6 +116,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   service::StationOptions settings{options.state, options.server, parse_volumes(options.volumes)};
   settings.splitter = {
       .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
+  settings.splitter.claims = parse_claims(options.from, settings.paths);
+  settings.splitter.machine = machine_uuid();
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);
@@ -105,15 +139,23 @@ const Registration kProtect([](CLI::App& varve) {
   add_listening_options(command, options.server);
   add_rate(command, "--copy-rate", options.copy_rate, "The limit for first copies and resyncs; 0 for none");
   command
+      .add_option("--from", options.from,
+                  "The disks of that group, or of GROUP/VOLUME, hold this point. That is checked before they "
+                  "are served; may be repeated")
+      ->type_name("GROUP@POINT")
+      ->allow_extra_args(false);
+  command
       .add_option("--supersede", options.supersede,
-                  "Protect these disks although history went on without them, until this time")
+                  "Protect these disks as they are, in place of others that were last written by this time")
       ->type_name("TIME");
   command.add_flag("--replace", options.replace,
                    "Take over from the splitter that runs on this state directory, with its connections");
   command.add_option("VOLUMES", options.volumes, "Each a file or block device, as GROUP/VOLUME=PATH")
       ->required();
   add_examples(command, {"varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
-                         "orders/data=/dev/vg0/data orders/wal=/srv/wal.img"});
+                         "orders/data=/dev/vg0/data orders/wal=/srv/wal.img",
+                         "varve protect --state /var/lib/varve/host --listen unix:/run/varve.sock "
+                         "--from orders@before-upgrade orders/data=/srv/restored/data.img"});
 });
 
 }  // namespace

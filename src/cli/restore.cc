@@ -1,5 +1,6 @@
 #include "base/io/in_use.h"
 #include "base/util/units.h"
+#include "cli/protect_command.h"
 #include "cli/restore_groups.h"
 #include "cli/scratch.h"
 #include "history/image_target.h"
@@ -102,16 +103,21 @@ Task<> run(Invocation& invocation, const Options& options) {
     for (const auto& [id, volume] : volumes)
       table.push_back({volume.name, format_size(volume.size), paths.at(volume.name)});
     sort_rows(table);
+    ProtectCommand protect;
+    protect.add_restored(moment.source().group(), moment.position(), paths,
+                         paths.size() == moment.volumes().size());
     const Json result = with_caveats({{"group", moment.source().group()},
                                       {"time", time},
                                       {"bytes", bytes},
                                       {"seconds", to_seconds(now() - began)},
-                                      {"volumes", describe_images(volumes, paths)}},
+                                      {"volumes", describe_images(volumes, paths)},
+                                      {"protect", protect.json()}},
                                      moment, point);
     invocation.print(
-        result, fmt::format("Restored and verified {}@{}{}: {} of data in {}.\n{}", moment.source().group(),
-                            time, result["unproven"] == true ? " (unproven)" : "", format_size(bytes),
-                            format_rough_duration(now() - began), format_table(table)));
+        result,
+        fmt::format("Restored and verified {}@{}{}: {} of data in {}.\n{}\n{}", moment.source().group(), time,
+                    result["unproven"] == true ? " (unproven)" : "", format_size(bytes),
+                    format_rough_duration(now() - began), format_table(table), protect.advice()));
   });
 }
 

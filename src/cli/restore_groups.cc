@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/util/units.h"
+#include "cli/protect_command.h"
 #include "history/image_target.h"
 #include "history/restore_many.h"
 #include "node/admin/report.h"
@@ -98,7 +99,9 @@ Task<std::set<std::string>> list_groups(const Archive& archive, ClusterClient* c
   co_return names;
 }
 
-Json describe(const GroupRestore& group, const std::filesystem::path& folder, Instant began) {
+// Adds it to `all`, if it was restored.
+Json describe(const GroupRestore& group, const std::filesystem::path& folder, Instant began,
+              ProtectCommand& all) {
   Json result{{"group", group.group}, {"point", group.point}, {"restored", group.restored.has_value()}};
   if (group.failure)
     result.update({{"error", group.failure->what()}, {"exit_code", exit_code_of(group.failure->code())}});
@@ -106,13 +109,17 @@ Json describe(const GroupRestore& group, const std::filesystem::path& folder, In
   const RestoreNote& note = *group.restored;
   VolumePaths paths;
   for (const auto& [id, volume] : note.volumes) paths[volume.name] = image_path(folder / group.group, volume);
+  ProtectCommand own;
+  for (ProtectCommand* command : {&own, &all}) command->add_restored(group.group, note.position, paths, true);
   result.update({{"time", format_time(note.time)},
+                 {"position", note.position.value},
                  {"bytes", note.bytes},
                  {"seconds", to_seconds(group.ended - began)},
                  {"by_earlier_run", group.was_whole},
                  {"unproven", note.caveats.is_unproven},
                  {"warnings", note.caveats.warnings},
-                 {"volumes", describe_images(note.volumes, paths)}});
+                 {"volumes", describe_images(note.volumes, paths)},
+                 {"protect", own.json()}});
   return result;
 }
 
@@ -130,20 +137,24 @@ void report(Invocation& invocation, const std::vector<GroupRestore>& groups, con
   Json list = Json::array();
   Table table{{"GROUP", "POINT", "VOLUMES", "DATA", "WHOLE AFTER"}};
   uint64_t bytes = 0;
+  ProtectCommand protect;
   std::vector<std::string> reasons;
   std::optional<ErrorCode> code;
   for (const GroupRestore& group : groups) {
-    list.push_back(describe(group, folder, began));
+    list.push_back(describe(group, folder, began, protect));
     table.push_back(row_of(group, began));
     bytes += group.restored ? group.restored->bytes : 0;
     if (!group.failure) continue;
     reasons.push_back(fmt::format("{}: {}", group.group, group.failure->what()));
     code = code.value_or(group.failure->code());
   }
-  invocation.print({{"groups", std::move(list)}, {"bytes", bytes}, {"seconds", to_seconds(now() - began)}},
-                   fmt::format("{}\nRestored and verified {} of {} groups to {}: {} of data in {}.",
+  invocation.print({{"groups", std::move(list)},
+                    {"bytes", bytes},
+                    {"seconds", to_seconds(now() - began)},
+                    {"protect", protect.json()}},
+                   fmt::format("{}\nRestored and verified {} of {} groups to {}: {} of data in {}.\n{}",
                                format_table(table), groups.size() - reasons.size(), groups.size(), folder,
-                               format_size(bytes), format_rough_duration(now() - began)));
+                               format_size(bytes), format_rough_duration(now() - began), protect.advice()));
   if (code) {
     throw Error(*code,
                 "not every group was restored.\n{}\nRun it again for these alone to be tried. GROUP@POINT "

@@ -3,6 +3,7 @@
 
 #include "base/util/units.h"
 #include "cli/listening.h"
+#include "cli/protect_command.h"
 #include "cli/reading.h"
 #include "cli/scratch.h"
 #include "history/filling.h"
@@ -30,13 +31,14 @@ struct Options {
 };
 
 // Clients may go on after a fill has failed: all that they read and write still works.
-Task<> fill_in_background(Filling& filling, std::optional<Error>& unfinished) {
+Task<> fill_in_background(Filling& filling, const ProtectCommand& protect, std::optional<Error>& unfinished) {
   try {
     std::optional<Progress> progress(std::in_place, "Filling");
     unfinished = co_await filling.run([&](uint64_t done, uint64_t total) { progress->update(done, total); });
     progress.reset();
     if (unfinished) spdlog::error("{}", unfinished->what());
     spdlog::info("filled: to hand over, stop the clients, stop this server, and protect the filled volumes");
+    spdlog::info("{}", protect.advice());
   } catch (const Error& error) {
     spdlog::error("the fill has failed: {}", error.what());
     unfinished = error;
@@ -60,6 +62,7 @@ void confirm_same_target(const std::filesystem::path& path) {
 Task<> serve(Invocation& invocation, const Options& options, Moment& moment, const VolumePaths& paths) {
   std::optional<Filling> filling;
   std::optional<Error> unfinished;
+  ProtectCommand protect;
   if (!paths.empty()) {
     choose_volumes(moment, names_in(paths));
     const auto may_overwrite = [&](VolumePaths targets) -> Task<> {
@@ -67,6 +70,10 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
     };
     Filling::Questions ask{may_overwrite, confirm_same_target};
     co_await filling.emplace(moment, options.state, paths).open(std::move(ask));
+    // Its clients' writes make a target differ from every point.
+    Source& source = moment.source();
+    protect.add_superseding(source.group(), std::max(runtime().wall_time(), source.newest_state().time),
+                            paths);
     unfinished =
         Error(ErrorCode::kFailed, "the fill has not ended: serve {}@{} with the same options to go on",
               moment.source().group(), format_time(moment.mark().time));
@@ -87,13 +94,14 @@ Task<> serve(Invocation& invocation, const Options& options, Moment& moment, con
   invocation.print(with_caveats({{"group", moment.source().group()},
                                  {"time", time},
                                  {"listen", options.server.listen},
-                                 {"exports", names}},
+                                 {"exports", names},
+                                 {"protect", protect.json()}},
                                 moment, options.point),
                    "");
   spdlog::info("serving {} as of {} on {}", fmt::join(names, ", "), time, options.server.listen);
 
   Scope background;
-  if (filling) background.spawn(fill_in_background(*filling, unfinished));
+  if (filling) background.spawn(fill_in_background(*filling, protect, unfinished));
   co_await invocation.wait_for_stop();
   background.cancel();
   co_await race(server.drain(), sleep_for(kDrainLimit));

@@ -159,7 +159,9 @@ Task<std::pair<Scan, bool>> DigestPass::scan(Range rest) {
   while (true) {
     rest.length = std::min(rest.length, stride_);
     try {
-      if (!moment_) moment_ = co_await group_->moment_from(request_.at, newest_);
+      if (!moment_)
+        moment_ = co_await (request_.is_exact ? group_->moment_at(request_.at)
+                                              : group_->moment_from(request_.at, newest_));
       if (!moment_->volumes().contains(volume))
         throw Error(ErrorCode::kNotFound, "group {} did not have that volume at that moment", request_.group);
       Scan scanned = co_await moment_->scan(range_of(volume, rest.offset, rest.end()));

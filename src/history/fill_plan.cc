@@ -59,10 +59,7 @@ Recognition recognise(const std::filesystem::path& path, const FilledTarget& tar
   if (!has_changes) return has_its_name || file.size() == 0 ? Recognition::kUnknown : Recognition::kOther;
   if (was_wiped || lacks_a_write()) return Recognition::kOther;
   if (has_its_name) return Recognition::kSame;
-  const auto is_lost = [&](const ContentSample& sample) {
-    return !sums.knows(sample.range) && !is_there(sample);
-  };
-  if (!target.has_all_sums && std::ranges::any_of(target.written, is_lost)) return Recognition::kOther;
+  if (!target.has_all_sums) return Recognition::kOther;  // A copy could lack the writes that have none.
   // The volume's old disk has most of the moment's bytes too, so those prove nothing.
   return std::ranges::any_of(target.written, is_there) ? Recognition::kCopy : Recognition::kOther;
 }

@@ -125,8 +125,10 @@ Task<> Filling::go_on(const Questions& ask) {
                   "handed over, protect it. To overwrite it, choose another folder",
                   path.string());
     }
+    // A plan of 0.2.0 has nothing that tells its target from any other disk.
     if (!plan_.targets.contains(name)) {
-      if (!has_changes) unknown[name] = path;  // Nothing tells 0.2.0's target from any other disk.
+      if (has_changes) ask.is_the_same_target(path);
+      if (!has_changes) unknown[name] = path;
       continue;
     }
     const FilledTarget target = co_await telling_samples(name);

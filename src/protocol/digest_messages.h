@@ -65,6 +65,23 @@ struct DigestVolumeRequest {
   // If it is set, the pass has one range. It gives kContent and kZeros as of this earlier position, and may
   // leave out what is the same at `at`. It throws kDamaged for what cannot be read.
   Position back_to;
+  bool is_exact = false;  // The moment is `at` itself.
+};
+
+struct VolumeAtPoint {
+  Position position;
+  Timestamp time;  // Zero if the point was a position.
+  uint64_t size = 0;
+};
+
+// Resolves a POINT for a host, which may ask only about its own volumes. Nothing if that moment does not have
+// the volume. Throws as resolve_point(), but a position need only be retained.
+struct FindPointRequest {
+  static constexpr std::string_view kMethod = "history.find_point";
+  using Reply = std::optional<VolumeAtPoint>;
+  std::string group;
+  VolumeId volume;
+  std::string point;
 };
 
 constexpr size_t kContentInReply = 2 * kMiB;  // About.

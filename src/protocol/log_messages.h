@@ -122,9 +122,10 @@ struct AttachRequest {
   uint64_t size = 0;
   Session session;
   Session replaces;
-  uint64_t lineage = 0;  // These three are as in Attach.
-  uint64_t primary = 0;
-  Timestamp last_seen;
+  uint64_t lineage = 0;  // As in Attach.
+  std::optional<WriteId>
+      last_write;       // If set, it also throws kExists unless that is the volume's last record.
+  Timestamp last_seen;  // As in Attach.
 };
 
 // The leader's answer to a volume's frames: see frames.h.

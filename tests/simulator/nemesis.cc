@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/admin/messages.h"
+#include "simulator/stale_disks.h"
 
 namespace varve::sim {
 
@@ -29,6 +30,7 @@ Task<> Nemesis::run() {
   Scope faults;
   Scope copying;
   if (plan.cloning) co_await meddler_.start_a_clone();
+  if (plan.cloning) co_await offer_a_stale_disk(estate_, pick(world_, hosts_));
   if (plan.meddling) {
     kinds.insert(kinds.end(), 1 + (kinds.size() / 4), &Nemesis::meddle);
     copying.spawn(meddler_.keep_taking_snapshots());

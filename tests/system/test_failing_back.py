@@ -1,12 +1,23 @@
-"""The manual's way to a second site and back. The first site's old disk never becomes `latest` unasked."""
+"""No disk becomes `latest` on a guess, and every restore says how to protect its result."""
 
 import filecmp
 import os
 import re
+import shlex
 import shutil
+import subprocess
 import time
 
+import pytest
+
 from lab.harness.programs import MiB, wait_until
+
+CONSENT = re.compile(r"--supersede ([^`]+)`")
+
+
+@pytest.fixture
+def lab(make_lab):
+    return make_lab(store_latency="2ms-10ms", store_list_delay="0s")
 
 
 def assert_latest_is(lab, image):
@@ -19,8 +30,31 @@ def work_and_stop(lab, host):
     lab.wait("g", "shipped")
 
 
-def test_failing_back_with_the_old_disk_still_there(make_lab):
-    first = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+def protect_words(lab, state=None):
+    state = state or lab.fresh_path("host")
+    socket = lab.sockets / lab.fresh_path("socket").name
+    return ("protect", "--config", lab.host_config, "--state", state, "--listen", f"unix:{socket}")
+
+
+def refusal_of(lab, *arguments, state=None):
+    return lab.varve(*protect_words(lab, state), *arguments, expect=2, timeout=120).stderr
+
+
+def start(lab, *arguments, state=None):
+    host = lab.start_varve(*protect_words(lab, state), *arguments)
+    wait_until(lambda: "serving" in host.log.read_text(), "the splitter", 120)
+    return host
+
+
+def arguments_in(text):
+    """As a shell reads the printed command, without its config, state directory and address."""
+    line = re.search(r"varve protect --config \S+ --state \S+ --listen \S+ (.*)", text)[1]
+    words = subprocess.check_output(f"printf '%s\\0' {line}", shell=True, text=True)
+    return words.split("\0")[:-1]
+
+
+def test_failing_back_with_the_old_disk_still_there(lab, make_lab):
+    first = lab
     first.create_group("g")
     old_disk, old_state = first.primary("g/v"), first.fresh_path("host")
     work_and_stop(first, first.protect("g/v", size=4 * MiB, state=old_state))
@@ -35,8 +69,7 @@ def test_failing_back_with_the_old_disk_still_there(make_lab):
 
     back = make_lab(kit=first.kit)
     back.varve("adopt", "--yes")
-    protect = ("protect", "--state", old_state, "--listen", f"unix:{back.sockets}/old", f"g/v={old_disk}")
-    refusal = back.varve(*protect, config=back.host_config, expect=2).stderr
+    refusal = refusal_of(back, f"g/v={old_disk}", state=old_state)
     assert "looks stale" in refusal
     assert_latest_is(back, newest)
 
@@ -46,85 +79,101 @@ def test_failing_back_with_the_old_disk_still_there(make_lab):
     assert_latest_is(back, back.primary("g/v"))
 
     # An answer counts only for what it was asked about.
-    consent = re.compile(r"--supersede ([^`]+)`")
-    refusal = back.varve(
-        *protect, "--supersede", consent.search(refusal)[1], config=back.host_config, expect=2
-    ).stderr
-    back.start_varve(*protect, "--supersede", consent.search(refusal)[1], "--config", back.host_config)
+    refusal = refusal_of(back, f"g/v={old_disk}", "--supersede", CONSENT.search(refusal)[1], state=old_state)
+    start(back, f"g/v={old_disk}", "--supersede", CONSENT.search(refusal)[1], state=old_state)
     back.wait("g", "protected")
     assert_latest_is(back, old_disk)
     assert filecmp.cmp(back.restore(before) / "v.img", back.primary("g/v"), shallow=False)
 
 
-def assert_is_stale(lab, disk):
-    state = lab.fresh_path("host")
-    protect = ("protect", "--state", state, "--listen", f"unix:{lab.sockets}/old", f"g/v={disk}")
-    assert "looks stale" in lab.varve(*protect, config=lab.host_config, expect=2).stderr
-
-
-def is_marked(file):
-    mark = "{}.{:09}".format(*divmod(file.stat().st_mtime_ns, 10**9)).encode()
-    return "user.varve.restored" in os.listxattr(file) and os.getxattr(file, "user.varve.restored") == mark
-
-
-def test_a_fill_marks_only_what_it_has_written_and_does_so_at_once(make_lab):
-    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
-    lab.create_group("g")
-    disk, state = lab.primary("g/v"), lab.fresh_path("fill")
-    work_and_stop(lab, lab.protect("g/v", size=4 * MiB))
-    point = lab.bookmark("g", "b")
-    disk.rename(disk.with_name("first"))
-
-    def fill():
-        server = lab.serve(point, "--fill", f"v={disk}", "--state", state)
-        wait_until(lambda: "filled:" in server.log.read_text(), "the fill", 180)
-        return server
-
-    server = fill()
-    assert is_marked(disk)
-    server.client("g/v").pwrite(b"mine", 5000)
-    assert is_marked(disk)
-    time.sleep(0.05)  # So that the file's time moves.
-    server.client("g/v").zero(4096, MiB)
-    assert is_marked(disk)
-    server.kill()
-    assert fill().stop() == 0
-    assert is_marked(disk)
-
-    work_and_stop(lab, lab.protect("g/v"))
-    old = disk.rename(disk.with_name("old"))
-    (lab.restore("g@latest") / "v.img").rename(disk)
-    work_and_stop(lab, lab.protect("g/v"))
-    newest = disk.rename(disk.with_name("newest"))
-    old.rename(disk)
-    assert fill().stop() == 0
-    assert not is_marked(disk)
-    server = fill()
-    server.client("g/v").pwrite(b"late", 5000)
-    assert server.stop() == 0
-    assert not is_marked(disk)
-    assert_is_stale(lab, disk)
-    assert_latest_is(lab, newest)
-
-
-def test_only_a_restore_makes_an_old_disk_fresh(make_lab):
-    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+def test_a_stale_disk_and_its_copy_need_a_true_claim(lab):
     lab.create_group("g")
     disk = lab.primary("g/v")
     host = lab.protect("g/v", size=4 * MiB)
+    first = lab.bookmark("g", "first")
     lab.load(host, bytes="1MiB").wait()
     parting = lab.bookmark("g", "parting")
-    host.stop()
+    host.kill()
     old = disk.rename(disk.with_name("old"))
     (lab.restore(parting) / "v.img").rename(disk)
     work_and_stop(lab, lab.protect("g/v"))
 
+    copy = shutil.copyfile(old, disk.with_name("copy"))
     os.utime(old, (time.time() + 10,) * 2)
-    assert_is_stale(lab, old)
+    for stale in (copy, old):
+        assert "looks stale" in refusal_of(lab, f"g/v={stale}")
+    assert "it differs at offset" in refusal_of(lab, "--from", first, f"g/v={copy}")
+    assert "has no bookmark" in refusal_of(lab, "--from", "g@none", f"g/v={copy}")
+    for bad in ("g", "other@latest", "g/w@latest", "g@", "g@position:x"):
+        refusal_of(lab, "--from", bad, f"g/v={copy}")
+    assert "twice" in refusal_of(lab, "--from", first, "--from", parting, f"g/v={copy}")
     assert_latest_is(lab, disk)
+    assert len(lab.json("group", "show", "g")["gaps"]) == 1
 
-    content = shutil.copyfile(old, disk.with_name("copy"))
-    disk.rename(disk.with_name("second"))
-    lab.varve("restore", parting, "--onto", f"v={old.rename(disk)}", "--yes")
-    lab.protect("g/v")
-    assert_latest_is(lab, content)
+    start(lab, "--from", parting, f"g/v={copy}")
+    lab.wait("g", "protected")
+    assert_latest_is(lab, old)
+
+
+def test_a_restore_from_the_store_prints_a_command_that_works_after_an_adoption(lab, make_lab, folder):
+    for group in "gh":
+        lab.create_group(group)
+    host = lab.protect("g/v", "g/w", "h/v", size=4 * MiB)
+    lab.load(host, bytes="1MiB").wait()
+    for group in "gh":
+        lab.bookmark(group, "b")
+    work_and_stop(lab, host)
+    lab.wait("h", "shipped")
+    lab.kill(*lab.names("node"), *lab.names("etcd"))
+    to = folder / 'it\'s $HOME; `a` "b" *'
+    result = lab.json("restore", "--all", "--at", "b", "--to", to, "--from-store", lab.kit)
+    arguments = arguments_in(result["protect"]["command"])
+    assert arguments == result["protect"]["arguments"]
+    assert sorted(arguments) == sorted(sum((each["protect"]["arguments"] for each in result["groups"]), []))
+    text = lab.varve("restore", "--all", "--at", "b", "--to", folder / "t", "--from-store", lab.kit).stdout
+    assert arguments_in(text) == [word.replace(str(to), str(folder / "t")) for word in arguments]
+
+    second = make_lab(kit=lab.kit)
+    second.varve("adopt", "--yes")
+    start(second, *arguments)
+    for group in "gh":
+        second.wait(group, "protected")
+        assert filecmp.cmp(second.restore(f"{group}@latest") / "v.img", to / group / "v.img", shallow=False)
+
+
+def test_one_volume_is_restored_in_place_beside_one_that_stays(lab):
+    lab.create_group("g")
+    state = lab.fresh_path("host")
+    host = lab.protect("g/v", "g/w", size=4 * MiB, state=state)
+    lab.load(host, bytes="1MiB").wait()
+    point = lab.bookmark("g", "b")
+    work_and_stop(lab, host)
+    said = lab.varve("restore", point, "--onto", f"v={lab.primary('g/v')}", "--yes").stdout
+    arguments = [*arguments_in(said), f"g/w={lab.primary('g/w')}"]
+    assert re.fullmatch(r"--from g/v@position:\d+ g/v=\S+ g/w=\S+", shlex.join(arguments))
+    for _ in range(2):
+        host = start(lab, *arguments, state=state)
+        lab.wait("g", "protected")
+        latest = lab.restore("g@latest")
+        assert all(filecmp.cmp(latest / f"{v}.img", lab.primary(f"g/{v}"), shallow=False) for v in "vw")
+        assert host.stop() == 0
+    assert host.log.read_text().count("before it is served") == 0
+    assert len(lab.json("group", "show", "g")["gaps"]) == 1
+
+
+def test_a_fill_prints_a_command_that_protects_its_writes_and_no_later_stale_disk(lab):
+    lab.create_group("g")
+    work_and_stop(lab, lab.protect("g/v", size=4 * MiB))
+    target = lab.primary("g/v").with_name("new disk")
+    server = lab.serve("g@latest", "--fill", f"v={target}", "--state", lab.fresh_path("fill"))
+    server.client("g/v").pwrite(b"mine", 5000)
+    wait_until(lambda: "varve protect" in server.log.read_text(), "the fill", 180)
+    assert server.stop() == 0
+    arguments = arguments_in(server.log.read_text())
+    assert "looks stale" in refusal_of(lab, arguments[-1])
+    host = start(lab, *arguments)
+    lab.wait("g", "protected")
+    assert_latest_is(lab, target)
+    assert target.read_bytes()[5000:5004] == b"mine"
+    assert host.stop() == 0
+    assert "looks stale" in refusal_of(lab, *arguments[:-1], f"g/v={lab.primary('g/v')}")

@@ -1,6 +1,7 @@
 """Each release's stored data opens in this one. tests/fixtures/capture.py makes a release's fixture."""
 
 import json
+import os
 import re
 import shutil
 import tarfile
@@ -92,10 +93,18 @@ class OldEstate:
         lab.varve("restore", f"lapsed@{self.facts['in_gap']}", "--to", self.folder / "x", *old_kit, expect=4)
         groups = {group["name"] for group in lab.json("group", "list", *old_kit)}
         assert groups == {"lapsed"} | {point.split("@")[0] for point in self.facts["points"]}
-        with start_fill(lab, self.folder / "fill") as fill:
+        # Nothing shows that a copy of the target has the writes of a fill that kept no sums, so it asks.
+        keyboard, terminal = os.openpty()
+        lacks_sums = not (self.folder / "fill/state/v.sums").exists()
+        os.write(keyboard, b"y\n" if lacks_sums else b"n\n")
+        with start_fill(lab, self.folder / "fill", stdin=terminal) as fill:
+            assert ("does not look like the target" in fill.log.read_text()) == lacks_sums
             before = (lab.restore("g@first", True) / "v.img").read_bytes()[96:100]
             assert fill.client("g/v").pread(11, 96) == before + b"flushed"
             wait_until(lambda: "filled:" in fill.log.read_text(), "the fill", 180)
+        del fill.options["stdin"]
+        os.close(keyboard)
+        os.close(terminal)
         target = self.folder / "fill/v.img"
         target.write_bytes(target.rename(self.folder / "filled").read_bytes()[:-4] + b"BAD!")
         assert "does not look like the target" in run(*fill.command, expect=1, **fill.options).stderr

@@ -12,15 +12,16 @@ struct Host {
   ClusterClient& cluster;
   CopyThrottle throttle;
   size_t volumes = 1;
-  Timestamp supersedes_until;   // As in SplitterOptions.
+  Timestamp supersedes_until;  // These three are as in SplitterOptions.
+  std::map<std::string, std::string> claims;
+  std::string machine;
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore journal_reads{16};
   Semaphore judging_pages{8};
   Signal judge_fell_silent;  // One volume's wait for history will do for those in that queue.
   Semaphore rechecking{1};
-  Semaphore comparing_before_copy{8};
-  Signal comparison_is_stuck;  // One volume's wait for history will do for those in that queue.
-  Semaphore rolling_back{8};   // Volumes, each of which holds one reply.
+  Semaphore checking_content{8};
+  Semaphore rolling_back{8};  // Volumes, each of which holds one reply.
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

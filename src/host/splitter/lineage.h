@@ -1,18 +1,44 @@
-// Keeps a disk that was left behind from becoming its volume's present unasked.
+// Keeps any disk from becoming its volume's present on a guess.
 //
-// A lineage is a random number for one primary with one state directory. The log has that of the last
-// attachment. A host that goes back to a snapshot keeps its lineage, and any other disk gets a new one.
+// A lineage is a random number for one primary with one state directory on one machine. The log has that of
+// the last attachment, so that disk is known without a read. Any other must hold `latest` or the point that
+// its operator has named, which all of its content has to show. Or else the operator must consent.
 #pragma once
 
-#include "host/splitter/replica.h"
+#include "host/splitter/content_check.h"
 
 namespace varve::splitter {
 
-// Before an attachment. Gives the note a lineage, which the caller saves. Throws kUsage if this disk may lack
-// writes that history has, unless the host's `supersedes_until` is later than those.
-Task<> claim_lineage(Replica& replica, const VolumeView& view, Duration patience);
+class Lineage {
+ public:
+  explicit Lineage(Replica& replica) : replica_(replica), note_(replica.ledger.note()), content_(replica) {}
 
-// For the log to know a disk again whose state directory is gone.
-inline uint64_t fingerprint(const Primary& primary) { return checksum(Bytes(primary.identity())) | 1; }
+  // The host itself can see that its note may not speak for this disk. It is not served before claim().
+  bool is_in_question() const;
+
+  // Before an attachment. Gives the note a lineage, which the caller saves, or throws kUsage. The verdict
+  // holds only while the volume's last record is that of `view`. A disk that `is_served` cannot be compared.
+  Task<> claim(const VolumeView& view, bool is_served, Duration patience);
+
+  // After an attachment, and before the disk is served. Throws kExists if it must be claimed anew.
+  Task<> confirm();
+
+ private:
+  std::optional<std::string> named_point() const;
+  uint64_t claim_sum() const;
+  bool may_be_another_device() const;
+  bool has_moved() const;
+  bool is_known(const VolumeView& view) const;
+  Task<bool> check_named_point(const VolumeView& view, Duration patience);
+  Task<> require_latest(const VolumeView& view, bool is_served, Duration patience);
+  void refuse_half_a_rollback(const VolumeView& view);
+  void begin_anew(const VolumeView& view);
+  void draw(const VolumeView& view);
+
+  Replica& replica_;
+  Note& note_;
+  ContentCheck content_;
+  bool is_vetted_ = false;  // This process serves the disk, or has accepted it without the note's word.
+};
 
 }  // namespace varve::splitter

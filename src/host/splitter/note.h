@@ -92,10 +92,13 @@ struct Note {
 
   std::vector<uint64_t> rolled_back;  // The tokens of the last rollback that this primary has finished.
 
-  // Set until the primary has been compared before its copy, to the offset reached. See recheck.h.
-  std::optional<uint64_t> uncompared_from;
+  Unused uncompared_from;
 
   std::optional<Timestamp> restored_at;  // The primary's, when it was last opened.
+
+  std::optional<WriteId> replaced_write;  // The last record of `replaced_lineage`.
+  uint64_t claim = 0;                     // A checksum of the `--from` that it was last started with.
+  std::string machine;                    // As in SplitterOptions.
 
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {

@@ -37,6 +37,7 @@ Task<> Protection::start() {
   }
   if (!note_.sessions.empty()) replica_.host.establish();
   if (note_.stopped) stage_ = Stage::kStarting;
+  if (opener_.lineage().is_in_question()) note_.max_stall.reset();  // So it does not start alone.
   begin_looking();
   life_.spawn(live());
   while (!is_serving() && !replica_.path.failure()) co_await changed_.wait();
@@ -155,7 +156,7 @@ Task<> Protection::end_protection() {
 
 Task<> Protection::join() {
   WritePath& path = replica_.path;
-  VolumeView view = co_await opener_.attach(knows_last_write(), patience());
+  VolumeView view = co_await opener_.attach(knows_last_write(), is_serving(), patience());
   if (std::exchange(awaits_word_, false)) {
     path.stop_passing_through();
     budget_.cancel();
@@ -163,6 +164,7 @@ Task<> Protection::join() {
     begin_upkeep();
   }
   co_await replica_.reconcile(view, may_start_alone() ? patience() : 4 * kPatience);
+  if (!is_serving()) co_await opener_.lineage().confirm();
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
   opener_.spend();
   replica_.host.establish();

@@ -68,7 +68,6 @@ Task<> Protection::keep_copying() {
           spdlog::info("{}: {} left to copy", name, format_size(ledger.dirty().dirty_bytes()));
         }
       });
-      co_await replica_.before_copy();
       co_await copy();
       co_await wait_for_calm();
       if (has_to_copy()) continue;

@@ -102,7 +102,7 @@ Task<> Protection::keep_looking() {
     if (replica_.path.failure() || replica_.path.passes_through()) co_return;
     co_await replica_.look();
     if (!replica_.path.logging_period()) continue;
-    const bool has_news = replica_.ledger.noted() > reported_ || replica_.sentry.first_changes().has_news();
+    const bool has_news = replica_.ledger.noted() > reported_;
     if (has_news || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2) report_check();
   }
 }
@@ -111,8 +111,8 @@ void Protection::report_check() {
   if (!replica_.path.logging_period() || reporting_.size() > 0) return;
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
-  const Checked checked{reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until,
-                        replica_.sentry.first_changes().take_news(), runtime().wall_time()};
+  const Checked checked{
+      reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until, {}, runtime().wall_time()};
   const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
   const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
     co_await log.wait_until_saved(write);

@@ -26,48 +26,6 @@ constexpr Duration kSpread = 24h;
 // Progress is noted after each. A pack's checksums are fetched once for each span that needs them.
 constexpr uint64_t kSpan = 256 * kGiB;
 
-// A gap is open before a copy. So the spans begin short, to end at an early difference, and history gets only
-// this long for each step.
-constexpr uint64_t kFirstSpanBeforeCopy = 64 * kMiB;
-constexpr uint64_t kLongestSpanBeforeCopy = 16 * kGiB;
-constexpr Duration kPatienceBeforeCopy = 20s;
-
-Task<bool> watch_progress(Host& host, const OrderStatus& status) {
-  for (std::optional<uint64_t> seen; std::exchange(seen, status.progress) != status.progress;)
-    co_await sleep_for(kPatienceBeforeCopy);
-  host.comparison_is_stuck.notify();
-  throw Error(ErrorCode::kUnavailable, "history does not answer");
-}
-
-Task<bool> hear_that_one_is_stuck(Host& host) {
-  co_await host.comparison_is_stuck.wait();
-  throw Error(ErrorCode::kUnavailable, "history does not answer");
-}
-
-Task<bool> find_difference(Replica& replica, Protection& protection) {
-  const auto turn = co_await replica.host.comparing_before_copy.acquire();
-  std::optional<uint64_t>& reached = replica.ledger.note().uncompared_from;
-  OrderStatus status{.progress = reached.value_or(0)};
-  for (uint64_t span = kFirstSpanBeforeCopy; status.progress < replica.primary.size();
-       span = std::min(2 * span, kLongestSpanBeforeCopy)) {
-    if (co_await race(differs_before_copy(replica, protection, span, status),
-                      watch_progress(replica.host, status)))
-      co_return true;
-    reached = status.progress;
-  }
-  co_return false;
-}
-
-Task<bool> may_differ(Replica& replica, Protection& protection) {
-  try {
-    co_return co_await race(find_difference(replica, protection), hear_that_one_is_stuck(replica.host));
-  } catch (const Error& error) {
-    if (!replica.path.logging_period()) throw;  // The next attachment goes on with it.
-    spdlog::warn("{} cannot be compared before its copy: {}", replica.name.text(), error.what());
-  }
-  co_return true;
-}
-
 }  // namespace
 
 Task<> Rechecker::run() {
@@ -200,19 +158,6 @@ Task<> Rechecker::compare_next_span() {
   if (unread.empty()) co_return;
   replica_.note_trouble(Trouble::kComparison, describe_unread(unread));
   if (is_retry) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
-}
-
-Task<> compare_before_copy(Replica& replica, Protection& protection) {
-  Note& note = replica.ledger.note();
-  if (!note.uncompared_from) co_return;
-  if (co_await may_differ(replica, protection)) {
-    spdlog::warn("{} may have differed from its history, so the points since its last comparison are suspect",
-                 replica.name.text());
-    note.comparison.ask();
-    note.comparison.has_cause = true;
-    protection.open_gap();
-  }
-  note.uncompared_from.reset();
 }
 
 }  // namespace varve::splitter

@@ -44,9 +44,4 @@ class Rechecker {
   Signal awaited_;
 };
 
-// A disk that has only lost its state directory should still equal its history, and its copy would erase any
-// sign that it does not. So if the note asks for it, this compares first. Unless the two are found equal, the
-// points since the last comparison become suspect.
-Task<> compare_before_copy(Replica& replica, Protection& protection);
-
 }  // namespace varve::splitter

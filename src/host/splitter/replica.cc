@@ -74,7 +74,6 @@ Task<> Replica::open() {
     carry_out(*verdict);
     if (verdict->objection) note.resizing_to.reset();
   }
-  modified_at_start = traces.modified;
   has_another_primary = note.primary != primary.identity();
   if (has_another_primary) note.lineage = 0;
   note.primary = primary.identity();
@@ -96,6 +95,7 @@ void Replica::distrust(Objection why) {
   ledger.note().flushed = {};
   ledger.note().recheck.reset();
   if (why.shows_outside_change) {
+    was_changed_while_away = true;
     is_note_outdated_ = is_note_outdated_ || why.outdates_note;
     if (!ledger.note().outside_change || why.outdates_note) {
       ledger.note().outside_change = proof_.change_while_away(is_note_outdated_, nullptr);

@@ -79,9 +79,6 @@ class Replica {
   // Called when a look or a checkpoint has found another's write, and made everything dirty.
   std::function<void()> on_outside_write;
 
-  // Awaited before each try at a copy.
-  std::function<Task<>()> before_copy;
-
   // Awaited before the log is told that history equals the primary again.
   std::function<Task<>()> before_synced;
 
@@ -91,8 +88,8 @@ class Replica {
   Ledger ledger;
   Sentry sentry;
   WritePath path;
-  std::optional<Timestamp> modified_at_start;  // Of a file, on the host's clock.
-  bool has_another_primary = false;            // Than the note was written for.
+  bool has_another_primary = false;     // Than the note was written for.
+  bool was_changed_while_away = false;  // As this start has found.
   bool was_attached_in_rollback = false;
   uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.

@@ -218,7 +218,7 @@ Task<bool> Rollback::do_part(RollbackPart part) {
     promise->deadline = {};  // It begins only once.
     promise->target = part.target;
     promise->target_time = part.target_time;
-    co_await replica_.sentry.first_changes().around_rollback(replica_.primary, put_back(token, part));
+    co_await put_back(token, part);
     co_await note_beginning(token);
     note_.rolling_back_to.reset();
     note_.rolled_back = {token, part.token};

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/runtime/sync.h"
-#include "host/splitter/first_changes.h"
 #include "host/splitter/known_pages.h"
 #include "host/splitter/own_count.h"
 #include "host/splitter/own_pages.h"
@@ -35,7 +34,6 @@ class Sentry {
 
   KnownPages& pages() { return pages_; }
   const KnownPages& pages() const { return pages_; }
-  FirstChanges& first_changes() { return first_changes_; }
   OwnCount& own_count() { return own_count_; }
   const OwnCount& own_count() const { return own_count_; }
   OwnPages& own_pages() { return own_pages_; }
@@ -49,7 +47,6 @@ class Sentry {
 
   Primary& primary_;
   KnownPages pages_;
-  FirstChanges first_changes_;
   OwnCount own_count_;
   OwnPages own_pages_;
   uint64_t begun_ = 0;

@@ -1,6 +1,5 @@
 #include "host/splitter/session_opener.h"
 
-#include "host/splitter/lineage.h"
 #include "protocol/orders.h"
 
 namespace varve::splitter {
@@ -10,7 +9,7 @@ constexpr size_t kSessionsKept = 16;
 
 }  // namespace
 
-Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience) {
+Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Duration patience) {
   ClusterClient& cluster = replica_.host.cluster;
   const VolumeName& name = replica_.name;
   co_await replica_.path.sync();  // What is decided here may rule a later roll forward out.
@@ -29,23 +28,25 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, Duration patience)
   // A session that the note knows may be that of a host of which this one is a clone.
   if (!returns && view.state.attached && current != next_session_ && !replica_.is_last_splitter_dead(view))
     co_await refuse_to_fence_a_live_splitter(view.state.last_write, patience);
-  if (!returns || view.state.clean_at > attached_at_) co_await claim_lineage(replica_, view, patience);
+  if (!returns || !is_served || view.state.clean_at > attached_at_)
+    co_await lineage_.claim(view, is_served, patience);
   co_await judge(view, knows_last_write, patience);
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
 
-  const AttachRequest request{.volume = name.volume,
-                              .size = replica_.primary.size(),
-                              .session = next_session_,
-                              .replaces = current,
-                              .lineage = note_.lineage,
-                              .primary = fingerprint(replica_.primary),
-                              .last_seen = note_.clean.in_log};
+  const bool changes_disks = note_.lineage != view.state.lineage;
+  const AttachRequest request{
+      .volume = name.volume,
+      .size = replica_.primary.size(),
+      .session = next_session_,
+      .replaces = current,
+      .lineage = note_.lineage,
+      .last_write = changes_disks ? std::optional(view.state.last_write) : std::nullopt,
+      .last_seen = note_.clean.in_log};
   view = co_await cluster.call_leader(name.group, request, patience);
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write, patience);
   replica_.hear_time(view.time);
-  replica_.sentry.first_changes().begin(view.state.succession);
   volume_ = view.id;
   session_ = next_session_;
   began_ = view.state.session_began;

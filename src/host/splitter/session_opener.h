@@ -1,22 +1,25 @@
 // Makes this process a volume's only writer, and decides whether history still mirrors its primary.
 #pragma once
 
-#include "host/splitter/replica.h"
+#include "host/splitter/lineage.h"
 
 namespace varve::splitter {
 
 class SessionOpener {
  public:
-  explicit SessionOpener(Replica& replica) : replica_(replica), note_(replica.ledger.note()) {}
+  explicit SessionOpener(Replica& replica)
+      : replica_(replica), note_(replica.ledger.note()), lineage_(replica) {}
 
   // Attaches a new session, after the decision and the session are on disk. If history is not to be
   // trusted, the replica is all dirty afterwards. A session stays the same until spend().
-  Task<VolumeView> attach(bool knows_last_write, Duration patience);
+  Task<VolumeView> attach(bool knows_last_write, bool is_served, Duration patience);
   void spend() { next_session_ = {}; }
 
   // Whether the cluster has a record that it has ended the volume's protection, and left it to this host.
   // `error` is why the volume is not attached.
   Task<bool> was_left_to_us(Error error, Duration patience);
+
+  Lineage& lineage() { return lineage_; }
 
   // Zero before the first attachment.
   VolumeId volume() const { return volume_; }
@@ -30,6 +33,7 @@ class SessionOpener {
 
   Replica& replica_;
   Note& note_;
+  Lineage lineage_;
   VolumeId volume_;
   Session session_;
   Position began_;         // Of that session,

@@ -16,8 +16,13 @@ constexpr Duration kClusterPatience = 10s;
 }  // namespace
 
 Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& options)
-    : host_{state, cluster, CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
-            options.volumes.size(), options.supersedes_until},
+    : host_{state,
+            cluster,
+            CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
+            options.volumes.size(),
+            options.supersedes_until,
+            options.claims,
+            options.machine},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
   for (const auto& [name, primary] : options.volumes) {

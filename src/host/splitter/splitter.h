@@ -22,7 +22,9 @@ struct SplitterOptions {
   uint64_t copy_head_start = 512 * kMiB;  // What first copies may have unshipped, however slowly it drains.
   std::map<std::string, Hooks> hooks;     // By group.
   Shell shell;
-  Timestamp supersedes_until;  // Its disks may take the place of others that were last heard by then.
+  Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
+  std::map<std::string, std::string> claims;  // By GROUP or GROUP/VOLUME: the point that its disks hold.
+  std::string machine;                        // What tells the host from its clones. Empty if nothing does.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};
 };

@@ -62,12 +62,6 @@ class Verification {
     co_return unread_;
   }
 
-  Task<bool> run_before_copy() {
-    precedes_copy_ = true;
-    co_await run();
-    co_return wrong_.count() > 0;
-  }
-
   // For ranges that are about to be sent again, so damage is no news.
   Task<> run_before_resending(const std::vector<Range>& ranges) {
     for (const Range& range : ranges) candidates_.add(range.within({0, replica_.primary.size()}));
@@ -77,7 +71,7 @@ class Verification {
 
  private:
   DigestVolumeRequest request_for(std::vector<Range> ranges) const {
-    if (precedes_copy_ ? !replica_.path.logging_period() : !protection_.is_mirrored())
+    if (!protection_.is_mirrored())
       throw Error(ErrorCode::kFailed,
                   "it is not fully protected now: `varve wait --protected`, and try again");
     return {.group = replica_.name.group,
@@ -125,10 +119,6 @@ class Verification {
         window = {tried.offset, std::max(tried.length / 8, kMiB)};
       }
       window.length = std::min(window.length, kMaxVolumeSize);
-    }
-    if (precedes_copy_) {
-      damaged_ = {};  // The copy replaces it.
-      co_return;
     }
     // A copy that began meanwhile may have mended what the log is about to hear of.
     const Defer look_again_later([this, generation, has_found = wrong_.count() > 0] {
@@ -216,7 +206,6 @@ class Verification {
   RangeSet damaged_;
   Range unread_;
   bool reports_damage_ = true;
-  bool precedes_copy_ = false;
   Compared found_{.is_repaired = options_.repair};
 };
 
@@ -230,10 +219,6 @@ std::string describe_unread(Range unread) {
   return fmt::format(
       "some of the {} bytes at offset {} of its primary cannot be read, so they are not compared",
       unread.length, unread.offset);
-}
-
-Task<bool> differs_before_copy(Replica& replica, Protection& protection, uint64_t span, OrderStatus& status) {
-  co_return co_await Verification(replica, protection, {.span = span}, status).run_before_copy();
 }
 
 Task<> compare_and_resend(Replica& replica, Protection& protection, std::vector<Range> ranges) {

@@ -27,9 +27,6 @@ Task<Range> verify(Replica& replica, Protection& protection, VerifyOptions optio
 
 std::string describe_unread(Range unread);
 
-// For a primary that is about to be copied, although nothing is known to differ. The log is told nothing.
-Task<bool> differs_before_copy(Replica& replica, Protection& protection, uint64_t span, OrderStatus& status);
-
 // Sends `ranges` again. That would take another's write into history unseen, so it first compares them, as
 // far as history can be read.
 Task<> compare_and_resend(Replica& replica, Protection& protection, std::vector<Range> ranges);

@@ -28,9 +28,7 @@ Task<Range> find_data(Primary& primary, Range room) {
 Volume::Volume(Host& host, VolumeName name, Primary& primary)
     : replica_(host, std::move(name), primary),
       protection_(replica_),
-      rollback_(replica_, protection_, reshaping_, std::bind_front(&Volume::change_size, this)) {
-  replica_.before_copy = [this] { return compare_before_copy(replica_, protection_); };
-}
+      rollback_(replica_, protection_, reshaping_, std::bind_front(&Volume::change_size, this)) {}
 
 Task<> Volume::start() {
   // Until then it has no size to tell a client, even if this is cancelled. A failure is thrown again below.

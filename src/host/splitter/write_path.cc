@@ -226,8 +226,6 @@ Task<> WritePath::replay(std::vector<Edit> edits) {
 }
 
 Task<> WritePath::edit_primary(std::shared_ptr<EditBatch> batch) {
-  if (FirstChanges& first = sentry_.first_changes(); first.wants_more())
-    co_await first.look_at(primary_, batch->edits);
   try {
     if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.save();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)

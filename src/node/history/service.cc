@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/foreign_pages.h"
+#include "history/point.h"
 #include "stored/pack/pack_error.h"
 
 namespace varve {
@@ -62,6 +63,7 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
                                    [this](Identity caller, ReadVolumeRequest request) {
                                      return read_volume(std::move(caller), std::move(request));
                                    });
+  server.handle<FindPointRequest>({Role::kHost}, std::bind_front(&HistoryService::find_point, this));
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
   server.handle<JudgePagesRequest>({Role::kHost}, std::bind_front(&HistoryService::judge, this));
   tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));
@@ -76,6 +78,30 @@ Task<LogStatus> HistoryService::admit(const Identity& caller, const std::string&
   if (position > log.state.position)
     throw Error(ErrorCode::kUnavailable, "the log of {} has not reached that position", group);
   co_return log;
+}
+
+// A gap may have opened around a position since it was restored. The disk's content is still that position's.
+Task<std::optional<VolumeAtPoint>> HistoryService::find_point(Identity caller, FindPointRequest request) {
+  const LogStatus log = co_await admit(caller, request.group, request.volume, {});
+  const Point point = parse_point(request.point);
+  VolumeAtPoint found;
+  if (const auto* position = std::get_if<Position>(&point)) {
+    if (*position > log.state.position)
+      throw Error(ErrorCode::kNotRetained, "the log of {} has not reached that position", request.group);
+    found.position = *position;
+  } else {
+    const auto archive = archive_for(kComparing);
+    Source source(*archive, request.group, &cluster_);
+    source.judge_only({log.state.volumes.at(request.volume).name});
+    found.time = co_await resolve_point(source, point);
+    const auto room = co_await room_.openings.acquire();
+    found.position = (co_await Moment::open(source, {found.time}))->position();
+  }
+  const auto reader = group_reader_for(log.group, kComparing);
+  const auto moment = co_await reader->moment_at(found.position);
+  if (!moment->volumes().contains(request.volume)) co_return std::nullopt;
+  found.size = moment->volumes().at(request.volume).size;
+  co_return found;
 }
 
 Task<Digests> HistoryService::digest_volume(Identity caller, DigestVolumeRequest request) {

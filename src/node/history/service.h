@@ -46,6 +46,7 @@ class HistoryService {
 
   Task<LogStatus> admit(const Identity& caller, const std::string& group, VolumeId volume, Position position);
   Task<Digests> digest_volume(Identity caller, DigestVolumeRequest request);
+  Task<std::optional<VolumeAtPoint>> find_point(Identity caller, FindPointRequest request);
   Task<VolumeRuns> read_volume(Identity caller, ReadVolumeRequest request);
   Task<PagesVerdict> judge(Identity caller, JudgePagesRequest request);
   Task<std::optional<Bytes>> relay(ReadObjectRequest request);

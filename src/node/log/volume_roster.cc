@@ -51,6 +51,9 @@ VolumeView VolumeRoster::check(const Arrival& arrival, size_t added) const {
   VolumeView found = view(leader_->head(), arrival.caller, request.volume);
   if (found.state.session != request.replaces && found.state.session != request.session)
     throw Error(ErrorCode::kExists, "another splitter has attached {} meanwhile", request.volume);
+  if (found.state.session != request.session && request.last_write &&
+      request.last_write != found.state.last_write)
+    throw Error(ErrorCode::kExists, "another splitter has written {} meanwhile", request.volume);
   if (found.id == VolumeId{} && leader_->head().volumes.size() + added >= kMaxVolumesInGroup)
     throw Error(ErrorCode::kUsage, "a group holds at most {} volumes", kMaxVolumesInGroup);
   return found;
@@ -85,7 +88,7 @@ Task<> VolumeRoster::attach(std::shared_ptr<Arrival> first) {
     steps.push_back({arrival,
                      found->id,
                      {request.volume, caller.name, request.session, request.size, 0, request.lineage,
-                      request.primary, found->id == VolumeId{} ? Timestamp{} : request.last_seen},
+                      Unused{}, found->id == VolumeId{} ? Timestamp{} : request.last_seen},
                      (!may_have_a_splitter(found->state) || found->state.given_up) &&
                          found->state.session != request.session});
   }

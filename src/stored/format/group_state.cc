@@ -177,7 +177,6 @@ void attach(GroupState& state, const Record& record) {
   volume.attached = true;
   volume.is_replaced = false;
   volume.noted = {};
-  volume.succession.attach(details.primary, record.position);
   if (volume.clean_at == Timestamp{})
     volume.clean_at =
         details.last_seen == Timestamp{} ? record.time : std::min(details.last_seen, record.time);
@@ -301,11 +300,10 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   }
   volume.last_write = record.write;
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
-  if (record.changes_content()) volume.succession.see(record, volume.synced);
+  if (record.changes_content()) volume.written_at = record.time;
   switch (record.kind) {
     case RecordKind::kWrite:
       state.bytes += record.length;
-      if (!record.is_copy) volume.written_at = record.time;
       watch_for_encryption(state, volume, record);
       break;
     case RecordKind::kResize:
@@ -328,7 +326,6 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       volume.noted = checked.noted;
       volume.synced = checked.synced;
       if (checked.host_time) volume.host_lead = lead_of(*checked.host_time, record.time);
-      volume.succession.hear(checked.overwritten);
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       return false;

@@ -9,7 +9,6 @@
 
 #include "stored/format/encryption_watch.h"
 #include "stored/format/record.h"
-#include "stored/format/succession.h"
 
 namespace varve {
 
@@ -78,13 +77,13 @@ struct VolumeState {
   uint64_t idle_records = 0;     // At least so many of the last ones leave the primary as it is.
   bool may_start_alone = false;  // It has stopped cleanly, and may start again without reaching the log.
   uint64_t lineage = 0;          // Of the last attachment.
-  Timestamp written_at;          // The last write of an application.
+  Timestamp written_at;          // Of the last change or copy of its content.
   EncryptionWatch encryption;
   bool awaits_repair = false;  // A comparison has found a difference, and its gap has not opened yet.
   Position synced;             // As in the last Checked.
   std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
   bool is_replaced = false;    // As in the last Detach, until the next attachment.
-  Succession succession;
+  Unused succession;
   Timestamp silent_from;             // Its splitter's last silence that was long enough to matter,
   Timestamp silent_until;            // between two of its records.
   Timestamp withdrawn_until;         // The latest of any Checked.

@@ -123,8 +123,8 @@ struct Attach {
   uint64_t size = 0;  // Used only for a new volume.
   uint64_t attachments = 0;
   uint64_t lineage = 0;  // See host/splitter/lineage.h.
-  uint64_t primary = 0;  // A checksum of its identity.
-  Timestamp last_seen;   // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
+  Unused primary;
+  Timestamp last_seen;  // By its splitter. It stands in for the `clean_at` that a state of 0.1.0 lacks.
 };
 
 // The splitter says that every write it has acknowledged up to now is in the log.
@@ -148,19 +148,12 @@ struct Detach {
   bool is_replaced = false;  // It hands its clients over to a splitter that is about to attach.
 };
 
-// What a page held before it was first changed on a new disk.
-struct Overwritten {
-  static constexpr uint64_t kLongest = 4 * kKiB;
-  Range range;
-  uint64_t checksum = 0;
-};
-
 // The splitter has just found no sign that anyone else writes its primary.
 struct Checked {
   WriteId noted;    // Its state directory durably knows of this write, so one that does not is an old copy.
   Position synced;  // The primary durably holds every change up to here.
   Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
-  std::vector<Overwritten> overwritten;  // For the volume's Succession.
+  Unused overwritten;
   std::optional<Timestamp> host_time;
 };
 

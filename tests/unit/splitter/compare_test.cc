@@ -78,39 +78,21 @@ TEST(Comparison, PrecedesTheCopyOfADiskThatHasLostItsStateDirectory) {
           co_await age(estate, host);
           if (has_outside_write)
             host.primary->tamper(make_write(kQuiet + kMiB, estate.noise(8)), sim::SimPrimary::Trace::kNone);
-          const Timestamp lacking = co_await Estate::moment();
           co_await host.stop();
           host.state.wipe();
+          if (has_outside_write) {
+            EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+            co_return;
+          }
           co_await host.start();
           co_await parallel_for(200, 4, [&](size_t page) {
             return host.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
           });
           co_await host.expect_mirrored();
-          const GroupState state = co_await estate.state();
-          EXPECT_THAT(state.suspect, SizeIs(has_outside_write ? 1 : 0));
-          EXPECT_EQ(find_outage(state.suspect, lacking) != nullptr, has_outside_write);
-          EXPECT_EQ(find_outage(state.suspect, co_await Estate::moment()), nullptr);
+          EXPECT_THAT((co_await estate.state()).suspect, SizeIs(0));
         },
         {}, 2);
   }
-}
-
-TEST(Comparison, ThatHistoryDoesNotAnswerHoldsNoCopyUpAndLeavesItsPointsSuspect) {
-  simulate(
-      [](Estate& estate) -> Task<> {
-        TestHost host(estate, kAgedSize);
-        co_await age(estate, host);
-        const Timestamp unchecked = co_await Estate::moment();
-        co_await host.stop();
-        host.state.wipe();
-        estate.store.faults().down = true;
-        co_await host.start();
-        co_await sleep_for(1min);
-        const GroupState state = co_await estate.state();
-        EXPECT_TRUE(state.is_protected());
-        EXPECT_NE(find_outage(state.suspect, unchecked), nullptr);
-      },
-      {}, 1);
 }
 
 TEST(Comparison, GoesOnPastABadSectorAndEndsOnceThatCanBeRead) {

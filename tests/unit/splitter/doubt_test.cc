@@ -166,6 +166,7 @@ TEST(Doubt, ASilentHostOfAGapGroupCanBeGivenUpAndReplaced) {
         EXPECT_EQ(co_await failure_of(estate.restore(later)), ErrorCode::kInGap);
         co_await give_up(estate);
         TestHost replacement(estate);
+        replacement.options.supersedes_until = Timestamp::max();
         co_await replacement.protect();
         Reader reader(estate, false);
         co_await reader.open(later);

@@ -1,9 +1,36 @@
-#include "marked_primary.h"
+#include "base/util/units.h"
 #include "rollback_rig.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
+
+using Kind = sim::SimPrimary::Kind;
+constexpr std::array kKinds{Kind::kFile, Kind::kDevice};
+
+class Device : public sim::SimPrimary {
+ public:
+  Device(Estate& estate, uint64_t size, bool has_name)
+      : SimPrimary(estate.world, size, Kind::kDevice), has_name_(has_name) {}
+  std::string identity() const override { return has_name_ ? SimPrimary::identity() : "device"; }
+  bool can_shrink() const override { return false; }
+
+ private:
+  bool has_name_;
+};
+
+void give_disk(Estate& estate, TestHost& host, const Bytes& content, Kind kind = Kind::kFile) {
+  host.primary = std::make_unique<sim::SimPrimary>(estate.world, content.size(), kind);
+  host.primary->tamper(make_write(0, content));
+}
+
+void flip_byte(TestHost& host, uint64_t offset) {
+  const auto flipped = static_cast<char>(~host.primary->peek({offset, 1}).data()[0]);
+  host.primary->tamper(make_write(offset, Bytes(std::string(1, flipped))));
+}
+
+Task<std::string> present_position(Estate& estate) {
+  co_return fmt::format("position:{}", (co_await estate.state()).position.value);
+}
 
 Task<> expect_refused(Estate& estate, TestHost& stale, const TestHost& current) {
   const GroupState before = co_await estate.state();
@@ -24,337 +51,368 @@ Task<> work_and_stop(TestHost& host) {
   co_await host.stop();
 }
 
+// The volume goes on with `next`, which is given its newest point.
+Task<> change_disks(Estate& estate, TestHost& next, Kind kind = Kind::kFile) {
+  give_disk(estate, next, co_await estate.restore(co_await Estate::moment()), kind);
+  co_await next.protect();
+}
+
 TEST(Lineage, ADiskThatWasLeftBehindNeedsConsentEachTime) {
   simulate([](Estate& estate) -> Task<> {
     TestHost first(estate);
     co_await work_and_stop(first);
     TestHost second(estate);
+    co_await expect_refused(estate, second, first);
+    second.options.supersedes_until = co_await Estate::moment();
     co_await work_and_stop(second);
     co_await expect_refused(estate, first, second);
 
     first.options.supersedes_until = co_await Estate::moment();
     co_await work_and_stop(first);
     EXPECT_TRUE(co_await estate.restore(first.options.supersedes_until) == second.primary->content());
-    co_await expect_refused(estate, second, first);
-    second.options.supersedes_until = co_await Estate::moment();
-    co_await work_and_stop(second);
-    co_await expect_refused(estate, first, second);  // Its consent was for an earlier time.
+    co_await expect_refused(estate, second, first);  // Its consent was for an earlier time.
   });
 }
 
-TEST(Lineage, AnOldFileIsRefusedWithoutItsStateToo) {
+// The successor only replays a log, writes and rolls that back, and then changes one page.
+TEST(Lineage, AStaleDiskIsRefusedWhateverHasBecomeOfItOrItsSuccessor) {
+  for (const Kind kind : kKinds) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost first(estate);
+      give_disk(estate, first, estate.noise(kSize), kind);
+      co_await first.protect();
+      co_await first.scribble(20);
+      co_await first.make(make_zero(0, kMiB));
+      co_await first.stop();
+      TestHost second(estate);
+      co_await change_disks(estate, second, kind);
+      const Timestamp before = co_await Estate::moment();
+      co_await second.volume().write(kMiB, first.primary->peek({kMiB, 160 * kKiB}));
+      co_await second.scribble(20);
+      co_await roll_back_to(estate, before);
+      co_await second.volume().write(500 * kKiB, estate.noise(4 * kKiB));
+      second.kill();
+      co_await sleep_for(10s);
+
+      TestHost copy(estate);
+      give_disk(estate, copy, first.primary->content(), kind);
+      co_await expect_refused(estate, copy, second);
+      first.state.wipe();
+      first.primary->tamper(make_write(0, first.primary->peek({0, 1})));
+      co_await expect_refused(estate, first, second);
+    };
+    simulate(body, {}, 1);
+  }
+}
+
+TEST(Lineage, OneByteAnywhereKeepsADiskFromPassingForLatest) {
   simulate([](Estate& estate) -> Task<> {
     TestHost first(estate);
     co_await work_and_stop(first);
-    co_await sleep_for(10s);
     TestHost second(estate);
-    co_await work_and_stop(second);
-    first.state.wipe();
-    co_await expect_refused(estate, first, second);
-
-    co_await sleep_for(10s);
-    second.state.wipe();
+    give_disk(estate, second, first.primary->content());
+    for (const uint64_t offset : {uint64_t{0}, estate.world.below(kSize), kSize - 1}) {
+      flip_byte(second, offset);
+      co_await expect_refused(estate, second, first);
+      flip_byte(second, offset);
+    }
+    second.primary->bad_sector = {0, 512};
+    co_await expect_refused(estate, second, first);
+    second.primary->bad_sector = {};
     co_await work_and_stop(second);
   });
 }
 
-TEST(Lineage, AnOldFileIsRefusedWithTheUsualStateDirectory) {
+TEST(Lineage, TheComparisonCoversEverySpanOfALargeVolume) {
+  const auto body = [](Estate& estate) -> Task<> {
+    constexpr uint64_t kLarge = 300 * kMiB;
+    TestHost first(estate, kLarge);
+    co_await first.protect();
+    co_await first.stop();
+    TestHost second(estate, kLarge);
+    flip_byte(second, kLarge - 1);
+    EXPECT_EQ(co_await failure_of(second.start()), ErrorCode::kUsage);
+    second.kill();
+    flip_byte(second, kLarge - 1);
+    co_await second.protect();
+  };
+  simulate(body, {}, 1);
+}
+
+TEST(Lineage, OnlyADeviceMayBeLongerThanItsPoint) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    co_await work_and_stop(first);
+    TestHost second(estate, kSize + 1);
+    second.primary->tamper(make_write(0, first.primary->content()));
+    co_await expect_refused(estate, second, first);
+    second.primary = std::make_unique<Device>(estate, kSize + kMiB, true);
+    second.primary->tamper(make_write(0, first.primary->content()));
+    second.primary->tamper(make_write(kSize, estate.noise(100)));
+    co_await work_and_stop(second);
+  });
+}
+
+TEST(Lineage, AWrongDiskSpoilsNothingOfTheUsualStateDirectory) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await work_and_stop(host);
-    co_await sleep_for(10s);
-    auto old = std::exchange(host.primary, std::make_unique<sim::SimPrimary>(estate.world, kSize));
-    co_await work_and_stop(host);
-    std::swap(old, host.primary);
+    auto right = std::exchange(host.primary, std::make_unique<sim::SimPrimary>(estate.world, kSize));
     EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
     host.kill();
-    std::swap(old, host.primary);
+    host.primary = std::move(right);
     co_await work_and_stop(host);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
   });
 }
 
-TEST(Lineage, AnOldDeviceIsRefusedUntilItHasBeenRestored) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost first(estate);
-    TestHost second(estate);
-    for (TestHost* host : {&first, &second}) {
-      host->primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, sim::SimPrimary::Kind::kDevice);
-      co_await work_and_stop(*host);
-    }
-    first.state.wipe();
-    co_await expect_refused(estate, first, second);
-    first.primary->tamper(make_write(0, second.primary->content()));
-    first.primary->tamper(first.random_change());
-    co_await work_and_stop(first);
-  });
-}
-
-std::unique_ptr<sim::SimPrimary> disk_with(Estate& estate, const Bytes& content, sim::SimPrimary::Kind kind) {
-  auto disk = std::make_unique<sim::SimPrimary>(estate.world, kSize, kind);
-  disk->tamper(make_write(0, content));
-  return disk;
-}
-
-TEST(Lineage, AnOldFileIsRefusedThoughItHasBeenWrittenSince) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost first(estate);
-    co_await work_and_stop(first);
-    TestHost second(estate);
-    co_await work_and_stop(second);
-    co_await sleep_for(10s);
-    first.state.wipe();
-    first.primary->tamper(first.random_change());
-    co_await expect_refused(estate, first, second);
-  });
-}
-
-// Both points have the first disk's last writes, and lack the newest version of every later one.
-TEST(Lineage, ANewDiskWithAPointFromAfterAChangeOfDisksIsAccepted) {
-  for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
-    for (const bool is_later : {false, true}) {
-      simulate([&](Estate& estate) -> Task<> {
-        TestHost first(estate);
-        co_await first.protect();
-        co_await first.volume().write(40 * kKiB, estate.noise(4 * kKiB));
-        co_await first.stop();
-        co_await sleep_for(10s);
-        TestHost second(estate);
-        second.primary = disk_with(estate, first.primary->content(), kind);
-        co_await second.protect();
-        if (is_later) co_await second.volume().write(0, estate.noise(4 * kKiB));
-        const Bytes point = co_await estate.restore(co_await Estate::moment());
-        co_await second.volume().write(0, estate.noise(4 * kKiB));
-        co_await second.stop();
-        co_await sleep_for(10s);
-
-        TestHost restored(estate);
-        restored.primary = disk_with(estate, point, kind);
-        co_await restored.protect();
-        EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == point);
-      });
-    }
-  }
-}
-
-constexpr std::array kKinds{sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice};
-
-// The volume goes on with `second`, which is given its newest point.
-Task<> change_disks(Estate& estate, TestHost& second, sim::SimPrimary::Kind kind) {
-  co_await sleep_for(10s);
-  second.primary = disk_with(estate, co_await estate.restore(co_await Estate::moment()), kind);
-  co_await second.protect();
-}
-
-Task<> touch_and_forget(TestHost& host) {
-  co_await sleep_for(10s);
-  host.state.wipe();
-  host.primary->tamper(make_write(0, host.primary->peek({0, 1})));
-}
-
-TEST(Lineage, AnOldDiskIsRefusedThoughItsSuccessorBeganWithAReplay) {
-  for (const auto kind : kKinds) {
-    for (const bool loses_power : {false, true}) {
+TEST(Lineage, AClaimIsCheckedAndThenMayStayOnTheCommandLine) {
+  for (const Kind kind : kKinds) {
+    for (const bool by_position : {false, true}) {
       const auto body = [&](Estate& estate) -> Task<> {
         TestHost first(estate);
-        give_primary(estate, first, kind);
-        co_await first.protect();
-        const Bytes logged = estate.noise(4 * kKiB);
-        const auto write_log = [&](TestHost& host) -> Task<> {
-          for (uint64_t page = 0; page < 40; ++page) co_await host.volume().write(page * 4 * kKiB, logged);
-          co_await host.volume().flush();
-        };
-        co_await write_log(first);
-        co_await first.volume().write(kMiB, estate.noise(4 * kKiB));
-        if (!loses_power) co_await first.stop();
-        first.power_cut();
-        TestHost second(estate);
-        co_await change_disks(estate, second, kind);
-        co_await write_log(second);
-        co_await second.volume().write(500 * kKiB, estate.noise(4 * kKiB));
-        co_await second.stop();
-        co_await touch_and_forget(first);
-        estate.store.faults().down = loses_power;
-        EXPECT_EQ(co_await failure_of(first.start()), ErrorCode::kUsage);
-        first.kill();
-        estate.store.faults().down = false;
-        co_await expect_refused(estate, first, second);
-      };
-      simulate(body, {}, 1);
-    }
-  }
-}
-
-TEST(Lineage, AnOldDeviceWithTheNewestPointIsAcceptedThoughTheFirstChangesWereUndone) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost first(estate);
-    give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
-    co_await first.protect();
-    co_await first.stop();
-    TestHost second(estate);
-    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
-    for (uint64_t page = 0; page < 10; ++page)
-      co_await second.volume().write(page * 4 * kKiB, estate.noise(4 * kKiB));
-    co_await second.make(make_zero(0, 40 * kKiB));
-    co_await second.volume().write(kMiB, estate.noise(4 * kKiB));
-    co_await second.stop();
-    first.state.wipe();
-    first.primary->tamper(make_write(0, second.primary->content()));
-    co_await work_and_stop(first);
-  });
-}
-
-// With two changes of disks, it is the third disk's splitter that undoes the second's writes.
-TEST(Lineage, AnOldDiskIsRefusedThoughTheFirstChangesWereRolledBack) {
-  for (const uint64_t undone : {3, 20}) {
-    for (const bool changes_twice : {false, true}) {
-      const auto body = [&](Estate& estate) -> Task<> {
-        TestHost first(estate);
-        first.primary->tamper(make_write(0, estate.noise(kMiB)));  // So the rollback writes what it holds.
-        co_await first.protect();
-        co_await first.stop();
-        TestHost second(estate);
-        co_await change_disks(estate, second, sim::SimPrimary::Kind::kFile);
-        const Timestamp before = co_await Estate::moment();
-        for (uint64_t i = 0; i < undone; ++i)
-          co_await second.volume().write(i * 32 * kKiB, estate.noise(16 * kKiB));
-        TestHost third(estate);
-        if (changes_twice) {
-          co_await second.stop();
-          co_await change_disks(estate, third, sim::SimPrimary::Kind::kFile);
-        }
-        TestHost& current = changes_twice ? third : second;
-        co_await roll_back_to(estate, before);
-        co_await current.volume().write(kMiB, estate.noise(4 * kKiB));
-        const Timestamp later = co_await Estate::moment();
-        co_await current.volume().write(kMiB + (64 * kKiB), estate.noise(4 * kKiB));
-        co_await roll_back_to(estate, later);
-        co_await current.stop();
-        co_await touch_and_forget(first);
-        co_await expect_refused(estate, first, current);
-
-        first.primary->tamper(make_write(0, current.primary->content()));
-        co_await work_and_stop(first);
-      };
-      simulate(body, {}, 1);
-    }
-  }
-}
-
-TEST(Lineage, AnOldDeviceMayBeGivenAnyPointButAMarkFromBeforeLaterWritesIsVoid) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost first(estate);
-    MarkedPrimary& old = give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
-    old.marked_at = runtime().wall_time();
-    co_await work_and_stop(first);
-    const Bytes earlier = old.content();
-    TestHost second(estate);
-    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
-    co_await second.scribble(20);
-    co_await second.stop();
-    first.state.wipe();
-    co_await expect_refused(estate, first, second);
-    old.marked_at = runtime().wall_time();
-    co_await first.protect();
-    EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == earlier);
-  });
-}
-
-TEST(Lineage, AMarkFromAFastClockEndsOnceItsDeviceHasBeenProtected) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost first(estate);
-    give_primary(estate, first, sim::SimPrimary::Kind::kDevice).marked_at = runtime().wall_time() + 1h;
-    co_await first.protect();
-    co_await first.stop();
-    TestHost second(estate);
-    co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
-    co_await second.scribble(20);
-    co_await second.stop();
-    first.state.wipe();
-    co_await expect_refused(estate, first, second);
-  });
-}
-
-TEST(Lineage, ANewDiskMayHaveTheNewestPointOrOneFromBeforeAChangeOfDisks) {
-  for (const auto kind : kKinds) {
-    for (const bool loses_power : {false, true}) {
-      const auto body = [&](Estate& estate) -> Task<> {
-        TestHost first(estate);
+        give_disk(estate, first, estate.noise(kSize), kind);
         co_await first.protect();
         co_await first.scribble(20);
         const Bytes earlier = first.primary->content();
+        const std::string point =
+            by_position ? co_await present_position(estate) : format_time(co_await Estate::moment());
         co_await first.scribble(20);
-        if (!loses_power) co_await first.stop();
-        first.power_cut();
+        co_await first.stop();
+        co_await estate.ship();
+
         TestHost second(estate);
-        co_await change_disks(estate, second, kind);
+        second.options.claims["g"] = point;
+        give_disk(estate, second, first.primary->content(), kind);
+        co_await expect_refused(estate, second, first);  // It is `latest`, which is not what was claimed.
+        give_disk(estate, second, earlier, kind);
+        co_await second.protect();
+        EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == earlier);
         co_await second.scribble(20);
-        co_await second.stop();
-        co_await sleep_for(10s);
-        for (const Bytes& content : {second.primary->content(), earlier}) {
-          TestHost restored(estate);
-          restored.primary = disk_with(estate, content, kind);
-          co_await work_and_stop(restored);
-        }
+        second.kill();
+        const size_t gaps = (co_await estate.state()).gaps.size();
+        co_await work_and_stop(second);
+        EXPECT_EQ((co_await estate.state()).gaps.size(), gaps);
       };
       simulate(body, {}, 1);
     }
   }
 }
 
-TEST(Lineage, APrimaryThatLostSavedWritesWithItsStateDirectoryIsRefusedUntilItHasThem) {
-  for (const auto kind : {sim::SimPrimary::Kind::kFile, sim::SimPrimary::Kind::kDevice}) {
+TEST(Lineage, AClaimOfNoPointIsRefused) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    co_await work_and_stop(first);
+    TestHost second(estate);
+    give_disk(estate, second, first.primary->content());
+    for (const char* point : {"no-such-bookmark", "position:999999", "2001-01-01T00:00:00Z"}) {
+      second.options.claims["g"] = point;
+      co_await expect_refused(estate, second, first);
+    }
+  });
+}
+
+// Nothing but its bytes shows the restore, however soon it follows, and whatever the clocks say.
+TEST(Lineage, ADeviceThatWasRestoredOntoIsTakenOnItsClaimAndMakesNoPointSuspect) {
+  enum class Was : uint8_t { kPresent, kForgotten, kLeftBehind };
+  for (const Was was : {Was::kPresent, Was::kForgotten, Was::kLeftBehind}) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      give_disk(estate, host, estate.noise(kSize), Kind::kDevice);
+      co_await host.protect();
+      const Bytes earlier = host.primary->content();
+      const std::string point = co_await present_position(estate);
+      co_await host.scribble(20);
+      co_await host.stop();
+      TestHost second(estate);
+      if (was == Was::kLeftBehind) {
+        co_await change_disks(estate, second, Kind::kDevice);
+        co_await second.scribble(20);
+        co_await second.stop();
+      }
+      host.options.claims["g/v"] = point;
+      co_await expect_refused(estate, host, was == Was::kLeftBehind ? second : host);
+      if (was != Was::kPresent) host.state.wipe();
+      host.primary->tamper(make_write(0, earlier), sim::SimPrimary::Trace::kNone);
+      estate.network.set_latency(150ms, 150ms);
+      co_await host.start();
+      estate.network.set_latency(1ms, 1ms);
+      co_await host.expect_mirrored();
+      EXPECT_TRUE(host.primary->content() == earlier);
+      if (was != Was::kPresent) EXPECT_THAT((co_await estate.state()).suspect, testing::IsEmpty());
+    };
+    simulate(body, {}, 1);
+  }
+}
+
+TEST(Lineage, ItsOwnDiskIsNotReadBeforeItIsServedAndNeedsNoStore) {
+  simulate([](Estate& estate) -> Task<> {
+    constexpr uint64_t kLarge = 16 * kMiB;
+    TestHost host(estate);
+    give_disk(estate, host, estate.noise(kLarge));
+    co_await work_and_stop(host);
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    for (int start = 0; start < 3; ++start) {
+      host.primary->bytes_read = 0;
+      co_await host.start();
+      EXPECT_LT(host.primary->bytes_read, kLarge / 4);
+      co_await host.scribble(10);
+      start == 0 ? host.kill() : host.power_cut();
+    }
+  });
+}
+
+TEST(Lineage, ADiskThatLostItsStateDirectoryWaitsForTheStoreAndPassesIfItEqualsLatest) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await work_and_stop(host);
+    co_await estate.ship();
+    for (auto& [name, machine] : estate.machines) {
+      machine.node.reset();
+      machine.network.reset();
+      machine.index.wipe();
+      co_await estate.start_node(name);
+    }
+    host.state.wipe();
+    flip_byte(host, 7);
+    estate.store.faults().down = true;
+    const Promise<> started;
+    Scope starting;
+    starting.spawn(deliver(host.start(), started));
+    co_await sleep_for(3min);
+    EXPECT_FALSE(started.settled());
+    estate.store.faults().down = false;
+    EXPECT_EQ(co_await failure_of(started.get()), ErrorCode::kUsage);
+    host.kill();
+    flip_byte(host, 7);
+    co_await work_and_stop(host);
+  });
+}
+
+// Its splitter was killed, so `latest` is the last moment that it has vouched for.
+TEST(Lineage, ARestoreOfLatestPassesThoughTheLogHasLaterWrites) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    co_await first.protect();
+    for (int i = 0; i < 5; ++i) co_await first.scribble(5);
+    first.kill();
+    const Bytes latest = co_await estate.restore((co_await estate.state()).settled_until());
+    EXPECT_FALSE(latest == first.primary->content());
+    TestHost second(estate);
+    give_disk(estate, second, latest);
+    co_await work_and_stop(second);
+  };
+  simulate(body, kGapPolicy);
+}
+
+TEST(Lineage, AnotherDiskDoesNotStartAlone) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await work_and_stop(host);
+    host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize);
+    host.cut_off();
+    const Promise<> started;
+    Scope starting;
+    starting.spawn(deliver(host.start(), started));
+    co_await sleep_for(1min);
+    EXPECT_FALSE(started.settled());
+    estate.network.heal();
+    EXPECT_EQ(co_await failure_of(started.get()), ErrorCode::kUsage);
+  };
+  simulate(body, kGapPolicy);
+}
+
+TEST(Lineage, AWriteOfTheOldSplitterDuringTheComparisonVoidsIt) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost first(estate);
+    co_await first.protect();
+    co_await first.scribble(20);
+    first.kill();
+    TestHost second(estate);
+    give_disk(estate, second, first.primary->content());
+    second.primary->slowest = 2s;
+    const Promise<> started;
+    Scope starting;
+    starting.spawn(deliver(second.start(), started));
+    const auto is_comparing = [&] { return second.primary->bytes_read > 0; };
+    while (!is_comparing()) co_await sleep_for(1ms);
+    const VolumeView view = co_await estate.admin.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 5s);
+    const auto network = estate.network.attach({Role::kHost, "host"});
+    RpcClient rpc(*network);
+    ClusterClient cluster(rpc, Estate::seeds());
+    Attachment awoken(cluster, view);
+    co_await awoken.wait_until_saved(awoken.append(make_write(kMiB, estate.noise(4 * kKiB))));
+    EXPECT_EQ(co_await failure_of(started.get()), ErrorCode::kUsage);
+  });
+}
+
+TEST(Lineage, DevicesWithoutNamesThatChangePlacesInARebootAreRefused) {
+  for (const bool stops : {true, false}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost host(estate);
-      host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, kind);
-      co_await host.protect();
-      co_await host.scribble(20);
-      const Bytes saved = host.primary->content();
-      host.power_cut();
-      host.state.wipe();
-      EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
-      host.kill();
-      host.primary->tamper(make_write(0, co_await estate.restore(co_await Estate::moment())));
-      co_await host.protect();
-      EXPECT_TRUE(host.primary->content() == saved);
+      host.primary = std::make_unique<Device>(estate, kSize, false);
+      host.primary->tamper(make_write(0, estate.noise(kSize)));
+      for (int boot = 0; boot < 2; ++boot) {
+        co_await host.protect();
+        co_await host.scribble(20);
+        if (stops) co_await host.stop();
+        host.power_cut();
+        host.primary->change_metadata();
+      }
+      EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+      const Bytes latest = co_await estate.restore(co_await Estate::moment());
+      host.primary = std::make_unique<Device>(estate, kSize, false);
+      host.primary->tamper(make_write(0, estate.noise(kSize)));
+      host.primary->power_cut();
+      for (int start = 0; start < 2; ++start) {
+        EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+        host.kill();
+      }
+      EXPECT_TRUE(co_await estate.restore(co_await Estate::moment()) == latest);
     });
   }
 }
 
-TEST(Lineage, ADeviceWithNewerWritesThanHistoryIsNotStale) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost host(estate);
-    host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize, sim::SimPrimary::Kind::kDevice);
-    co_await host.protect();
-    co_await host.scribble(20);
-    co_await host.volume().write(kMiB, estate.noise(8 * kKiB));
-    host.kill();
-    host.state.wipe();
-    host.primary->tamper(make_write(kMiB, estate.noise(4 * kKiB)));
-    const Bytes newer = host.primary->content();
-    co_await host.protect();
-    EXPECT_TRUE(host.primary->content() == newer);
-    co_await host.expect_mirrored();
-  });
+void clone_host(TestHost& original, TestHost& clone) {
+  clone.state.put_back(original.state.take_copy());
+  clone.primary = std::make_unique<sim::SimPrimary>(*original.primary);
+  clone.options.machine = "clone";
+  clone.power_cut();
 }
 
-// The mark is dated by the log's reply, so it seems as much older as that is late.
-TEST(KnownIssue, LateReplyAgesARestoreMark) {
-  expect_known_issue("looks stale", [](bool is_reply_late) {
-    const auto body = [&](Estate& estate) -> Task<> {
-      TestHost first(estate);
-      MarkedPrimary& old = give_primary(estate, first, sim::SimPrimary::Kind::kDevice);
-      co_await work_and_stop(first);
-      TestHost second(estate);
-      co_await change_disks(estate, second, sim::SimPrimary::Kind::kDevice);
-      co_await second.scribble(20);
-      co_await second.stop();
-      first.state.wipe();
-      co_await sleep_for(100ms);
-      old.marked_at = runtime().wall_time();
-      if (is_reply_late) estate.network.set_latency(150ms, 150ms);
-      co_await first.start();
-    };
-    simulate(body, {}, 1);
+TEST(Lineage, AnOldCloneIsRefusedThoughItsOriginalIsSilent) {
+  for (const bool restarts : {false, true}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost original(estate);
+      original.options.machine = "original";
+      co_await original.protect();
+      TestHost clone(estate);
+      clone_host(original, clone);
+      if (restarts) {
+        co_await original.stop();
+        co_await original.protect();
+      }
+      co_await original.scribble(20);
+      co_await sleep_for(15s);
+      original.kill();
+      co_await expect_refused(estate, clone, original);
+      co_await work_and_stop(original);
+      EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+    });
+  }
+}
+
+TEST(Lineage, AHostMayMoveWithItsDisksAndWhatItLeavesBehindIsRefused) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    original.options.machine = "original";
+    co_await work_and_stop(original);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await work_and_stop(clone);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+    co_await expect_refused(estate, original, clone);
   });
 }
 

@@ -145,6 +145,7 @@ Task<> grown(Estate& estate, TestHost& host) {
 Task<> another_file(Estate& estate, TestHost& host) {
   host.kill();
   host.primary = std::make_unique<sim::SimPrimary>(estate.world, kSize);
+  host.options.supersedes_until = Timestamp::max();
   co_return;
 }
 
@@ -165,6 +166,7 @@ Task<> state_damaged(Estate& /*estate*/, TestHost& host) {
 Task<> protected_elsewhere_meanwhile(Estate& estate, TestHost& host) {
   host.power_cut();
   TestHost other(estate);
+  other.options.supersedes_until = Timestamp::max();
   co_await other.protect();
   co_await other.scribble(30);
   host.options.supersedes_until = Timestamp::max();
@@ -186,6 +188,7 @@ TEST(Restart, ACrashWhileTakingOverNeverRollsTheOtherPrimarysWritesOntoOurs) {
     co_await first.protect();
     co_await first.scribble(30);
     co_await first.stop();
+    second.options.supersedes_until = co_await Estate::moment();
     for (Duration life = 0ms; life < 25ms; life += 700us) {
       co_await race(second.start(), sleep_for(life));
       second.power_cut();
@@ -208,6 +211,7 @@ TEST(Fencing, ALiveSplitterIsKeptAndASilentOneIsFenced) {
     co_await started.get();
     co_await first.scribble(10);
     const Bytes content = first.primary->content();
+    second.options.supersedes_until = Timestamp::max();
     EXPECT_EQ(co_await failure_of(second.start()), ErrorCode::kDenied);
     process.pause();
     co_await second.start();
@@ -227,6 +231,7 @@ TEST(Fencing, AnotherHostNeedsTheVolumeMovedToIt) {
     co_await first.protect();
     EXPECT_EQ(co_await failure_of(second.start()), ErrorCode::kDenied);
     co_await estate.admin.call_leader("g", ReassignVolumeRequest{.volume = "v", .host = "second"}, 10s);
+    second.options.supersedes_until = co_await Estate::moment();
     co_await second.start();
     co_await second.scribble(10);
     co_await second.expect_mirrored();

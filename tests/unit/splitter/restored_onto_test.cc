@@ -141,44 +141,5 @@ TEST(RestoredOnto, AnUnmarkedDeviceIsKeptThoughItsSplitterHadEditedMuchOfIt) {
   }
 }
 
-// A restore to an earlier point needs no mark. A fill whose clients have written elsewhere does.
-TEST(RestoredOnto, ADeviceWithAnEmptyStateDirectoryMakesNoPointSuspect) {
-  for (const bool is_filled : {false, true}) {
-    simulate([&](Estate& estate) -> Task<> {
-      TestHost host(estate);
-      MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
-      co_await host.protect();
-      co_await host.scribble(10);
-      const Bytes good = primary.content();
-      co_await host.volume().write(300 * kKiB, estate.noise(64 * kKiB));
-      co_await host.stop();
-      co_await sleep_for(1s);
-      primary.tamper(is_filled ? make_write(kMiB, estate.noise(4 * kKiB)) : make_write(0, good));
-      if (is_filled) primary.marked_at = runtime().wall_time();
-      host.state.wipe();
-      co_await host.start();
-      co_await host.expect_mirrored();
-      EXPECT_THAT((co_await estate.state()).suspect, testing::IsEmpty());
-    });
-  }
-}
-
-TEST(RestoredOnto, NeitherAnOldMarkNorAWriteInsideTheNewestHidesAnOutsideWrite) {
-  simulate([](Estate& estate) -> Task<> {
-    TestHost host(estate);
-    MarkedPrimary& primary = give_primary(estate, host, Kind::kDevice);
-    primary.marked_at = runtime().wall_time();
-    co_await host.protect();
-    co_await host.volume().write(300 * kKiB, estate.noise(8 * kKiB));
-    primary.tamper(make_write(305 * kKiB, estate.noise(8)), MarkedPrimary::Trace::kNone);
-    const Timestamp lacking = co_await Estate::moment();
-    co_await host.stop();
-    host.state.wipe();
-    co_await host.start();
-    co_await host.expect_mirrored();
-    EXPECT_NE(find_outage((co_await estate.state()).suspect, lacking), nullptr);
-  });
-}
-
 }  // namespace
 }  // namespace varve::splitter

@@ -1,0 +1,82 @@
+# Which disk may become `latest`
+
+## The problem
+
+A splitter that is started on a disk copies it, and that disk becomes `latest`. If it is one that the volume had left behind, the present silently goes back by days. Earlier points stay, but the application runs on old data.
+
+Up to 0.3.0 a start guessed whether a disk without the log's lineage was stale or freshly restored. It weighed the file's time with 5 s of slack, the identities of four earlier primaries, eight sampled writes, eight
+overwritten pages, two votes by majority, an attribute that `restore` left on a file, and another on a device's node. Each was added for one tester's case, and ten bugs remained, of both signs:
+[a copy](bugs/copied-stale-disk-becomes-latest.md) or [a touched disk](bugs/touched-stale-disk-becomes-latest.md) passed, and [a filled device](bugs/new-filled-device-is-called-stale.md) was refused.
+The first of those pages proves why: a stale disk and a restore of the moment at which it was left have the same bytes. Only the operator knows which is meant.
+
+## The rule
+
+A disk is the volume's present one if its state directory has the log's lineage and was written for that file or device. Any other must equal `latest`, or equal the point that `--from` names, in every byte and before it is served. Or else it needs `--supersede`.
+Nothing else is looked at. `models/lineage.pml` has the protocol, and `host/splitter/lineage.cc` the code.
+
+## Options
+
+| Option | |
+| --- | --- |
+| More clues | No clue can part two histories that leave the same bytes |
+| `--supersede` for every other disk | It closes the hole. We had rejected it, since a flag that every recovery needs is soon added unread |
+| **A claim that is checked, printed by the restore** | Built. A wrong path, a wrong point and an unfinished restore are all refused, so the flag cannot be added unread to any harm but going back to the point that it names |
+| Check the claim in the background | The application would start at once, but every range must then be checked before it is overwritten. It is the next step, and `ContentCheck` already works by spans at an exact position |
+| Skip the copy of a disk that equals the log's end | It would save the second read. The note would have to be made up from the log's state, and sums of 32 bits would stand in for a copy. Left for that step |
+
+## Smaller decisions
+
+| Question | Decision | Why |
+| --- | --- | --- |
+| What does the printed command name? | A position | A time can be refused over a clock, a bookmark can be made again, and `latest` moves |
+| Must that position still be a point? | It need only be retained | The first host of a group to be protected anew opens a gap, which can reach back over the point that the other hosts were restored to. So can a lost host, after `--give-up` |
+| What is `latest` for one volume? | The log's end, or else the group's `latest` | They differ while a host of a `gap` group is awaited. A disk that was restored from either must pass |
+| A `--from` for the volume's own disk | Checked once | `restore --onto` leaves no other sign on a device. The note keeps a checksum of the claim, so one that stays in a unit file costs no read and refuses nothing. Ignoring it would not be "checked"; checking it each time would stop the next boot |
+| One volume is restored, and the others stay | `--from GROUP/VOLUME@POINT` | The others would fail a claim about the whole group |
+| What does `--supersede TIME` cover? | Volumes last changed by then | It was "last heard". A fill prints its command at its start, and stopping the old splitter or `volume move` would then have voided it |
+| No cluster at the start | Another disk waits, even in a `gap` group | It used to start alone, take writes, and be refused later |
+| A volume in its first copy | Any disk passes, but one that was left behind | There is no `latest` to lose, and none to compare with |
+| A device without a serial number | Known only while the start finds it as it was left | All such devices have one identity, and change places in a reboot. A whole read at each boot would take hours, and would refuse the right disk after a power cut |
+
+## Two holes that the model showed to need closing
+
+Both were found by reading, and the model fails without either fix.
+
+- A comparison takes long, and the old splitter may wake and save a write meanwhile. So the attachment of another disk names the last record that was compared, and the leader refuses it after any other.
+- A splitter could die between noting its verdict and attaching. The old disk went on for days, and the note still said that it replaces that lineage. It now also names that lineage's last record.
+
+## A host's clone
+
+A clone has the state directory, the lineage, and the same inodes and UUIDs. The log does show that its note is out of date, but so is that of a host that was taken back to a snapshot, which the manual promises to serve inside a gap.
+
+| Option | |
+| --- | --- |
+| Refuse every note that is out of date | It closes the case wholly. But a reverted virtual machine would boot without its data disks, although they are the volume's own, and the moment before is kept |
+| Refuse it only while the volume is attached | A clone would still pass while its original reboots, and most reverts would be refused |
+| Take another machine's disk for another disk | A pair of hosts that share a disk and its state would pay a whole read at each failover, and be refused after a crash |
+| **Another machine draws a new lineage, and must have a note that is up to date** | Built. The machine is its SMBIOS UUID, which hypervisors renew for a clone and keep through a revert or a migration. A clone that lacks nothing takes over, and its original is then the disk that was left behind |
+
+What is left is a clone that keeps the UUID, or whose splitter is not root and cannot read it. Everything that its splitter can see is as on the reverted host.
+
+## Cost
+
+| | |
+| --- | --- |
+| A start on the volume's own disk | Nothing. `Lineage.ItsOwnDiskIsNotReadBeforeItIsServedAndNeedsNoStore` counts the bytes |
+| A start on another disk | One more read of it, before it is served, and it needs the store. A refusal mostly comes within the first 64 MiB |
+| The write path | The first writes on a new disk no longer read what they overwrite, and the log's state no longer samples each write |
+| Users | One option after restoring an earlier point, or after a fill. After a crash that also lost the state directory, `--supersede` if writes were in flight |
+| Evidence | A disk that had lost its state directory was compared before its copy, and a difference made earlier points suspect. That also [condemned restored devices](bugs/restored-device-makes-history-suspect.md). Now a difference is a refusal, and `--supersede` marks nothing |
+
+The comparison uses the stored checksums, 32 bits for each piece or block. So a block that differs passes once in four billion times, and the copy that follows still makes history equal to the disk.
+
+## Size
+
+Lines of `.h` and `.cc` files.
+
+| | Before | After |
+| --- | --- | --- |
+| `lineage`, `first_changes`, `succession`, `restore_mark`, `device_mark`; now `lineage` and `content_check` | 625 | 311 |
+| `recheck` and `verify`, which held the comparison before a copy | 574 | 496 |
+| New: the printed command, parsing `--from`, and a node's answer about a point | 0 | 170 |
+| In all | 1,199 | 977 |
