@@ -1,6 +1,6 @@
 # A fill refuses an exact copy of its target once its sampled write has been discarded
 
-**Found by** a model tester of the hosts. **State:** open.
+**Found by** a model tester of the hosts. **State:** fixed.
 
 ## How it shows
 
@@ -17,8 +17,8 @@ Nothing is lost, and at a terminal the fill asks.
 | --- | --- |
 | Sample the zeroing | Any blank disk has those bytes |
 | Sample every write | Each would wait for the plan to be saved |
-| Let a stamp prove a copy, if the sums agree | A copy that was taken earlier in the fill has the stamps too. It would need the comparison with the moment, or a refusal could become a wrong answer. Not tried |
+| **Let the sums prove the writes, if every changed page has one** | Built. A copy that was taken earlier in the fill has the stamps too, but fails a sum. Sums may have been dropped for want of room, so they are held against the log of changes. The stamps, or else the comparison with the moment, then prove the rest as for any copy |
 
 ## Test
 
-[Its case](../../tests/known_issues/truth/fill-refuses-its-copy-after-a-trim.py) is expected to fail.
+`test_a_copy_passes_though_its_sampled_writes_were_trimmed`, which also offers an earlier copy, a blank disk and a stranger.

@@ -38,7 +38,7 @@ Bytes seal_plan(const FillPlan& plan) { return kPlanKind.seal(encode(plan)); }
 FillPlan open_plan(const Bytes& sealed) { return decode<FillPlan>(kPlanKind.open(sealed)); }
 
 Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, PageSums& sums,
-                      bool has_changes, bool has_ended) {
+                      RangeSet changed, bool has_ended) {
   const Descriptor file(path, O_RDONLY);
   const auto is_there = [&](const ContentSample& sample) { return sample.is_in(file); };
   const auto is_blank = [&](const ContentSample& sample) {
@@ -56,12 +56,18 @@ Recognition recognise(const std::filesystem::path& path, const FilledTarget& tar
     return was_wiped || (!has_ended && lacks_a_write()) ? Recognition::kOther : Recognition::kSame;
   }
   const bool has_its_name = !target.lasting_name.empty() && lasting_name_of(path) == target.lasting_name;
-  if (!has_changes) return has_its_name || file.size() == 0 ? Recognition::kUnknown : Recognition::kOther;
+  if (changed.count() == 0)
+    return has_its_name || file.size() == 0 ? Recognition::kUnknown : Recognition::kOther;
   if (was_wiped || lacks_a_write()) return Recognition::kOther;
   if (has_its_name) return Recognition::kSame;
   if (!target.has_all_sums) return Recognition::kOther;  // A copy could lack the writes that have none.
   // The volume's old disk has most of the moment's bytes too, so those prove nothing.
-  return std::ranges::any_of(target.written, is_there) ? Recognition::kCopy : Recognition::kOther;
+  if (std::ranges::any_of(target.written, is_there)) return Recognition::kCopy;
+  for (const Range& range : target.long_zeroings) changed.remove(range);
+  const bool shows_every_write =
+      changed.count() > 0 &&
+      std::ranges::all_of(changed.parts_in({0, UINT64_MAX}), std::bind_front(&PageSums::covers, &sums));
+  return shows_every_write ? Recognition::kCopy : Recognition::kOther;
 }
 
 }  // namespace varve

@@ -8,7 +8,7 @@
 #include "base/io/descriptor.h"
 #include "base/util/bytes.h"
 #include "base/util/ids.h"
-#include "base/util/range.h"
+#include "base/util/range_set.h"
 #include "base/util/time.h"
 #include "history/page_sums.h"
 
@@ -59,8 +59,8 @@ enum class Recognition : uint8_t {
   kOther,    // Nothing shows that it is the target.
 };
 
-// Blocks. `has_changes` says that the fill would leave some ranges of it as they are.
+// Blocks. `changed` has the ranges that clients have written, which the fill would leave as they are.
 Recognition recognise(const std::filesystem::path& path, const FilledTarget& target, PageSums& sums,
-                      bool has_changes, bool has_ended);
+                      RangeSet changed, bool has_ended);
 
 }  // namespace varve

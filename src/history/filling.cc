@@ -132,8 +132,9 @@ Task<> Filling::go_on(const Questions& ask) {
       continue;
     }
     const FilledTarget target = co_await telling_samples(name);
-    Recognition found = co_await offload(
-        Pool::kBlocking, [&] { return recognise(path, target, sums, has_changes, plan_.has_ended); });
+    Recognition found = co_await offload(Pool::kBlocking, [&] {
+      return recognise(path, target, sums, Overlay::changes_in(folder_ / log_name(name)), plan_.has_ended);
+    });
     if (found == Recognition::kCopy && (plan_.has_ended || lacks_stamps(path, target.stamp, size_of(name)))) {
       if (!co_await has_the_moment(name, sums)) found = Recognition::kOther;
     }

@@ -25,7 +25,28 @@ Bytes make_entry(uint64_t offset, uint64_t length) {
   return entry.share();
 }
 
+// Calls `use` with where each entry ends, and with its range unless it is bad.
+void for_each_entry(const Descriptor& log, const std::function<void(uint64_t, std::optional<Range>)>& use) {
+  uint64_t at = 0;
+  for (Bytes entries; (entries = log.read(at, kEntrySize * 4096)).size() >= kEntrySize;) {
+    for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize)) {
+      const Range range{boost::endian::load_little_u64(entries.data()),
+                        boost::endian::load_little_u64(entries.data() + 8)};
+      const bool is_sound = entries.slice(0, kEntrySize) == make_entry(range.offset, range.length);
+      use(at += kEntrySize, is_sound ? std::optional(range) : std::nullopt);
+    }
+  }
+}
+
 }  // namespace
+
+RangeSet Overlay::changes_in(const std::filesystem::path& log) {
+  RangeSet changed;
+  for_each_entry(Descriptor(log, O_RDONLY), [&](uint64_t, std::optional<Range> range) {
+    if (range && !range->empty()) changed.add(*range);
+  });
+  return changed;
+}
 
 Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
                  const std::optional<std::filesystem::path>& log)
@@ -37,25 +58,19 @@ Overlay::Overlay(const std::filesystem::path& image, uint64_t size,
   log_.emplace(*log, O_RDWR | O_CREAT);
   log_->sync();  // A flush counts on what is read here, which a kill may have left unsynced.
   bool is_torn = false;
-  uint64_t at = 0;
-  for (Bytes entries; (entries = log_->read(at, kEntrySize * 4096)).size() >= kEntrySize;) {
-    for (; entries.size() >= kEntrySize; entries = entries.slice(kEntrySize), at += kEntrySize) {
-      const Range range{boost::endian::load_little_u64(entries.data()),
-                        boost::endian::load_little_u64(entries.data() + 8)};
-      const bool is_sound = entries.slice(0, kEntrySize) == make_entry(range.offset, range.length);
-      if (is_sound && range.empty() && is_torn) {
-        throw Error(ErrorCode::kDamaged,
-                    "{} is damaged, so going on could overwrite what was written to {}: keep a copy of that "
-                    "file, and begin again with another folder",
-                    log->string(), image.string());
-      }
-      is_torn = is_torn || !is_sound;
-      if (!is_torn) log_size_ = at + kEntrySize;
-      if (!is_sound || range.empty()) continue;
-      changed_.add(range);
-      if (is_torn) unlogged_.add(range);  // The next flush writes over the tear.
+  for_each_entry(*log_, [&](uint64_t end, std::optional<Range> range) {
+    if (range && range->empty() && is_torn) {
+      throw Error(ErrorCode::kDamaged,
+                  "{} is damaged, so going on could overwrite what was written to {}: keep a copy of that "
+                  "file, and begin again with another folder",
+                  log->string(), image.string());
     }
-  }
+    is_torn = is_torn || !range;
+    if (!is_torn) log_size_ = end;
+    if (!range || range->empty()) return;
+    changed_.add(*range);
+    if (is_torn) unlogged_.add(*range);  // The next flush writes over the tear.
+  });
 }
 
 std::vector<Range> Overlay::held(uint64_t offset, uint64_t length) const {

@@ -17,6 +17,9 @@ class Overlay {
   // So is its checksum, in a file beside the log.
   Overlay(const std::filesystem::path& image, uint64_t size, const std::optional<std::filesystem::path>& log);
 
+  // The ranges that such a log has. It blocks.
+  static RangeSet changes_in(const std::filesystem::path& log);
+
   const std::filesystem::path& path() const { return image_.path(); }
   uint64_t free_room() const { return image_.free_room(); }
 

@@ -124,6 +124,16 @@ bool PageSums::knows(Range range) {
                              [](Slot slot) { return slot.settled != 0 || slot.expected != 0; });
 }
 
+bool PageSums::covers(Range range) {
+  const std::lock_guard lock(editing_);
+  const uint64_t end = (range.end() + kPage - 1) / kPage;
+  for (uint64_t page = range.offset / kPage; page < end; page += kSlotsPerBlock) {
+    if (std::ranges::count(read(page, std::min(kSlotsPerBlock, end - page)), 0, &Slot::settled) > 0)
+      return false;
+  }
+  return true;
+}
+
 // An interrupted change was never acknowledged, so the copy may yet overwrite it.
 void PageSums::forget_missing(const Descriptor& target, bool looks_at_all) {
   const std::lock_guard lock(editing_);

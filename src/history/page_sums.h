@@ -37,6 +37,9 @@ class PageSums {
   // Whether a change has ever begun in a page of `range`, other than a long zeroing.
   bool knows(Range range);
 
+  // Whether each page of `range` has the sum of an acknowledged change.
+  bool covers(Range range);
+
   // Gives up the sums that `target` lacks. Without `looks_at_all`, only where a change was interrupted.
   void forget_missing(const Descriptor& target, bool looks_at_all);
 

@@ -171,6 +171,24 @@ def test_an_unfinished_fill_tells_a_copy_from_an_old_disk_that_has_all_of_a_repl
     assert fill.finish() == 0
 
 
+def test_a_copy_passes_though_its_sampled_writes_were_trimmed(uncached_lab, folder):
+    fill = Fill(uncached_lab, folder)
+    fill.begin("--from-store", uncached_lab.kit)
+    earlier = fill.target.read_bytes()
+    client = fill.server.client("g/v")
+    client.trim(8192, 0)
+    fill.content = bytes(8192) + fill.content[8192:]
+    fill.server.kill()
+    assert "filled:" not in fill.server.log.read_text()
+    first = fill.target.rename(folder / "first")
+    for other in (earlier, bytes(SIZE), bytes(8192) + os.urandom(SIZE - 8192)):
+        uncached_lab.set_store(bandwidth="400MB/s")
+        fill.target.write_bytes(other)
+        assert "does not look like the target" in fill.refusal()
+    shutil.copyfile(first, fill.target)
+    assert fill.finish() == 0
+
+
 @pytest.mark.skipif(not CAN_MOUNT, reason="mounting needs root")
 def test_sums_that_found_no_room_count_again_once_there_is_some(lab, folder):
     fill = Fill(lab, folder)
