@@ -85,7 +85,7 @@ class Lab(Cluster):
     ) -> NbdServer:
         """Starts a host's splitter. A volume that has no primary yet gets an empty one.
 
-        For a disk that is not its volume's present one, name the point that it `holds`, or let it `supersede`.
+        For another disk than the volume's own, name the point that it `holds`, or let it `supersede`.
         """
         for path in map(self.primary, volumes):
             if not path.exists():

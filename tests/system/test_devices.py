@@ -3,7 +3,6 @@
 import os
 import resource
 import subprocess
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -228,10 +227,10 @@ def test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt(make_lab
     old, new = (loop_over(cleanup, blank(ram / name)) for name in ("old", "new"))
     lab.create_group("g")
 
-    def protect_anew(device):
+    def protect_anew(device, holds=None):
         lab.primary("g/v").unlink(missing_ok=True)
         lab.primary("g/v").symlink_to(device)
-        host = lab.protect("g/v")
+        host = lab.protect("g/v", holds=holds)
         cleanup.callback(host.kill)
         return host
 
@@ -249,9 +248,8 @@ def test_an_earlier_device_may_be_restored_onto_and_that_casts_no_doubt(make_lab
     write_and_stop(protect_anew(new), b"on the new one")
 
     for _ in range(2):
-        time.sleep(3)  # The mark must be later than the last write by more than the log takes to answer.
         lab.varve("restore", good, "--onto", f"v={old}", "--yes")
-        host = protect_anew(old)
+        host = protect_anew(old, holds=good)
         assert (lab.restore("g@latest") / "v.img").read_bytes() == content
         write_and_stop(host, b"bad")
     assert not lab.group("g")["suspect"]

@@ -141,6 +141,31 @@ def test_a_restore_from_the_store_prints_a_command_that_works_after_an_adoption(
         assert filecmp.cmp(second.restore(f"{group}@latest") / "v.img", to / group / "v.img", shallow=False)
 
 
+def test_a_claim_is_checked_after_all_around_its_point_has_been_thinned(lab):
+    lab.create_group("g", keep_all="1s", keep="none")
+    lab.primary("g/v").write_bytes(os.urandom(4 * MiB))
+    host = lab.protect("g/v")
+    pinned = []
+    for name in ("copied", "written"):
+        lab.varve("bookmark", "create", "g", name, "--pin")
+        pinned.append(f"g@{name}")
+        lab.load(host, bytes="1MiB").wait()
+    expired = "g@position:{}".format(lab.json("restore", "g@latest", "--to", lab.dir / "gone")["position"])
+    work_and_stop(lab, host)
+
+    def is_thinned():
+        lab.varve("gc")
+        return lab.varve("restore", expired, "--to", lab.fresh_path("try"), expect=None).returncode == 5
+
+    wait_until(is_thinned, "thinning", 180, pause=1)
+    for point in pinned:
+        result = lab.json("restore", point, "--to", lab.fresh_path("restored"))
+        host = start(lab, *result["protect"]["arguments"])
+        lab.wait("g", "protected")
+        assert_latest_is(lab, result["volumes"][0]["path"])
+        assert host.stop() == 0
+
+
 def test_one_volume_is_restored_in_place_beside_one_that_stays(lab):
     lab.create_group("g")
     state = lab.fresh_path("host")

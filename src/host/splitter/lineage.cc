@@ -1,7 +1,5 @@
 #include "host/splitter/lineage.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/util/units.h"
 
 namespace varve::splitter {
@@ -105,7 +103,8 @@ Task<bool> Lineage::check_named_point(const VolumeView& view, Duration patience)
 }
 
 Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration patience) {
-  std::optional<std::string> difference = "another disk has been protected in its place";
+  std::optional<std::string> difference;
+  if (is_served) difference = "another disk has been protected in its place";
   try {
     if (!is_served) difference = co_await content_.compare(view, std::nullopt);
     // In a gap, or while a host is awaited, `latest` is from before the log's end.
@@ -116,7 +115,7 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
     }
   } catch (const Error& error) {
     if (!is_final(error)) throw;
-    spdlog::warn("{} cannot be compared with latest: {}", replica_.name.text(), error.what());
+    if (!difference) difference = error.what();
   }
   if (!difference) co_return;
   throw Error(ErrorCode::kUsage,
