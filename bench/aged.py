@@ -95,7 +95,6 @@ class AgedVolume:
 
     def compare(self) -> Cost:
         """The one that follows a power cut of the whole site. Its time includes the splitter's start."""
-        time.sleep(15)  # Past a checkpoint, or it would also fetch the last seconds' writes to roll forward.
         self.host.kill()
         self.host.log.write_text("")
         self.restart_nodes()

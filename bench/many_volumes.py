@@ -2,7 +2,7 @@
 
     /usr/bin/python3 -m bench.many_volumes
 
-Some of the volumes are written just before the kill, and so have to be rolled forward.
+Some of the volumes are written just before the kill.
 """
 
 import random

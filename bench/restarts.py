@@ -102,7 +102,7 @@ def run_host(lab: Lab, number: int, faults: int, seed: int) -> Counter[str]:
         counts["gaps"] += len(lab.group(group)["gaps"])
         log = machine.folder.with_suffix(".log").read_text()
         counts["full copies after the first"] += log.count("copied in full") - 1
-        counts["starts that rolled forward"] += log.count(" forward")
+        counts["starts that followed the primary"] += log.count("has followed its primary")
     return counts
 
 
@@ -112,7 +112,7 @@ def run_hosts(lab: Lab, hosts: int, faults: int, seed: int) -> Scorecard:
             pool.map(lambda host: run_host(lab, host, faults // hosts, seed), range(hosts)), Counter[str]()
         )
     score = Scorecard()
-    for what in (*FAULTS, "changes of owner", "new device numbers", "starts that rolled forward"):
+    for what in (*FAULTS, "changes of owner", "new device numbers", "starts that followed the primary"):
         score.add(what, counts[what])
     for what in ("gaps", "full copies after the first", "starts that lack a saved write", "wrong restores"):
         score.add(what, counts[what], most=0)

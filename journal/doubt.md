@@ -40,3 +40,8 @@ A volume that was given up is still attached, because its host may only be cut o
 writes. So its next attachment is announced in etcd as a first one is. Otherwise old disks could hide that the host had come back.
 
 A doubt that 0.1.0 let expire keeps its stored expiry. Its moments were served, and may be pinned, so they are unproven and not refused.
+
+## In 0.4.0
+
+One case was left: every journal forgets its last writes, and the host loses them too, unflushed. The host now [keeps every acknowledged write](never-roll-forward.md), so the start or the comparison finds it, and a gap opens
+(`Blackout.AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed`). If the host's disk ignores syncs as well, no disk has the write, and the moments are only marked as unproven.

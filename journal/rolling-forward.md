@@ -1,5 +1,7 @@
 # Where a crashed host gets its last writes back
 
+Since 0.4.0 [nothing is rolled forward](never-roll-forward.md). This is how it was before.
+
 ## The problem
 
 Two complaints had one cause: a roll forward read history, and used the journals only once the store had been silent for 3 s.

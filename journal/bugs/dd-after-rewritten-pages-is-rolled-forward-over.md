@@ -1,6 +1,6 @@
 # An image that dd put back is rolled forward over, if scattered pages had been rewritten
 
-**Found by** a model tester of the hosts. **State:** open. The fix of [a device that was put back with dd](device-put-back-with-dd-is-rolled-forward-over.md) leaves it.
+**Found by** a model tester of the hosts. **State:** fixed in 0.4.0. The fix of [a device that was put back with dd](device-put-back-with-dd-is-rolled-forward-over.md) leaves it.
 
 ## How it shows
 
@@ -26,4 +26,8 @@ So this case can be told from the splitter's own writes, but we have not shown a
 
 ## Test
 
-[The case](../../tests/known_issues/loss/dd-after-rewritten-pages-is-rolled-forward-over.py) is expected to fail.
+Its case was expected to fail.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), so the image stays whatever the kernel has counted. It lacks the newest acknowledged write, whose page the tally has, so a gap opens at the start. The tests are `Divergence.AnOlderImageThatIsPutOnThePrimaryAfterACrashIsKept` and `test_an_image_that_is_put_on_a_device_after_a_kill_is_kept`.

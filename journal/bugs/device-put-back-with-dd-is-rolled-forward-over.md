@@ -1,6 +1,6 @@
 # A device that was put back with dd was rolled forward over
 
-Found by a model tester of the fixes. It came with the fix of [a busy device that fails a sync](busy-device-that-fails-a-sync-loses-saved-writes.md), and was never released. **State:** fixed in part.
+Found by a model tester of the fixes. It came with the fix of [a busy device that fails a sync](busy-device-that-fails-a-sync-loses-saved-writes.md), and was never released. **State:** fixed in 0.4.0.
 
 ## How it showed
 
@@ -35,3 +35,7 @@ So it is [after rewrites of scattered pages](dd-after-rewritten-pages-is-rolled-
 ## Tests
 
 `RestoredOnto.AnUnmarkedDeviceIsKeptThoughItsSplitterHadEditedMuchOfIt`, and those of `OwnCountTest`.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), so nothing needs to tell the splitter's own count from another's, and `OwnCount` is gone. The tests are `Divergence.AnOlderImageThatIsPutOnThePrimaryAfterACrashIsKept` and `test_an_image_that_is_put_on_a_device_after_a_kill_is_kept`.

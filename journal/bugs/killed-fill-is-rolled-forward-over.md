@@ -26,4 +26,8 @@ Two `stat` and two `setxattr` calls for each change after the copy, beside its s
 
 `test_a_fill_marks_only_what_it_has_written_and_does_so_at_once` fails without the fix. `OverlayLog.AMarkOutlastsAKillInAChangeButNoLaterWrite` covers the extension. See also [when a fill must not mark](finished-fill-marks-a-stale-disk.md).
 
-[The case](../../tests/known_issues/loss/killed-fill-is-rolled-forward-over.py) shows what is left, and is expected to fail. A longer extension would only move the limit, and would cover a splitter's first writes after a quick handover. Nor can a thread renew it, since the kill ends that too.
+Its case was expected to fail. A longer extension would only move the limit, and would cover a splitter's first writes after a quick handover. Nor can a thread renew it, since the kill ends that too.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), so it no longer matters whether a fill has left its mark. The tests are `Divergence.AnOlderImageThatIsPutOnThePrimaryAfterACrashIsKept` and `test_an_image_that_is_put_on_a_device_after_a_kill_is_kept`, which removes the mark.

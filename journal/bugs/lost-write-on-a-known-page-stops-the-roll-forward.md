@@ -1,6 +1,6 @@
 # A lost write on a known page stops the roll forward
 
-**Found by** a model that traced a seed of the simulator, from a wrong reason in its log. **State:** fixed in part.
+**Found by** a model that traced a seed of the simulator, from a wrong reason in its log. **State:** fixed in 0.4.0.
 
 ## How it shows
 
@@ -38,3 +38,7 @@ Only a sync before each such write would close that. Without it the evidence is 
 ## Tests
 
 `Blackout.ALostWriteOnAKnownPageDoesNotStopTheRollForward` and `Blackout.ButAnothersWriteOnThatPageDoes`. `KnownIssue.LostWriteOnAKnownPageStopsTheRollForward` shows what is left.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), and need not: the primary has every acknowledged write, so there is no roll forward to stop. `OwnPages` is gone. The test is `Blackout.AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed`.

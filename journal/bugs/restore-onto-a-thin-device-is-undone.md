@@ -23,3 +23,7 @@ The note has one more field. Without root there is no mark, and only the count i
 ## Test
 
 `RestoredOnto.AMarkedDeviceIsKeptThoughFewOfItsSectorsWereWritten`.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), so neither a mark nor the number of sectors that a restore has written matters. The tests are `Divergence.AnOlderImageThatIsPutOnThePrimaryAfterACrashIsKept` and `test_an_image_that_is_put_on_a_device_after_a_kill_is_kept`. The first has an image that differs in one page, and leaves no trace.

@@ -24,3 +24,7 @@ A device's count and the look at unflushed pages last for one boot. So a device 
 The count alone was [too eager](busy-device-that-fails-a-sync-loses-saved-writes.md) for a busy device and [blind](restore-onto-a-thin-device-is-undone.md) for a thin one, so a device now has a mark too.
 
 The tests of `RestoredOnto` show it, and that a restored file is still rolled forward after a power cut.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), and no power cut takes an acknowledged write. So a restore to any earlier point lacks one, which opens a gap, with or without a mark or a reboot. The tests are `Divergence.AnOlderImageThatIsPutOnThePrimaryAfterACrashIsKept` and `test_an_image_that_is_put_on_a_device_after_a_kill_is_kept`.

@@ -42,3 +42,7 @@ The start could wait for the store instead, but then every power cut in an outag
 ## Tests
 
 `Proof.PagesThatAnotherProgramHasRewrittenAreNotRolledOver`, `ForeignBytes.AreFoundInOnePageAmongHundredsThatAPowerCutTook` and `ForeignBytes.AreFoundThoughTheStoreIsSlow`.
+
+## In 0.4.0
+
+[A start never writes a primary](../never-roll-forward.md), and asks the store nothing. `ForeignBytes` and the nodes' `judge_pages` are gone. The test is `Divergence.AnotherProgramsWriteOverAnUnflushedOneIsKeptThoughTheStoreIsDown`.

@@ -1,6 +1,6 @@
 # A slow answer leaves a change undated
 
-The simulator found it, in one of 70,000 seeds: 14637 at `60873e5f`. It is open.
+The simulator found it, in one of 70,000 seeds: 14637 at `60873e5f`. It is fixed in 0.4.0.
 
 ## How it shows
 
@@ -22,3 +22,7 @@ In the seed the nodes lost packets, and the clocks seemed 2,362 ms apart.
 ## Test
 
 `KnownIssue.SlowAnswerLeavesAChangeUndated` is expected to fail. It also checks that the moment is at least suspect.
+
+## In 0.4.0
+
+The second option is built. The log's time in the answer is from somewhere between the request and now, so only a jump outside those two readings counts. If the clock has truly jumped too, the date is wrong by at most the answer's delay and 2 s, and the moments that it misses are suspect. The test is `Proof.AChangeIsDatedThoughTheNodesAnswerSlowly`.

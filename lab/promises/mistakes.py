@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-import numpy as np
 
 from lab.harness.points import Point
 from lab.harness.programs import wait_until
@@ -78,9 +77,7 @@ def revert_disks(v: Victims) -> Iterator[str]:
         for path, copy in chosen:
             disks.copy_over(copy, path)
 
-    # Without the record of a clean stop or a flush, a revert may pass for a power cut.
-    is_evident = how == STOPPED or (how == FLUSHED and copies[0] not in chosen)
-    _meddle(v, how, put_back, is_evident, CLOCK_ERROR)
+    _meddle(v, how, put_back, CLOCK_ERROR)
     shutil.rmtree(copies[0][1].parent)
     yield f"{' and '.join(path.name for path, _ in chosen)}, {how}"
 
@@ -95,12 +92,12 @@ def write_primary(v: Victims) -> Iterator[str]:
             file.write(data)
 
     for pause in (0,) if how == RUNNING else (CLOCK_ERROR, v.rng.choice(PAUSES)):
-        _meddle(v, how, write, how != KILLED, pause)
+        _meddle(v, how, write, pause)
     yield f"{VOLUME}, {how}"
 
 
-def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool, pause: float) -> None:
-    """An evident change must be kept as it is. Otherwise saved writes may be rolled forward over it."""
+def _meddle(v: Victims, how: str, change: Callable[[], None], pause: float) -> None:
+    """The primary must be kept as it is left."""
     editor, primary = v.editors[MEDDLED], v.lab.primary(VOLUME)
     with editor.turn:
         if how == FLUSHED:
@@ -117,8 +114,7 @@ def _meddle(v: Victims, how: str, change: Callable[[], None], is_evident: bool, 
         kept = primary.read_bytes()
         editor.go_on_from(kept, began)
 
-    old, meddled, new = (np.frombuffer(content, np.uint8) for content in (before, left, kept))
-    if np.any((new != meddled) & (is_evident | (new != old))):
+    if kept != left:
         note(v.lab.dir, Breach(f"{VOLUME} was changed at {changed.name}, {how}, and was then overwritten"))
     restore = attempt_restore(v.lab, changed, from_store=False)
     if kept != before and restore.exit_code != IN_GAP and not restore.suspect:

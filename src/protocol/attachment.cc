@@ -48,6 +48,7 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
 WriteId Attachment::append(Record record) {
   record.volume = volume_;
   record.write = last_appended() + 1;
+  if (record.kind == RecordKind::kStep) step_ends_ = record.write + record.length;
   if (!awaits_answer()) quiet_since_ = now();
   sending_.request();
   return unsaved_.push_back(std::move(record)).write;
@@ -129,7 +130,7 @@ void Attachment::send_unsent() {
   if (!channel_ || !channel_->is_open()) return;
   const WritesFrame head{group_.id, volume_, session_, began_, progress_.saved};
   if (std::exchange(must_ask_, false)) channel_->send(head);
-  while (sent_ < last_appended() && in_flight_ < kWindow) {
+  while (sent_ < last_appended() && (in_flight_ < kWindow || sent_ < step_ends_)) {
     const auto records = first_frame_of(unsaved_.all().subspan(sent_ - progress_.saved));
     const size_t bytes = footprint_of(records);
     sent_ = records.back().write;

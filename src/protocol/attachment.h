@@ -58,6 +58,7 @@ class Attachment final : Channel::Listener {
   Session session_;
   WriteReply progress_;
   Fifo<Record> unsaved_;
+  WriteId step_ends_;  // The leader answers no part of a step, so the window must not hold one back.
   Position began_;
   std::optional<Error> failure_;
   Signal changed_;

@@ -79,6 +79,13 @@ std::span<const Record> first_frame_of(std::span<const Record> records) {
   return records.first(count);
 }
 
+std::span<const Record> next_to_append(std::span<const Record> records) {
+  if (!records.empty() && records.front().kind == RecordKind::kStep)
+    return records.first(records.front().length < records.size() ? records.front().length + 1 : 0);
+  records = first_frame_of(records);
+  return {records.begin(), std::ranges::find(records, RecordKind::kStep, &Record::kind)};
+}
+
 void ReturnPath::update(WireLink& link, const WireFrame& frame) {
   if (frame.channel > channel_ || (frame.channel == channel_ && !frame.is_bulk)) *this = {link, frame};
 }

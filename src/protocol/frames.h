@@ -77,6 +77,9 @@ std::span<const ByteView> lay_out_frame(const WireFrame& frame, std::span<const 
 // Those at the front of `records` that go in one frame.
 std::span<const Record> first_frame_of(std::span<const Record> records);
 
+// Those at the front that enter the log together: a frame's worth, or a whole step, or none while it arrives.
+std::span<const Record> next_to_append(std::span<const Record> records);
+
 // Where the answers to a channel go.
 class ReturnPath {
  public:

@@ -26,7 +26,7 @@ struct VolumeRuns {
 // A volume's content in every range that was written, zeroed or cut off after `since`, up to the committed
 // position `at`. Copies do not count. With no `since` that is the whole volume. Gaps do not matter here.
 //
-// To roll a primary forward: resize it to `size`, and apply the runs of each reply until `next` is `size`.
+// To bring an image forward: resize it to `size`, and apply the runs of each reply until `next` is `size`.
 // Use Lane::kBulk, and the same node each time. A host may read only its own
 // volumes. Throws kNotRetained if the content asked for has been thinned away.
 struct ReadVolumeRequest {
@@ -40,27 +40,6 @@ struct ReadVolumeRequest {
   uint64_t end = UINT64_MAX;
   bool ranges_only = false;        // Runs have only an offset and a length.
   uint64_t most_bytes = 8 * kMiB;  // About so much content is in a reply.
-};
-
-enum class PagesVerdict : uint8_t {
-  kNoProof,  // Each byte is zero or in some version, or not every version is kept and whole.
-  kForeign,
-  kSilent,  // History does not answer, so other pages need not be asked about.
-};
-
-// Whether a primary's `pages` have a byte that the volume has not had there at any position from `floor` to
-// `at`. A host may ask only about its own volumes. Use Lane::kBulk.
-struct JudgePagesRequest {
-  static constexpr std::string_view kMethod = "history.judge_pages";
-  static constexpr uint64_t kPage = 4 * kKiB;
-  static constexpr size_t kMostPages = 512;
-  static constexpr Duration kLongest = 30s;  // That a node works on it.
-  using Reply = PagesVerdict;
-  std::string group;
-  VolumeId volume;
-  Position floor;
-  Position at;
-  std::vector<VolumeRun> pages;  // In order and disjoint, each with up to kPage of content.
 };
 
 // The rest is for administrators and operators.

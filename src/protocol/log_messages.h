@@ -69,32 +69,6 @@ struct ReadLogRequest {
   bool without_writes = false;  // Leave out the payload of each kWrite.
 };
 
-// How a volume's records end.
-struct LastRecord {
-  Session session;
-  WriteId write;
-  bool operator==(const LastRecord&) const = default;
-};
-
-struct LoggedChanges {
-  std::vector<Record> records;
-  Position next;                // The `from` to ask for next.
-  std::set<VolumeId> outdated;  // The log does not end as the caller thinks, or they are not the caller's.
-};
-
-// The changes and copies that a host has logged for its volumes, and each one's last record of any kind, from
-// the journals. Throws kNotRetained if those have freed `from`.
-struct ReadChangesRequest {
-  static constexpr std::string_view kMethod = "log.read_changes";
-  static constexpr uint64_t kUsualReply = 4 * kMiB;
-  using Reply = LoggedChanges;
-  GroupId group;
-  std::map<VolumeId, LastRecord> volumes;
-  Position from;
-  Position until;
-  bool without_content = false;
-};
-
 struct VolumeView {
   GroupInfo group;
   VolumeId id;  // Zero if the group has no such volume.

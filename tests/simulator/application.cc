@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 
 #include "base/util/defer.h"
 #include "stored/fold/block_codecs.h"
@@ -18,12 +17,6 @@ constexpr uint64_t kOverloadBytes = 30 * kMiB;
 
 // A host knows the log's time only from replies, so it may date a change of its file this much too early.
 constexpr Duration kClockError = 2s;
-
-// A start that takes longer may have given up asking whether bytes are another program's.
-constexpr Duration kPatienceWithHistory = 2s;
-
-// Fewer of that program's bytes may happen to be ones that the volume once had.
-constexpr size_t kTooManyForChance = 8;
 
 // The same seed gives the same bytes to every volume, which makes duplicates.
 Image noise(uint64_t seed, size_t size) {
@@ -70,7 +63,7 @@ Application::Application(Estate& estate, const VolumePlan& of)
 
 Task<> Application::install() {
   primary.tamper(make_write(0, Bytes(noise(world_.below(4), 1 + world_.below(plan.size)))));
-  co_await primary.sync(true);
+  co_await primary.sync();
 }
 
 Image Application::primary_content() const {
@@ -98,24 +91,21 @@ void Application::note_wait(Instant since) {
 }
 
 void Application::after_stop() {
-  // A start that was cut short may have rolled the primary forward, and copied it.
-  if (down_since_ && may_lapse()) truth.allow(checksum(primary.content()), starting_since_);
+  if (down_since_) {
+    check_that_nothing_was_written();
+    truth.allow(checksum(primary.content()), starting_since_);
+  }
   down_since_ = down_since_.value_or(world_.true_time());
 }
 
-void Application::power_cut() {
-  primary.power_cut();
-  lost_power_ = true;
-}
-
-void Application::before_start(bool supersedes) {
+void Application::before_start() {
   starting_since_ = world_.true_time();
   stopping_ = false;
-  supersedes_ = supersedes;
   if (meddling && !meddling->next_start) meddling->next_start = starting_since_;
   primary.open();
-  // A copy of the primary as it is now can become history before the splitter has finished starting.
-  if (!has_started_ || may_lapse()) truth.allow(checksum(primary.content()), starting_since_);
+  edits_before_start_ = primary.edits_begun;
+  // History can come to hold the primary as it is now before the splitter has finished starting.
+  truth.allow(checksum(primary.content()), starting_since_);
 }
 
 void Application::note_refusal(std::string_view why) const {
@@ -130,63 +120,24 @@ void Application::after_start() {
   first_served_ = std::min(first_served_, time);
   if (meddling) meddling->served_again = std::min(meddling->served_again, time);
   const Image found = primary_content();
-  if (must_be_kept_) {
-    require(found == *std::exchange(must_be_kept_, {}),
-            "at {} the splitter of {}/{} has overwritten a primary that someone else had changed",
-            clock_text(time), group.name, plan.name);
+  check_that_nothing_was_written();
+  if (std::exchange(awaits_evident_gap_, false)) {
     const Timestamp changed = primary.take_copy().changed;
     const bool is_dated = !meddling->state_of && changed >= meddling->at;
     meddling->gap_due = is_dated ? changed : time;
     meddling->found_by = time;
   }
-  if (meddling && meddling->at >= last_started_) check_foreign_bytes(found);
-  if (std::exchange(has_started_, true)) check_saved_writes(found);
-  unsaved_during_copy_.clear();
-  lost_power_ = false;
-  last_started_ = time;
+  require(!std::exchange(has_started_, true) || truth.has_bytes_since_saved(found),
+          "at {} the primary of {}/{} came back without saved writes", clock_text(time), group.name,
+          plan.name);
+  may_owe_a_rollback_ = may_owe_a_rollback_ && estate_.excuses.lost_until;
   truth.mark_saved(truth.replace(found, starting_since_), time);
 }
 
-// A roll forward must not go over them, if it could ask history about every page that it found lacking.
-void Application::check_foreign_bytes(const Image& found) const {
-  const bool could_ask = meddling->next_start > world_.true_time() - kPatienceWithHistory && !lost_power_ &&
-                         !was_copying_ && !estate_.plan.short_memory &&
-                         !estate_.excuses.lacked_objects_since(meddling->at) &&
-                         intersect(estate_.excuses.failing_reads, {{*meddling->next_start}}).empty();
-  require(!could_ask || meddling->went_back || meddling->state_of ||
-              truth.foreign_bytes_missing_from(found) < kTooManyForChance,
-          "at {} the splitter of {}/{} has rolled forward over another program's write",
-          clock_text(world_.true_time()), group.name, plan.name);
-}
-
-void Application::check_saved_writes(const Image& found) const {
-  // A host that has forgotten what it wrote alone is rolled forward to the last version that the log has.
-  if (meddling && meddling->forgets_lapse && meddling->at >= last_started_ && meddling->went_back &&
-      !intersect(truth.windows_of(checksum(found), false), {{.from = *meddling->state_of}}).empty())
-    return;
-  // A hidden change can outlast a start, and show only when a roll forward is about to go over it.
-  const bool is_found_late =
-      meddling && meddling->is_hidden && !meddling->may_be_copied && truth.has_uncovered_foreign_bytes(found);
-  // A power cut takes saved writes only if nothing may replay them: the log has lost them too, the primary is
-  // kept as another's work, or the operator has agreed.
-  const bool may_lack_replay = estate_.excuses.lost_until >= last_started_ ||
-                               (meddling && meddling->at >= last_started_) || is_found_late ||
-                               (supersedes_ && (is_confused() || meddling));
-  const bool may_be_dropped = estate_.excuses.lost_until && !was_copying_;
-  const bool has_all = truth.has_bytes_since_saved(found);
-  const bool has_enough =
-      has_all || (lost_power_ && (may_lack_replay || may_be_dropped) && truth.has_bytes_since_flushed(found));
-  if (!has_all && !may_lack_replay)
-    estate_.excuses.dropped_writes[group.name].push_back(last_saved_was_sent_);
-  // As on any disk, a power cut can leave parts of unacknowledged writes. The log mends that, unless they
-  // fell on ranges that were not copied yet and retention has since forgotten which bytes they wrote.
-  std::vector<Range> torn;
-  if (lost_power_ && estate_.plan.short_memory)
-    std::ranges::copy(std::views::values(unsaved_during_copy_), std::back_inserter(torn));
-  require(has_enough, "at {} the primary of {}/{} came back without saved writes",
-          clock_text(world_.true_time()), group.name, plan.name);
-  require(may_lapse() || truth.is_whole_but_for(found, torn), "at {} the primary of {}/{} came back torn",
-          clock_text(world_.true_time()), group.name, plan.name);
+void Application::check_that_nothing_was_written() const {
+  require(primary.edits_begun == edits_before_start_ || may_owe_a_rollback_,
+          "at {} a start has written the primary of {}/{}", clock_text(world_.true_time()), group.name,
+          plan.name);
 }
 
 Record Application::make_foreign_write() {
@@ -216,7 +167,7 @@ void Application::note_meddling(const Image& before, std::optional<Timestamp> de
                               !truth.was_changed_within({*detached_at, *state_of});
     estate_.excuses.note_unheard(group.name, *state_of);
   }
-  if (meddling->is_evident) must_be_kept_ = left;
+  awaits_evident_gap_ = meddling->is_evident;
   estate_.excuses.lapses[group.name].push_back({time});
   truth.meddle(before, left, time);
 }
@@ -240,7 +191,7 @@ Task<> Application::suffer_another_program() {
               .is_hidden = trace != SimPrimary::Trace::kAlarm};
   estate_.excuses.lapses[group.name].push_back({time});
   truth.mark_saved(truth.meddle(before, primary_content(), time), time);
-  return primary.sync(true);
+  return primary.sync();
 }
 
 void Application::stop() {
@@ -256,11 +207,7 @@ Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
       if (std::exchange(awaits_another_program_, false)) co_await suffer_another_program();
       if (rolls_back_ && world_.chance(0.1))
         co_await (keepsake_ ? roll_back(volume, cluster) : remember(cluster));
-      if (world_.chance(0.1)) {
-        const size_t saved = truth.last_saved();
-        co_await volume.flush();
-        truth.mark_flushed(saved);
-      }
+      if (world_.chance(0.1)) co_await volume.flush();
       const bool is_flooding = estate_.plan.overload && estate_.bytes_written < kOverloadBytes;
       if (!stopping_) co_await estate_.trouble_ahead.wait_for(is_flooding ? 10ms : world_.between({}, pause));
     }
@@ -322,11 +269,7 @@ Task<> Application::change(splitter::Volume& volume) {
   spdlog::debug("{}/{} sends version {}: {} bytes at {}", group.name, plan.name, version, range.length,
                 range.offset);
   const Defer time_it([this, since = now()] { note_wait(since); });
-  was_copying_ = !volume.is_protected();
-  if (was_copying_) unsaved_during_copy_[version] = range;
-  if (was_copying_ && meddling) meddling->may_be_copied = true;
   co_await (zeros ? volume.zero(range.offset, range.length, false) : volume.write(range.offset, content));
-  unsaved_during_copy_.erase(version);
   spdlog::debug("{}/{} saved version {}", group.name, plan.name, version);
   truth.mark_saved(version, world_.true_time());
   last_saved_was_sent_ = std::max(last_saved_was_sent_, sent);
@@ -379,6 +322,7 @@ Task<> Application::roll_back(splitter::Volume& volume, ClusterClient& cluster) 
   const size_t version = truth.replace(image, sent);
   const Defer time_it([this, since = now()] { note_wait(since); });
   bool has_begun = false;
+  may_owe_a_rollback_ = true;
   try {
     OrderStatus status;
     co_await volume.carry_out(reserve, status);
@@ -390,6 +334,7 @@ Task<> Application::roll_back(splitter::Volume& volume, ClusterClient& cluster) 
       throw;
   }
   co_await wait_until_served(volume);
+  may_owe_a_rollback_ = estate_.excuses.lost_until.has_value();
   const Image found = primary_content();
   require(found == image || (found == before && (!has_begun || estate_.excuses.lost_until)),
           "{}/{} was rolled back to the wrong bytes", group.name, plan.name);

@@ -17,7 +17,7 @@ struct Meddling {
   Timestamp safe_until;                   // No gap may take back an earlier point,
   Timestamp found_by = Timestamp::max();  // or a later one than this.
 
-  // The evidence is certain, so the primary must be kept as it was left, and a gap must cover the time since.
+  // The evidence is certain, so a gap must cover the time since.
   bool is_evident = false;
 
   // If it is: when that gap must have begun. Known once the host has started.
@@ -37,7 +37,6 @@ struct Meddling {
 
   // It need not be found before the weekly comparison.
   bool is_hidden = false;
-  bool may_be_copied = false;  // A write has been sent since, while the volume was not protected.
 };
 
 Task<> wait_until_served(splitter::Volume& volume);
@@ -50,7 +49,7 @@ class Application {
   Task<> install();
 
   // Around each start of the splitter. The second checks what the primary has come back as.
-  void before_start(bool supersedes);
+  void before_start();
   void after_start();
   void after_stop();
 
@@ -60,8 +59,6 @@ class Application {
   // Returns after stop(), once nothing is in flight. Any error from the volume fails the run.
   Task<> run(splitter::Volume& volume, ClusterClient& cluster);
   void stop();
-
-  void power_cut();
 
   // Each at most once in a run. The first is for a host that is down, whose primary was `before`,
   // and whose disks may have gone back to the times `state_of` and `primary_of`.
@@ -89,8 +86,7 @@ class Application {
   Task<> resize(splitter::Volume& volume);
   Task<> remember(ClusterClient& cluster);
   Task<> roll_back(splitter::Volume& volume, ClusterClient& cluster);
-  void check_foreign_bytes(const Image& found) const;
-  void check_saved_writes(const Image& found) const;
+  void check_that_nothing_was_written() const;
   void note_wait(Instant since);
   Task<> suffer_another_program();
   Image make_content(Range range);
@@ -105,14 +101,11 @@ class Application {
   std::optional<Timestamp> down_since_ = world_.true_time();
   Timestamp last_saved_was_sent_ = Timestamp::min();
   Timestamp first_served_ = Timestamp::max();
-  Timestamp last_started_ = Timestamp::min();
-  std::optional<Image> must_be_kept_;  // Until the next start has ended.
+  uint64_t edits_before_start_ = 0;
+  bool may_owe_a_rollback_ = false;  // The one command that a start carries on with.
+  bool awaits_evident_gap_ = false;  // Until the next start has ended.
   bool awaits_another_program_ = false;
-  std::map<size_t, Range> unsaved_during_copy_;  // By version: sent before the volume was protected.
-  bool was_copying_ = true;                      // When the last write was sent.
-  bool supersedes_ = false;
   bool has_started_ = false;
-  bool lost_power_ = false;
   bool stopping_ = false;
 };
 

@@ -143,22 +143,6 @@ Task<> Auditor::check_reported_lag() {
           "{}@{} was reported as shipped, but: {}", group_.name, target.name, error ? error->what() : "");
 }
 
-// It asks soon, since expiry forgets gaps.
-Task<> Auditor::check_dropped_writes() {
-  const std::vector<Timestamp> asked_for = estate_.excuses.dropped_writes[group_.name];
-  if (asked_for.empty()) co_return;
-  const auto status =
-      co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
-  if (!status) co_return;
-  for (const Timestamp sent : asked_for) {
-    const Outage* gap = find_outage(status->state.gaps, sent);
-    require(gap != nullptr && gap->from <= estate_.excuses.lost_until,
-            "a primary of {} came back without saved writes, though the log has that of {}", group_.name,
-            clock_text(sent));
-    std::erase(estate_.excuses.dropped_writes[group_.name], sent);
-  }
-}
-
 Task<> Auditor::verify() {
   const Application& volume = *pick(world_, volumes_);
   spdlog::info("verifying {}/{}", group_.name, volume.plan.name);
@@ -200,7 +184,6 @@ bool Auditor::may_lack_writes(Window moment) const {
 }
 
 Task<> Auditor::probe() {
-  co_await check_dropped_writes();
   if (world_.chance(0.02)) co_return co_await give_up_a_host();
   if (world_.chance(0.04)) co_return co_await verify();
   const bool from_store = world_.chance(0.5);
@@ -284,7 +267,6 @@ void Auditor::check_outages() const {
 Task<> Auditor::audit_cluster() {
   if (is_meddled_with()) co_await wait_until_meddling_is_found();
   for (const Instant deadline = now() + kLongestRecovery;; co_await sleep_for(300ms)) {
-    co_await check_dropped_writes();
     const auto status =
         co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
     const bool is_well = status && status->state.is_protected() && !status->degraded &&
@@ -303,9 +285,6 @@ Task<> Auditor::audit_cluster() {
             : status->degraded ? "on all its copies"
                                : "protected");
   }
-  co_await check_dropped_writes();
-  require(estate_.excuses.dropped_writes[group_.name].empty(), "with no fault left, {} is not led",
-          group_.name);
   check_outages();
   check_meddling_is_shown();
   co_await restore_or_excuse(latest(false), false);
@@ -320,7 +299,6 @@ Task<> Auditor::audit_store(bool is_damaged) {
 }
 
 Task<> Auditor::ship_before_adoption() {
-  co_await check_dropped_writes();
   const auto status =
       co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
   has_shipped_a_point_ = co_await wait_until_shipped(20s) && status && status->state.first_point;

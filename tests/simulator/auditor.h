@@ -58,7 +58,6 @@ class Auditor {
   bool may_lack_writes(Window moment) const;
   bool is_the_stores_fault(Timestamp began, const Error& error) const;
   Task<> check_reported_lag();
-  Task<> check_dropped_writes();
   bool may_have_expired(const Target& target) const;
   void check_outages() const;
   bool may_lack_writes_of(const Application& volume) const;

@@ -54,11 +54,6 @@ struct Excuses {
   std::set<std::string> stopped_nodes;  // At any time.
   std::optional<Timestamp> lost_until;  // Every copy of a write from before this may be gone.
 
-  // By group: when writes were sent that a primary has lost. The log must have dropped them too, as it does
-  // all that follow a lost one, however late it finds that. An auditor takes each out once it has seen the
-  // gap.
-  std::map<std::string, std::vector<Timestamp>> dropped_writes;
-
   // From here on, every disk forgot what it was given. Writes may be gone that nothing remembers.
   std::optional<Timestamp> forgotten_since;
 

@@ -13,7 +13,7 @@ HostMachine::HostMachine(Estate& estate, size_t number) : Machine(estate, fmt::f
 
 void HostMachine::power_cut() {
   Machine::power_cut();
-  for (Application& application : applications) application.power_cut();
+  for (Application& application : applications) application.primary.power_cut();
 }
 
 void HostMachine::enter(Phase phase) {
@@ -46,7 +46,7 @@ Task<> HostMachine::live() {
   uint64_t bytes = 0;
   for (Application& application : applications) {
     options.volumes.push_back({{application.group.name, application.plan.name}, &application.primary});
-    application.before_start(supersedes_);
+    application.before_start();
     bytes += application.primary.size();
   }
   options.copy_rate = std::max(options.copy_rate, bytes / 60);  // All must be copied soon after the faults.

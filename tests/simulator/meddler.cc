@@ -100,7 +100,8 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
       const Snapshot& old = snapshot();
       primary_of = old.taken;
       spdlog::info("FAULT: {} goes back to {}", name, clock_text(old.taken));
-      if (application.plan.is_device) application.power_cut();  // Its storage changes only between boots.
+      if (application.plan.is_device)
+        application.primary.power_cut();  // Its storage changes only between boots.
       application.primary.put_back(old.primaries[i]);
     } else if (world_.chance(0.5)) {
       const Record write = application.make_foreign_write();
@@ -110,7 +111,7 @@ Task<> Meddler::change_while_down(HostMachine& host, std::optional<Snapshot> for
       continue;
     }
     application.note_meddling(before, detached[i], state_of, primary_of);
-    co_await application.primary.sync(true);
+    co_await application.primary.sync();
   }
 }
 

@@ -107,7 +107,7 @@ Task<> Nemesis::wipe_two_at_once() {
 }
 
 // The whole site loses power, and no node's disk had really synced its last writes. What the applications
-// flushed must stay on their primaries, and history must come to equal those.
+// saw saved must stay on their primaries, and history must come to equal those.
 Task<> Nemesis::forget_last_moments() {
   ++estate_.tally.faults;
   estate_.trouble_ahead.notify();

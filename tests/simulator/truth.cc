@@ -34,7 +34,7 @@ void VolumeTruth::Change::apply_to(Image& image) const {
 
 size_t VolumeTruth::add(Change change, Timestamp sent) {
   change.apply_to(newest_);
-  since_flush_.push_back(std::move(change));
+  since_save_.push_back(std::move(change));
   versions_.push_back({checksum(newest_), sent});
   return versions_.size() - 1;
 }
@@ -64,7 +64,7 @@ size_t VolumeTruth::meddle(const Image& before, Image image, Timestamp when) {
       if (i >= known->size() || (*known)[i] != image[i]) is_foreign[i] = true;
     }
   }
-  around_meddling_ = images_since(saved_);
+  around_meddling_ = images_since_saved();
   around_meddling_.insert(around_meddling_.end(), {before, image});
   meddled_ = replace(std::move(image), when);
   never_written_ = is_foreign;
@@ -83,28 +83,11 @@ bool VolumeTruth::is_either_writers(size_t offset, uint8_t byte) const {
   });
 }
 
-size_t VolumeTruth::foreign_bytes_missing_from(const Image& image) const {
-  const Image& left = around_meddling_.back();
-  const Image& before = around_meddling_[around_meddling_.size() - 2];
-  size_t missing = 0;
-  for (size_t i = 0; i < std::min({left.size(), image.size(), before.size()}); ++i)
-    missing += left[i] != before[i] && never_written_[i] && image[i] != left[i] ? 1 : 0;
-  return missing;
-}
-
 bool VolumeTruth::has_foreign_bytes() const {
   if (!meddled_) return false;
   const Image& left = versions_[*meddled_].meddled->image;
   for (size_t i = 0; i < std::min(left.size(), newest_.size()); ++i) {
     if (never_written_[i] && newest_[i] == left[i]) return true;
-  }
-  return false;
-}
-
-bool VolumeTruth::has_uncovered_foreign_bytes(const Image& image) const {
-  const Meddled& flushed = *versions_[std::max(flushed_, meddled_.value())].meddled;
-  for (size_t i = 0; i < std::min({flushed.image.size(), image.size(), newest_.size()}); ++i) {
-    if (flushed.is_foreign[i] && image[i] == flushed.image[i] && image[i] != newest_[i]) return true;
   }
   return false;
 }
@@ -116,15 +99,11 @@ bool VolumeTruth::was_changed_within(Window when) const {
 
 void VolumeTruth::mark_saved(size_t version, Timestamp when) {
   versions_.at(version).saved = when;
-  saved_ = std::max(saved_, version);
-  for (Version& allowed : allowed_) allowed.saved = std::min(allowed.saved, when);
-}
-
-void VolumeTruth::mark_flushed(size_t version) {
-  for (; flushed_ < version; ++flushed_) {
-    since_flush_.front().apply_to(at_flush_);
-    since_flush_.pop_front();
+  for (; saved_ < version; ++saved_) {
+    since_save_.front().apply_to(at_save_);
+    since_save_.pop_front();
   }
+  for (Version& allowed : allowed_) allowed.saved = std::min(allowed.saved, when);
 }
 
 Windows VolumeTruth::windows_where(const std::function<bool(const Version&)>& matches) const {
@@ -159,50 +138,24 @@ Windows VolumeTruth::windows_of(uint64_t digest, bool with_allowed) const {
   return windows;
 }
 
-std::vector<Image> VolumeTruth::images_since(size_t version) const {
-  std::vector<Image> images{at_flush_};
-  for (size_t i = 0; i < since_flush_.size(); ++i) {
-    if (flushed_ + i >= version) images.push_back(images.back());
-    since_flush_[i].apply_to(images.back());
-  }
+std::vector<Image> VolumeTruth::images_since_saved() const {
+  std::vector<Image> images{at_save_};
+  for (const Change& change : since_save_) change.apply_to(images.emplace_back(Image(images.back())));
   return images;
 }
 
-bool VolumeTruth::is_whole_but_for(const Image& image, const std::vector<Range>& torn) const {
-  return std::ranges::any_of(images_since(saved_), [&](Image whole) {
-    if (whole.size() != image.size()) return false;
-    for (const Range& range : torn) {
-      const Range part = range.within({0, image.size()});
-      std::copy_n(image.data() + part.offset, part.length, whole.data() + part.offset);
-    }
-    return whole == image;
-  });
-}
-
-bool VolumeTruth::has_bytes_since(size_t version, const Image& image) const {
+bool VolumeTruth::has_bytes_since_saved(const Image& image) const {
   bool has_size = false;
-  Image floor = at_flush_;
   std::vector<bool> explained(image.size());
-  const auto explain = [&](uint64_t offset, ByteView content) {
+  const auto explain = [&](uint64_t offset, ByteView content, uint64_t size) {
+    has_size = has_size || size == image.size();
     for (size_t i = 0; i < content.size() && offset + i < image.size(); ++i) {
       if (image[offset + i] == content[i]) explained[offset + i] = true;
     }
   };
-  for (size_t i = 0; i < since_flush_.size(); ++i) {
-    if (flushed_ + i < version) {
-      since_flush_[i].apply_to(floor);
-    } else {
-      explain(since_flush_[i].offset, since_flush_[i].content);
-      has_size = has_size || since_flush_[i].size == image.size();
-    }
-  }
-  explain(0, floor);
-  if (meddled_) {  // A roll forward may have put the application's bytes over them.
-    const std::vector<bool>& is_foreign = versions_[std::max(version, *meddled_)].meddled->is_foreign;
-    for (size_t i = 0; i < std::min(image.size(), is_foreign.size()); ++i)
-      explained[i] = explained[i] || (is_foreign[i] && is_either_writers(i, image[i]));
-  }
-  return (has_size || floor.size() == image.size()) && std::ranges::find(explained, false) == explained.end();
+  explain(0, at_save_, at_save_.size());
+  for (const Change& change : since_save_) explain(change.offset, change.content, change.size);
+  return has_size && std::ranges::find(explained, false) == explained.end();
 }
 
 }  // namespace varve::sim

@@ -40,22 +40,15 @@ class VolumeTruth {
   // bytes that differ, until the application writes them itself. Only once.
   size_t meddle(const Image& before, Image image, Timestamp when);
 
-  // Whether some of those bytes have never been written over, not by a roll forward either.
+  // Whether some of those bytes have never been written over.
   bool has_foreign_bytes() const;
 
   bool was_changed_within(Window when) const;
-
-  // Whether `image` holds one that only an unflushed write has covered, so that a replay would go over it.
-  bool has_uncovered_foreign_bytes(const Image& image) const;
-
-  // How many of those that no write has covered have another value in `image`.
-  size_t foreign_bytes_missing_from(const Image& image) const;
 
   // Content that a restore may show from `since` until the next save, though nobody wrote it.
   void allow(uint64_t digest, Timestamp since) { allowed_.push_back({digest, since}); }
 
   void mark_saved(size_t version, Timestamp when);
-  void mark_flushed(size_t version);
   size_t last_saved() const { return saved_; }
   const Image& newest() const { return newest_; }
 
@@ -65,12 +58,8 @@ class VolumeTruth {
   // When it can have had `image`, if each of those bytes may be the other's or the one that it replaced.
   Windows windows_but_for_meddling(const Image& image) const;
 
-  // Whether each byte is the last saved one, or the last flushed one, or one written since.
-  bool has_bytes_since_saved(const Image& image) const { return has_bytes_since(saved_, image); }
-  bool has_bytes_since_flushed(const Image& image) const { return has_bytes_since(flushed_, image); }
-
-  // Whether, outside `torn`, it is the last saved version or a later one.
-  bool is_whole_but_for(const Image& image, const std::vector<Range>& torn) const;
+  // Whether each byte is the last saved one, or one written since.
+  bool has_bytes_since_saved(const Image& image) const;
 
  private:
   struct Meddled {
@@ -94,19 +83,17 @@ class VolumeTruth {
   size_t add(Change change, Timestamp sent);
   void note_foreign(std::vector<bool> is_foreign);
   Windows windows_where(const std::function<bool(const Version&)>& matches) const;
-  bool has_bytes_since(size_t version, const Image& image) const;
-  std::vector<Image> images_since(size_t version) const;
+  std::vector<Image> images_since_saved() const;
   bool is_either_writers(size_t offset, uint8_t byte) const;
 
   std::vector<Version> versions_{1};
   std::vector<Version> allowed_;  // Here `saved` is when the next version was.
   size_t saved_ = 0;
-  size_t flushed_ = 0;
   std::optional<size_t> meddled_;
   std::vector<bool> never_written_;     // The foreign bytes that no write has covered, saved or not.
   std::vector<Image> around_meddling_;  // What the other left, and all that the volume may have been before.
-  Image at_flush_;
-  std::deque<Change> since_flush_;
+  Image at_save_;
+  std::deque<Change> since_save_;
   Image newest_;
 };
 

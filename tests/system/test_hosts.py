@@ -5,6 +5,7 @@ import ctypes
 import mmap
 import os
 import random
+import re
 import shutil
 import signal
 import tempfile
@@ -71,7 +72,7 @@ def test_kills_and_stops_under_load_lose_nothing_and_open_no_gap(shared_lab):
     assert lab.group("kills")["gaps"] == []
 
 
-def test_writes_that_a_power_cut_took_from_the_primary_are_rolled_forward(shared_lab):
+def test_a_primary_that_lied_about_a_sync_is_kept_and_the_way_back_is_named(shared_lab):
     lab, host = shared_lab, protect(shared_lab, "power")
     state = host.log.with_suffix("")
     host.stop()
@@ -85,8 +86,11 @@ def test_writes_that_a_power_cut_took_from_the_primary_are_rolled_forward(shared
     (state / "power@v.note").write_bytes(noted)
     overwrite_unnoticed(lab.primary("power/v"), bytes(4 * MiB))
     host.start()
+    assert_mirrored(lab, "power")
+    assert not any(lab.primary("power/v").read_bytes())
+    assert len(lab.group("power")["gaps"]) == 1
+    lab.varve(*re.search(r"`varve (rollback \S+)`", host.log.read_text())[1].split())
     assert connect(host, "power/v").pread(len(data), 777) == data
-    assert lab.group("power")["gaps"] == []
 
 
 @pytest.mark.parametrize("how", ["written", "replaced"])

@@ -110,25 +110,38 @@ Task<std::vector<nbd::Extent>> SimPrimary::extents(Range range, size_t at_most) 
   co_return found;
 }
 
-Task<> SimPrimary::apply(std::shared_ptr<splitter::EditBatch> batch) {
-  if (batch->prelude) batch->prelude();
-  for (const auto& [record, keep_allocated] : batch->edits) {
+Task<> SimPrimary::apply(splitter::EditBatch batch) {
+  std::vector<Record> left;
+  for (const splitter::Edit& edit : batch.edits) left.push_back(edit.record);
+  edits_begun += left.size();
+  while (!left.empty()) {
+    // Any may go first that overlaps no earlier one.
+    auto next = left.begin() + static_cast<ptrdiff_t>(world_.random() % left.size());
+    const auto blocks = [&](const Record& earlier) {
+      return earlier.kind == RecordKind::kResize || next->kind == RecordKind::kResize ||
+             !splitter::changed_by(earlier).within(splitter::changed_by(*next)).empty();
+    };
+    if (std::any_of(left.begin(), next, blocks)) next = left.begin();
+    const Record record = *next;
+    left.erase(next);
     if (world_.chance(0.5)) co_await delay();
     if (failing_edits) {
       if (record.kind != RecordKind::kResize) tamper(part_of(record, {record.offset, record.length / 2}));
       throw Error(ErrorCode::kNoSpace, "the primary is full");
     }
     tamper(record);
-    batch->note_made();
   }
+  co_await make_durable(false);
+  batch.line->note_durable(batch.place, [](const std::function<void()>& prelude) { prelude(); });
   if (world_.chance(0.5)) co_await delay();  // A writer may hear of an edit before the loop does.
 }
 
-Task<> SimPrimary::sync(bool with_times) {
+Task<> SimPrimary::make_durable(bool with_times) {
   const uint64_t covered = synced_ + unsynced_.size();
   const auto times = std::pair(cached_.modified, cached_.changed);
   co_await delay();
-  if (failing_syncs) throw Error(ErrorCode::kFailed, "the primary cannot be synced");
+  has_failed_a_sync_ = has_failed_a_sync_ || failing_syncs;
+  if (has_failed_a_sync_) throw Error(ErrorCode::kFailed, "the primary cannot be synced");
   for (; synced_ < covered; ++synced_, unsynced_.pop_front()) {
     const auto& [record, is_on_disk] = unsynced_.front();
     durable_.change(record);

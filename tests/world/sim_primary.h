@@ -36,8 +36,8 @@ class SimPrimary : public splitter::Primary {
   Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override;
   Task<Bytes> read(uint64_t offset, size_t length) override;
   Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) override;
-  Task<> apply(std::shared_ptr<splitter::EditBatch> batch) override;
-  Task<> sync(bool with_times) override;
+  Task<> apply(splitter::EditBatch batch) override;
+  Task<> sync() override { return make_durable(true); };
   Task<Range> prepare_resize(uint64_t size) override;
 
   // At once, behind any splitter's back.
@@ -53,7 +53,10 @@ class SimPrimary : public splitter::Primary {
   void put_back(const Content& copy);
 
   // Call it when a splitter opens it.
-  void open() { alarms_ = 0; }
+  void open() {
+    alarms_ = 0;
+    has_failed_a_sync_ = false;
+  }
 
   // Each unsynced sector keeps any of its versions. Kill the splitter first.
   void power_cut();
@@ -71,6 +74,7 @@ class SimPrimary : public splitter::Primary {
 
   Duration slowest = 300us;
   uint64_t bytes_read = 0;
+  uint64_t edits_begun = 0;  // By splitters.
 
  private:
   // A change without a trace went straight to the disk, so no power cut takes it and no device counts it. It
@@ -81,6 +85,7 @@ class SimPrimary : public splitter::Primary {
   };
 
   Task<> delay() { return sleep_for(world_.between(0us, slowest)); }
+  Task<> make_durable(bool with_times);
 
   World& world_;
   Kind kind_;
@@ -88,6 +93,7 @@ class SimPrimary : public splitter::Primary {
   uint64_t counter_ = 0;
   uint64_t sectors_written_ = 0;
   uint64_t alarms_ = 0;
+  bool has_failed_a_sync_ = false;
   uint64_t identity_ = world_.random();
   uint64_t boots_ = 0;
   Content cached_;

@@ -16,8 +16,6 @@ constexpr Duration kGrace = 5s;
 constexpr Duration kTimeToReport = 1s;  // For whoever gave an order to hear that it is done.
 
 // Clients wait for the last sync, so earlier ones are made until one is this quick.
-constexpr Duration kQuickSync = 50ms;
-constexpr int kMostSyncs = 4;
 
 constexpr size_t kSpareDescriptors = 16;
 
@@ -113,16 +111,9 @@ class Handover {
         co_await sleep_for(kTimeToReport);
       }
       awaited_ = "a primary takes too long to sync";
-      co_await station_.volumes->sync(true);
       co_await station_.volumes->require_state_directory();
       awaited_ = "the cluster or its etcd does not answer, so no splitter could start the volumes";
       co_await station_.volumes->require_cluster();
-      awaited_ = "a primary takes too long to sync";
-      for (int round = 0; round < kMostSyncs; ++round) {
-        const Instant began = now();
-        co_await station_.volumes->sync(false);
-        if (now() - began < kQuickSync) break;
-      }
       awaited_ = "some requests are waiting, for the cluster or for a primary";
       co_await station_.server->pause();
       if (!station_.volumes->is_busy()) co_return;
@@ -163,7 +154,7 @@ class Handover {
     }
     nbd::Connections connections = co_await station_.server->surrender();
     station_.close();
-    // A volume that was still starting may have been rolling forward.
+    // A volume that did not stop may still have writes under way.
     for (const auto& [name, primary] : station_.primaries) {
       while (primary->is_being_edited()) co_await sleep_for(1ms);
     }

@@ -41,7 +41,6 @@ Task<> Copier::run() {
   is_long_ = throttle_.is_long(ledger_.dirty().dirty_bytes());
   while (ledger_.dirty().any()) {
     begin_pass();
-    co_await path_.sync();  // Or else it might copy older bytes over a write that the kernel has dropped.
     for (auto run = ledger_.dirty().next(0); run && !is_outdated();)
       run = ledger_.dirty().next(co_await copy_run(*run));
     co_await wait_for_room(0);
@@ -131,20 +130,14 @@ Task<bool> Copier::copy_piece(Range piece) {
       append_zeros(watch, alike);
       continue;
     }
-    for (const Range& part : parts_to_send(watch, alike))
+    for (const Range& part : watch.untouched_parts(alike))
       append(make_write(part.offset, content.slice(part.offset - piece.offset, part.length)));
   }
   co_return true;
 }
 
-std::vector<Range> Copier::parts_to_send(const WritePath::Watch& watch, Range range) {
-  std::vector<Range> parts = watch.untouched_parts(range);
-  has_left_out_ = has_left_out_ || parts != std::vector{range};
-  return parts;
-}
-
 void Copier::append_zeros(const WritePath::Watch& watch, Range range) {
-  for (const Range& part : parts_to_send(watch, range)) append(make_zero(part.offset, part.length));
+  for (const Range& part : watch.untouched_parts(range)) append(make_zero(part.offset, part.length));
 }
 
 void Copier::append(Record record) {
@@ -157,8 +150,6 @@ Task<> Copier::wait_for_room(uint64_t allowed) {
   Range copied;
   while (!unsaved_.empty() && (unsaved_bytes_ > allowed || unsaved_.front().last <= log_.progress().saved)) {
     co_await log_.wait_until_saved(unsaved_.front().last);
-    // History never gets what those changes replace, so they must end, and be synced, while it is dirty.
-    if (std::exchange(has_left_out_, false) && cleans_) co_await path_.settle();
     copied = unsaved_.front().covered;
     // Most of the run has been cleared before, so only its part that is still dirty is looked at.
     if (const auto dirty = ledger_.dirty().next(copied.offset); dirty && cleans_ && !is_outdated())

@@ -79,7 +79,6 @@ class Copier {
   Task<uint64_t> copy_run(Range run);
   Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
   Task<bool> copy_piece(Range piece);
-  std::vector<Range> parts_to_send(const WritePath::Watch& watch, Range range);
   void append_zeros(const WritePath::Watch& watch, Range range);
   void append(Record record);
   Task<> wait_for_room(uint64_t allowed);
@@ -94,7 +93,6 @@ class Copier {
   uint64_t generation_ = 0;
   std::optional<Error> unreadable_;  // The first such piece.
   bool cleans_ = true;
-  bool has_left_out_ = false;  // Bytes of live changes that may not have ended.
   bool is_long_ = false;
   std::deque<Sent> unsaved_;
   uint64_t unsaved_bytes_ = 0;

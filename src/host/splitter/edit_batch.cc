@@ -1,12 +1,6 @@
 #include "host/splitter/edit_batch.h"
 
 namespace varve::splitter {
-namespace {
-
-// Small writes are answered together. The first of many large ones does not wait for the last.
-constexpr size_t kWorthAnswering = 128 * kKiB;
-
-}  // namespace
 
 void answer_all(std::span<nbd::Ticket> tickets, const Error* failure) {
   std::shared_ptr<nbd::Writer> last;
@@ -20,22 +14,43 @@ void answer_all(std::span<nbd::Ticket> tickets, const Error* failure) {
   if (last) last->send_answers();
 }
 
-void EditBatch::note_made() {
-  unanswered_bytes_ += edits.at(made_++).record.length;
-  if (tickets.empty()) return;
-  // Zeroing and resizing may take long.
-  const bool is_next_a_write = made_ < edits.size() && edits[made_].record.kind == RecordKind::kWrite;
-  if (is_next_a_write && unanswered_bytes_ < kWorthAnswering) return;
-  answer_all(std::span(tickets).subspan(answered_, made_ - answered_), nullptr);
-  answered_ = made_;
-  unanswered_bytes_ = 0;
+uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude) {
+  const std::lock_guard lock(mutex_);
+  waiting_.push_back({std::move(tickets), std::move(prelude)});
+  return first_ + waiting_.size() - 1;
 }
 
-void EditBatch::clear() {
-  edits.clear();
-  tickets.clear();
-  prelude = nullptr;
-  made_ = answered_ = unanswered_bytes_ = 0;
+void AnswerLine::note_durable(uint64_t place, const PreludeRunner& run) {
+  std::unique_lock lock(mutex_);
+  waiting_.at(place - first_).is_durable = true;
+  if (std::exchange(is_answering_, true)) return;
+  const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().is_durable; };
+  while (is_next_due()) {
+    Waiting due;
+    for (; is_next_due(); waiting_.pop_front(), ++first_) {
+      std::ranges::move(waiting_.front().tickets, std::back_inserter(due.tickets));
+      if (waiting_.front().prelude) due.prelude = std::move(waiting_.front().prelude);
+    }
+    lock.unlock();
+    if (due.prelude) run(due.prelude);
+    answer_all(due.tickets, nullptr);
+    lock.lock();
+  }
+  is_answering_ = false;
+}
+
+std::vector<nbd::Ticket> AnswerLine::leave(uint64_t place) {
+  const std::lock_guard lock(mutex_);
+  if (place < first_) return {};
+  std::vector<nbd::Ticket> tickets = std::move(waiting_.front().tickets);
+  waiting_.pop_front();
+  ++first_;
+  return tickets;
+}
+
+void AnswerLine::cancel_preludes() {
+  const std::lock_guard lock(mutex_);
+  for (Waiting& waiting : waiting_) waiting.prelude = nullptr;
 }
 
 }  // namespace varve::splitter

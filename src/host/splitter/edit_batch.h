@@ -1,8 +1,10 @@
-// Edits on their way to a primary, with what the thread that makes them does besides, so that no answer waits
-// for the loop. The loop leaves a batch alone while the primary has it.
+// Edits on their way to a primary, and the answers to them. The thread that makes a batch durable gives its
+// answers too, so that none waits for the loop.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <mutex>
 
 #include "host/nbd/export.h"
 #include "stored/format/record.h"
@@ -17,24 +19,42 @@ struct Edit {
 // Gives the same answer to each of those that has a writer, and takes the writer away.
 void answer_all(std::span<nbd::Ticket> tickets, const Error* failure);
 
-class EditBatch {
+// Calls a prelude, or skips it while the disk that it writes is slow.
+using PreludeRunner = std::function<void(const std::function<void()>&)>;
+
+// Batches become durable in any order, and are answered in the order of the log. So one write id says which
+// writes have been acknowledged.
+class AnswerLine {
  public:
-  std::vector<Edit> edits;
-  std::vector<nbd::Ticket> tickets;  // None, or one for each edit.
+  // `prelude` writes the state directory just before the answers. It is skipped if a later batch is answered
+  // together with this one. Returns the batch's place.
+  uint64_t join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude);
 
-  // If it is set, the primary calls it before the first edit. It writes the state directory, and a primary
-  // may skip it while that disk is slow.
-  std::function<void()> prelude;
+  // Any thread may call it. It blocks, and only one thread at a time is in `run`.
+  void note_durable(uint64_t place, const PreludeRunner& run);
 
-  // The primary calls it after each edit.
-  void note_made();
+  // For the oldest batch, once the primary is done with it. Returns the tickets that are left to answer.
+  std::vector<nbd::Ticket> leave(uint64_t place);
 
-  void clear();
+  void cancel_preludes();
 
  private:
-  size_t made_ = 0;
-  size_t answered_ = 0;
-  size_t unanswered_bytes_ = 0;
+  struct Waiting {
+    std::vector<nbd::Ticket> tickets;
+    std::function<void()> prelude;
+    bool is_durable = false;
+  };
+
+  std::mutex mutex_;  // Guards the next three, and is never held while anything blocks.
+  std::deque<Waiting> waiting_;
+  uint64_t first_ = 0;  // The place of the first of those.
+  bool is_answering_ = false;
+};
+
+struct EditBatch {
+  std::vector<Edit> edits;
+  std::shared_ptr<AnswerLine> line;
+  uint64_t place = 0;
 };
 
 }  // namespace varve::splitter

@@ -11,16 +11,11 @@
 #include <mutex>
 
 #include "base/io/aligned.h"
-#include "base/io/descriptor.h"
-#include "base/io/device_mark.h"
-#include "base/io/pages.h"
-#include "base/io/restore_mark.h"
 #include "base/io/writers.h"
-#include "base/io/zeroing.h"
 #include "base/runtime/background.h"
 #include "base/runtime/scope.h"
+#include "host/splitter/durable_editor.h"
 #include "host/splitter/tracer.h"
-#include "host/splitter/write_back.h"
 
 namespace varve::splitter {
 namespace {
@@ -29,24 +24,17 @@ namespace {
 constexpr Duration kHeldUp = 1ms;
 constexpr int kRestPerHoldUp = 200;
 
-constexpr int kTriesToForget = 20;
-
 // The calls that block, for any thread. Jobs share it, so that nobody waits for one that was cancelled.
 class OpenPrimary : public nbd::Source {
  public:
   OpenPrimary(std::shared_ptr<Descriptor> file, uint64_t most) : shared_(std::move(file)) {
-    if (is_device_ && ::ioctl(file_.number(), BLKSSZGET, &sector_size_) != 0) fail("find the sector size of");
-
     size_ = is_device_ ? std::min(real_size(), most) : real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
-    ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_RANDOM);
+    ::posix_fadvise(reader_.number(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
   const std::string& identity() const { return tracer_.identity(); }
-  bool is_as_restored() const { return is_as_restored_; }
-  std::optional<Timestamp> restored_at() const { return restored_at_; }
-  void forget_restore() const { unmark_device(own_path()); }
   uint64_t size() const { return size_; }
   bool is_device() const { return is_device_; }
   uint32_t sector_size() const { return sector_size_; }
@@ -65,7 +53,7 @@ class OpenPrimary : public nbd::Source {
     std::vector<uint64_t> sums;
     for (const Range& range : ranges) {
       try {
-        sums.push_back(checksum(file_.read(range.offset, range.length)));
+        sums.push_back(checksum(read_up_to(range)));
       } catch (const Error&) {
         sums.push_back(kUnreadable);
       }
@@ -75,21 +63,15 @@ class OpenPrimary : public nbd::Source {
 
   bool read_cached(uint64_t offset, std::span<uint8_t> room) const override {
     const iovec into{room.data(), room.size()};
-    return !has_dropped_writes_ &&
-           std::cmp_equal(::preadv2(file_.number(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT),
+    return !is_device_ &&
+           std::cmp_equal(::preadv2(reader_.number(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT),
                           room.size());
   }
 
   void read(uint64_t offset, std::span<uint8_t> room) const override {
-    if (file_.read_into(room, offset) < room.size())
-      throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
-    // A write that failed on its way out of the cache leaves the older bytes to be read.
-    if (::sync_file_range(witness_.number(), static_cast<off_t>(offset), 1, SYNC_FILE_RANGE_WAIT_BEFORE) !=
-            0 &&
-        (errno == EIO || errno == ENOSPC || errno == EDQUOT))
-      has_dropped_writes_ = true;
-    if (has_dropped_writes_)
-      throw Error(ErrorCode::kFailed, "{} has failed a write that it had accepted", path_);
+    const size_t count = is_device_ ? copy_bytes(read_up_to({offset, room.size()}), room.data()) - room.data()
+                                    : reader_.read_into(room, offset);
+    if (count < room.size()) throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
   }
 
   std::vector<nbd::Extent> extents(Range range, size_t at_most) const {
@@ -103,25 +85,12 @@ class OpenPrimary : public nbd::Source {
     return found;
   }
 
-  void apply(EditBatch& batch) {
-    if (const Instant began = Instant::clock::now(); batch.prelude && began >= resting_until_) {
-      batch.prelude();
-      const Duration took = Instant::clock::now() - began;
-      if (took > kHeldUp) resting_until_ = began + (kRestPerHoldUp * took);
-    }
-    for (const Edit& edit : batch.edits) {
-      make(edit);
-      batch.note_made();
-    }
+  void apply(const EditBatch& batch) {
+    editor_.make(batch.edits, size_);
+    batch.line->note_durable(batch.place, std::bind_front(&OpenPrimary::run_unless_slow, this));
   }
 
-  void sync(bool with_times) {
-    // The kernel reports lost pages only once, and that call may have been cancelled.
-    const std::lock_guard lock(syncing_);
-    if (sync_errno_ == 0 && (with_times ? ::fsync : ::fdatasync)(file_.number()) != 0) sync_errno_ = errno;
-    errno = sync_errno_;
-    if (errno != 0) fail("sync");
-  }
+  void sync() { editor_.sync(); }
 
   Range prepare_resize(uint64_t size) {
     const uint64_t real = real_size();
@@ -137,38 +106,27 @@ class OpenPrimary : public nbd::Source {
     }
     if (!is_device_ && ::lseek(file_.number(), static_cast<off_t>(size), SEEK_SET) < 0)
       throw Error(ErrorCode::kNoSpace, "the file system of {} allows no file that large", path_);
-    const Range added = Range::between(size_, real);
-    if (is_device_ && !added.empty()) forget_old_end(added);
-    return added;
+    return Range::between(size_, real);
   }
 
  private:
-  // The cache has zeros beyond a device's end, and keeps them when it grows. It lets go only of what is
-  // clean.
-  void forget_old_end(Range added) {
-    const Range folio{added.offset / kHugePage * kHugePage, kHugePage};
-    const Range beyond = added.within(folio);
-    const Descriptor direct(own_path(), O_RDONLY | O_DIRECT);
-    const Bytes on_disk = read_aligned(direct, beyond.offset, beyond.length);
-    for (int tries = 0; file_.read(beyond.offset, beyond.length) != on_disk; ++tries) {
-      if (tries == kTriesToForget)
-        throw Error(ErrorCode::kFailed, "the last page of {} is being written all the time: try again",
-                    path_);
-      sync(false);
-      ::posix_fadvise(file_.number(), static_cast<off_t>(folio.offset), kHugePage, POSIX_FADV_DONTNEED);
-    }
+  void run_unless_slow(const std::function<void()>& prelude) {
+    const Instant began = Instant::clock::now();
+    if (began < resting_until_) return;
+    prelude();
+    if (const Duration took = Instant::clock::now() - began; took > kHeldUp)
+      resting_until_ = began + (kRestPerHoldUp * took);
   }
 
-  void make(const Edit& edit) {
-    const Record& record = edit.record;
-    if (record.kind == RecordKind::kWrite) {
-      file_.write_from(record.payload, record.offset);
-    } else if (record.kind == RecordKind::kZero) {
-      zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
-    } else {
-      if (!is_device_) file_.truncate(record.length);
-      size_ = record.length;
-    }
+  Bytes read_up_to(Range range) const {
+    return is_device_ ? read_aligned(reader_, range.offset, range.length)
+                      : reader_.read(range.offset, range.length);
+  }
+
+  uint32_t find_sector_size() const {
+    uint32_t size = nbd::kUsualSectorSize;
+    if (is_device_ && ::ioctl(file_.number(), BLKSSZGET, &size) != 0) fail("find the sector size of");
+    return size;
   }
 
   uint64_t seek(uint64_t from, int what, uint64_t end) const {
@@ -187,25 +145,22 @@ class OpenPrimary : public nbd::Source {
   std::shared_ptr<Descriptor> shared_;
   Descriptor& file_ = *shared_;
   std::string path_ = file_.path();
-  Descriptor witness_{own_path(), O_RDONLY};  // Each opening is told once.
-  mutable std::atomic<bool> has_dropped_writes_ = false;
   std::mutex tracing_;
   Tracer tracer_{file_};
   bool is_device_ = tracer_.is_device();
-  bool is_as_restored_ = varve::is_as_restored(file_);
-  std::optional<Timestamp> restored_at_ = device_marked_at(own_path());
-  uint32_t sector_size_ = nbd::kUsualSectorSize;
+  uint32_t sector_size_ = find_sector_size();
+
+  // A file system drops its cached pages when a direct write ends. A device does so only when one begins.
+  Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
+  DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
-  std::mutex syncing_;  // Guards the next.
-  int sync_errno_ = 0;
-  Instant resting_until_;  // For apply(), whose calls come one at a time.
+  Instant resting_until_;
 };
 
 class ThreadedPrimary : public FilePrimary {
  public:
   ThreadedPrimary(const std::shared_ptr<Descriptor>& file, uint64_t most)
-      : open_(std::make_shared<OpenPrimary>(file, most)),
-        write_back_(std::make_unique<WriteBack>(file->path())) {}
+      : open_(std::make_shared<OpenPrimary>(file, most)) {}
 
   using Claim = std::function<std::shared_ptr<Descriptor>()>;
 
@@ -223,16 +178,10 @@ class ThreadedPrimary : public FilePrimary {
 
   std::string identity() const override { return open_->identity(); }
   std::string boot() const override { return boot_; }
-  bool is_as_restored() const override { return open_->is_as_restored(); }
-  std::optional<Timestamp> restored_at() const override { return open_->restored_at(); }
   uint64_t size() const override { return open_ ? open_->size() : 0; }
   bool can_shrink() const override { return !open_->is_device(); }
   uint32_t sector_size() const override { return open_ ? open_->sector_size() : nbd::kUsualSectorSize; }
   std::shared_ptr<const nbd::Source> source() const override { return open_; }
-
-  Task<> forget_restore() override {
-    if (restored_at()) co_await on_worker(&OpenPrimary::forget_restore);
-  }
 
   Task<Traces> traces() override { return on_worker(&OpenPrimary::traces); }
 
@@ -264,32 +213,20 @@ class ThreadedPrimary : public FilePrimary {
     return on_worker(&OpenPrimary::extents, range, at_most);
   }
 
-  Task<> apply(std::shared_ptr<EditBatch> batch) override {
-    for (const Edit& edit : batch->edits) write_back_->note_write(edit.record.payload.size());
-    return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(*batch); });
+  Task<> apply(EditBatch batch) override {
+    return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(batch); });
   }
 
-  Task<> write_back() override { return write_back_->run(size()); }
-
-  Task<> sync(bool with_times) override {
-    write_back_->note_sync();
-    return on_worker(&OpenPrimary::sync, with_times);
-  }
+  Task<> sync() override { return on_worker(&OpenPrimary::sync); }
 
   Task<Range> prepare_resize(uint64_t size) override { return on_worker(&OpenPrimary::prepare_resize, size); }
 
  private:
   Task<> open(Claim claim, std::optional<Promise<>> leave) {
     if (leave) co_await leave->get();
-    auto work = [claim = std::move(claim)] {
-      const std::shared_ptr<Descriptor> file = claim();
-      auto opened = std::make_shared<OpenPrimary>(file, UINT64_MAX);
-      return std::pair(std::move(opened), WriteBack(file->path()));
-    };
+    auto work = [claim = std::move(claim)] { return std::make_shared<OpenPrimary>(claim(), UINT64_MAX); };
     try {
-      auto opened = co_await in_background(std::move(work));
-      open_ = std::move(opened.first);
-      write_back_ = std::make_unique<WriteBack>(std::move(opened.second));
+      open_ = co_await in_background(std::move(work));
     } catch (const Error& error) {
       failure_ = error;
     }
@@ -304,7 +241,6 @@ class ThreadedPrimary : public FilePrimary {
   }
 
   std::shared_ptr<OpenPrimary> open_;
-  std::unique_ptr<WriteBack> write_back_;
   std::shared_ptr<int> edits_ = std::make_shared<int>();  // Each job of apply() has a share.
   std::string boot_ = boot_id();
   std::optional<Error> failure_;  // Of opening it.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "host/splitter/copier.h"
-#include "host/splitter/journal_reader.h"
 #include "protocol/read_runs.h"
 
 namespace varve::splitter {
@@ -16,9 +15,6 @@ struct Host {
   std::map<std::string, std::string> claims;
   std::string machine;
   Semaphore history_reads{16};  // In MiB of replies.
-  Semaphore journal_reads{16};
-  Semaphore judging_pages{8};
-  Signal judge_fell_silent;  // One volume's wait for history will do for those in that queue.
   Semaphore rechecking{1};
   Semaphore checking_content{8};
   Semaphore rolling_back{8};  // Volumes, each of which holds one reply.
@@ -32,12 +28,6 @@ struct Host {
 
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
   std::map<std::string, Instant> next_stall_warning;  // By group.
-
-  Signal store_fell_silent;                       // One volume's wait for it will do for all.
-  std::map<std::string, JournalReader> journals;  // By group.
-  JournalReader& journals_of(const std::string& group) {
-    return journals.try_emplace(group, cluster, group, journal_reads).first->second;
-  }
 
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,

@@ -61,15 +61,16 @@ void KnownPages::before_edits(std::span<const Edit> edits) {
   if (edits.empty() || edits.back().record.kind == RecordKind::kResize) return;
   // A long write may begin with what was there before, so it also gives a page from anywhere else.
   const Record& last = edits.back().record;
-  candidates_.push_back(page_of(last, 0));
+  keep(page_of(last, 0));
   if (const uint64_t pages = last.length / kPage; pages > 2)
-    candidates_.push_back(page_of(last, (1 + (last.checksum + batches_) % (pages - 1)) * kPage));
+    keep(page_of(last, (1 + (last.checksum + batches_) % (pages - 1)) * kPage));
 }
 
-void KnownPages::after_edits(bool were_made) {
-  if (were_made) std::ranges::for_each(candidates_, [this](const Page& page) { keep(page); });
-  candidates_.clear();
-  editing_.clear();
+void KnownPages::after_edits(std::span<const Edit> edits, bool were_made) {
+  for (const Edit& edit : edits) {
+    if (!were_made) forget(changed_by(edit.record));
+    editing_.pop_front();
+  }
 }
 
 void KnownPages::keep(const Page& page) {
@@ -81,6 +82,14 @@ std::vector<Page> KnownPages::written() const {
   std::vector<Page> pages;
   for (const Slot& slot : slots_) {
     if (!slot.page.range.empty()) pages.push_back(slot.page);
+  }
+  return pages;
+}
+
+std::vector<Page> KnownPages::untouched_samples() const {
+  std::vector<Page> pages;
+  for (const Sample& sample : samples_) {
+    if (sample.is_read && sample.is_untouched) pages.push_back(sample.page);
   }
   return pages;
 }
@@ -111,7 +120,10 @@ bool KnownPages::is_being_edited(Range range) const {
 }
 
 Task<bool> KnownPages::read_again(Primary& primary, std::vector<Page>& intact) {
-  const std::array slots = slots_;
+  std::array slots = slots_;
+  for (Slot& slot : slots) {
+    if (is_being_edited(slot.page.range)) slot = {};
+  }
   const std::vector<Sample> before = std::exchange(samples_, {});
   std::vector<Range> ranges = sampled_pages(primary.size());
   for (const Range& range : ranges) samples_.push_back({{range}, !is_being_edited(range)});
@@ -139,7 +151,7 @@ Task<bool> KnownPages::read_again(Primary& primary, std::vector<Page>& intact) {
       unreadable_ = slot.page.range.offset;
     } else if (slot.page.checksum == checksums[samples_.size() + i]) {
       intact.push_back(slot.page);
-    } else if (slots_.at(i).serial == slot.serial) {
+    } else if (slots_.at(i).serial == slot.serial && slots_.at(i).page == slot.page) {
       is_same = false;
     }
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 
 #include "host/splitter/primary.h"
@@ -30,11 +31,15 @@ class KnownPages {
   // Takes over the written pages that an earlier process knew.
   void inherit(std::span<const Page> written);
 
-  // Around each batch of edits, one at a time. Nothing is learned from a batch that failed.
+  // Around each batch of edits. Batches end in the order in which they began.
   void before_edits(std::span<const Edit> edits);
-  void after_edits(bool were_made);
+  void after_edits(std::span<const Edit> edits, bool were_made);
 
+  // These two hold once the batches that have begun have ended.
   std::vector<Page> written() const;
+  std::vector<Page> untouched_samples() const;
+
+  // As read_again() found them.
   std::vector<Page> sampled() const;
 
   // Reads the pages, and returns whether all that were known are as they were. One call at a time.
@@ -69,8 +74,7 @@ class KnownPages {
 
   std::array<Slot, kSlots> slots_;
   std::vector<Sample> samples_;  // In order.
-  std::vector<Range> editing_;
-  std::vector<Page> candidates_;  // From the edits that are being made.
+  std::deque<Range> editing_;
   uint64_t batches_ = 0;
   std::optional<uint64_t> unreadable_;
 };

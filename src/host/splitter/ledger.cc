@@ -12,12 +12,7 @@ DirtyMap coarse_map(uint64_t size) { return {size, 256 * kKiB, kCoarseGranules};
 }  // namespace
 
 Ledger::Ledger(Disk& disk, std::string file, size_t volumes)
-    : disk_(disk),
-      file_(std::move(file)),
-      volumes_(volumes),
-      dirty_(fine_map(0)),
-      coarse_(coarse_map(0)),
-      saved_dirty_(coarse_) {
+    : disk_(disk), file_(std::move(file)), volumes_(volumes), dirty_(fine_map(0)), coarse_(coarse_map(0)) {
   saver_.spawn(keep_saving());
 }
 
@@ -28,15 +23,16 @@ DirtyMap Ledger::fine_map(uint64_t size) const {
 Task<> Ledger::load(uint64_t size) {
   note_ = co_await stored_.load();
   const Session last = note_.sessions.empty() ? Session{} : note_.sessions.back();
-  const Tally::Count tallied = co_await tally_.open(disk_, file_ + ".tally", last);
+  Tally::Count tallied = co_await tally_.open(disk_, file_ + ".tally", last);
   note_.acknowledged = std::max(note_.acknowledged, tallied.acknowledged);
-  note_.flushed = std::max(note_.flushed, tallied.flushed);
+  if (tallied.sighting.at.write > note_.sighting.at.write) {
+    tallied.sighting.traces = note_.sighting.traces;
+    note_.sighting = std::move(tallied.sighting);
+  }
   dirty_ = fine_map(size);
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);
   coarse_.mark(dirty_);
-  saved_dirty_ = coarse_;
-  saved_ahead_ = note_.ahead;
   saved_max_stall_ = note_.max_stall.has_value();
 }
 
@@ -63,12 +59,16 @@ void Ledger::resize(uint64_t size) {
   dirty_.mark(before);
   coarse_ = coarse_map(size);
   coarse_.mark(dirty_);
-  if (saved_dirty_.any()) (saved_dirty_ = coarse_map(size)).mark(Range{0, size});
   ++generation_;
   ++version_;
 }
 
 Task<> Ledger::save() { co_await wait_until_saved(++version_); }
+
+uint64_t Ledger::begin_save() {
+  changed_.notify();
+  return wanted_ = ++version_;
+}
 
 Task<> Ledger::get_ahead() {
   if (!note_.ahead || !note_.found_loss) ++version_;
@@ -96,17 +96,11 @@ Task<> Ledger::keep_saving() {
     note_.dirty = coarse_.store();
     Note saving = note_;
     saving.saved_at = std::max(note_.saved_at, runtime().wall_time());  // The clock may have been set back.
-    DirtyMap dirty = coarse_;
-    saved_dirty_.mark(dirty);
-    saved_ahead_ = saved_ahead_ || saving.ahead;
     saved_max_stall_ = saved_max_stall_ || saving.max_stall;
     try {
       co_await stored_.save(saving);
-      saved_dirty_ = std::move(dirty);
-      saved_ahead_ = saving.ahead;
       saved_max_stall_ = saving.max_stall.has_value();
       saved_acknowledged_ = saving.acknowledged;
-      saved_checkpoint_ = saving.synced.position;
       saved_ = version;
       note_.saved_at = saving.saved_at;
     } catch (const Error&) {

@@ -22,21 +22,14 @@ class Ledger {
   const Note& note() const { return note_; }
   Task<> save();
 
-  // Of the newest session. Once what take_tally_write() gives has been called, it is in the note after the
-  // next load(), unless the power fails very soon.
-  void tally(WriteId acknowledged) { tally_.record({note_.sessions.back(), acknowledged, note_.flushed}); }
-  std::function<void()> take_tally_write() { return tally_.take_write(); }
+  // Saves it in the background. Pass the result to has_saved().
+  uint64_t begin_save();
+  bool has_saved(uint64_t version) const { return saved_ >= version; }
 
-  // Makes the note's `acknowledged` and `flushed` outlast a power cut, at less cost than save().
-  Task<> tally_flush() {
-    return tally_.record_flush({note_.sessions.back(), note_.acknowledged, note_.flushed});
-  }
+  Tally& tally() { return tally_; }
 
   // Any later load() gives at least this `acknowledged`, unless the state directory goes back in time.
   WriteId noted() const;
-
-  // The `synced` of the last note that was saved.
-  Position saved_checkpoint() const { return saved_checkpoint_; }
 
   const DirtyMap& dirty() const { return dirty_; }
   void mark_dirty(Range range);
@@ -46,11 +39,6 @@ class Ledger {
   // Counts the calls of mark_dirty(). A copy that was read before one must not be reported after it.
   uint64_t generation() const { return generation_; }
   Signal& dirtied() { return dirtied_; }
-
-  // Whether the note, in memory or on disk, would keep a start after a crash from rolling forward: at all,
-  // or in that range once history has been thinned.
-  bool may_be_ahead() const { return note_.ahead || saved_ahead_; }
-  bool may_be_dirty(Range range) const { return coarse_.touches(range) || saved_dirty_.touches(range); }
 
   // Whether a note that a crash could leave has a `max_stall`.
   bool may_allow_going_alone() const { return saved_max_stall_; }
@@ -71,12 +59,9 @@ class Ledger {
   Note note_;
   Tally tally_;
   DirtyMap dirty_;
-  DirtyMap coarse_;       // Covers dirty_.
-  DirtyMap saved_dirty_;  // These two cover whichever note a crash would leave.
-  bool saved_ahead_ = false;
+  DirtyMap coarse_;  // Covers dirty_.
   bool saved_max_stall_ = false;
   WriteId saved_acknowledged_;
-  Position saved_checkpoint_;
   bool coarse_is_stale_ = false;
   uint64_t generation_ = 0;
   Signal dirtied_;

@@ -58,7 +58,7 @@ struct Note {
   Timestamp saved_at;
   DirtyMap::Stored dirty;
 
-  // The primary may hold newer bytes than the log's after `synced`, so it must not be rolled forward.
+  // The primary may hold writes that never went to the log. They lie in what is dirty.
   bool ahead = false;
 
   // It stopped with every change on the primary, and none in flight.
@@ -71,16 +71,16 @@ struct Note {
   std::optional<uint64_t> resizing_to;
   std::optional<Position> rolling_back_to;
 
-  GroupId group;     // Whose positions these are.
-  Position flushed;  // Every write that the application has flushed is at or before this.
+  GroupId group;  // Whose positions these are.
+  Position unused_flushed;
   std::string boot;  // The primary's, at `synced`.
   std::optional<Recheck> recheck;
   bool found_loss = false;  // As in Lapse, until the copy has ended.
   Comparison comparison;
   std::vector<RollbackPromise> rollback_promises;
-  Sighting sighting;                            // At `synced`,
-  CleanCheck clean;                             // which was then.
-  uint64_t checkpoints = 0;                     // How many there have been.
+  Sighting sighting;         // Its traces are from `synced`. Its pages may be later ones, from the tally.
+  CleanCheck clean;          // When `synced` was noted.
+  uint64_t checkpoints = 0;  // How many there have been.
   std::optional<OutsideChange> outside_change;  // As in Lapse, until the copy has ended.
   bool started_alone = false;                   // Without the log's knowing, until the copy has ended.
   bool has_ended = false;         // The cluster has ended its protection, and left it to this host.
@@ -94,11 +94,14 @@ struct Note {
 
   Unused uncompared_from;
 
-  std::optional<Timestamp> restored_at;  // The primary's, when it was last opened.
+  Unused restored_at;
 
   std::optional<WriteId> replaced_write;  // The last record of `replaced_lineage`.
   uint64_t claim = 0;                     // A checksum of the `--from` that it was last started with.
   std::string machine;                    // As in SplitterOptions.
+
+  // Every acknowledged write is durable on the primary. A splitter before 0.4.0 did not see to that.
+  bool is_written_through = false;
 
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {

@@ -17,8 +17,7 @@ inline Range changed_by(const Record& record) {
 // In place of a checksum. It shows neither that a page is the same, nor that it has changed.
 constexpr uint64_t kUnreadable = 0;
 
-// Calls throw Error. None blocks the loop, and cancelling one does not stop its effect. Until sync() returns,
-// a power cut may keep any part of the edits.
+// Calls throw Error. None blocks the loop, and cancelling one does not stop its effect.
 class Primary {
  public:
   virtual ~Primary() = default;
@@ -29,17 +28,8 @@ class Primary {
   // The same across restarts of the host, and different for any other file, or device that has a name.
   virtual std::string identity() const = 0;
 
-  // Different after the host has restarted, which may have dropped edits that were not synced.
+  // Different after the host has restarted.
   virtual std::string boot() const = 0;
-
-  // Whether it was just as a restore or a fill had left it, when it was opened. False if nothing tells.
-  virtual bool is_as_restored() const { return false; }
-
-  // When a restore or a fill had last written a device, on the host's clock, if that is known.
-  virtual std::optional<Timestamp> restored_at() const { return std::nullopt; }
-
-  // Whoever opens it next no longer learns that.
-  virtual Task<> forget_restore() { co_return; }
 
   virtual uint64_t size() const = 0;
   virtual bool can_shrink() const { return true; }
@@ -57,14 +47,13 @@ class Primary {
   virtual Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) = 0;
   virtual std::shared_ptr<const nbd::Source> source() const { return nullptr; }
 
-  // In order, and one call at a time. If it throws, any part of them may have been made.
-  virtual Task<> apply(std::shared_ptr<EditBatch> batch) = 0;
+  // Makes the edits as if in order, makes them durable, and then tells their line. Calls may be under way
+  // together if their ranges do not overlap. Until it returns, or if it throws, any part may have been made.
+  virtual Task<> apply(EditBatch batch) = 0;
 
-  // Takes up to a few seconds to leave the next sync() little to do. It promises nothing.
-  virtual Task<> write_back() { co_return; }
-
-  // Covers the edits that ended before it began, and with `with_times` a file's times too.
-  virtual Task<> sync(bool with_times) = 0;
+  // Makes durable what a failed apply(), a killed splitter or another program has left, and a file's times.
+  // Once a sync has failed, in apply() too, every later one does.
+  virtual Task<> sync() = 0;
 
   // Throws unless a kResize to `size` can work, and would cut off nothing but bytes of the volume. Returns
   // the part of what it adds that is there already, and can be read. That keeps its bytes, and the rest is

@@ -1,9 +1,9 @@
-// Whether a primary is still history's own when a splitter starts. The rule is that every difference from
-// what the last splitter saw must be one that the log explains.
+// Whether a primary is as its last splitter left it. Every acknowledged write is durable there, so it may
+// differ from what that splitter saw only where writes were under way. A verdict opens a gap or starts a
+// comparison, and never changes the primary, so a wrong one costs only time.
 #pragma once
 
-#include <functional>
-
+#include "base/util/range_set.h"
 #include "host/splitter/last_look.h"
 #include "host/splitter/note.h"
 
@@ -18,7 +18,6 @@ constexpr Objection kChanged{"its primary was changed while no splitter ran", tr
 struct Verdict {
   std::optional<Objection> objection;  // The primary is kept as it is, and copied inside a gap.
   std::string_view unproven;           // If not empty, why it must be compared with history.
-  bool lacks_changes = false;          // The log may have changes that the primary does not.
 };
 
 class Proof {
@@ -30,19 +29,13 @@ class Proof {
   // The verdict if the log has no say in it.
   std::optional<Verdict> judge_alone() const;
 
-  // Returns whether the log has changed every one of `pages` after `since`.
-  using Explainer = std::function<Task<bool>(Position since, std::vector<Range> pages)>;
+  // After a crash. `view` is of a log whose last records for the volume are this primary's, and `in_doubt`
+  // has the ranges of its writes that are not known to be acknowledged.
+  Task<Verdict> judge(Primary& primary, const DirtyMap& dirty, const VolumeView& view,
+                      const RangeSet& in_doubt) const;
 
-  // The places in the log from which the primary could be rolled forward, the best first.
-  std::vector<Position> starts() const;
-
-  // The primary has durably held every change up to here.
-  Position durable_until() const {
-    return std::max(note_.synced.position, flush_ ? flush_->sighting.at.position : Position{});
-  }
-
-  // `view` is of a log whose last records for the volume are this primary's. It is read only after `start`.
-  Task<Verdict> judge(const VolumeView& view, Position start, Explainer is_explained) const;
+  // The log's time in later views is from between `time` and when they are judged, by the host's clock.
+  void note_request(Timestamp time) { asked_at_ = time; }
 
   // Where a gap must begin if the primary turns out to have been changed. `view` is null until the log has
   // been heard.
@@ -59,16 +52,8 @@ class Proof {
   const std::vector<Page>& intact_pages() const { return intact_; }
 
  private:
-  struct Exhibit {
-    Sighting sighting;
-    std::vector<Range> changed_pages;
-    std::vector<Range> unowned_pages;  // Those of them that hold none of `own_pages_`.
-  };
-
-  Task<Exhibit> examine(Primary& primary, Sighting sighting, const DirtyMap& dirty);
-  Verdict verdict_of(Change change, bool lacks_changes) const;
+  Verdict verdict_of(Change change) const;
   Change judge_traces(const VolumeView& view) const;
-  bool is_counted_as_rewritten(const LastLook& look) const;
   bool is_modified_late(const VolumeView& view) const;
   Duration clock_jump(const VolumeView& view) const;
   std::optional<Timestamp> changed_at(bool is_note_outdated, const VolumeView* view) const;
@@ -79,12 +64,9 @@ class Proof {
   bool is_same_primary_ = false;
   bool is_same_size_ = false;
   bool is_same_boot_ = false;
-  bool is_restored_ = false;       // Since the checkpoint.
-  bool may_be_rewritten_ = false;  // Since the last look.
-  Exhibit checkpoint_;
-  std::optional<Exhibit> flush_;
-  std::optional<Exhibit> cached_;
-  std::vector<Page> own_pages_;
+  LastLook look_;  // Empty unless it is newer than the note.
+  Timestamp asked_at_;
+  std::vector<Range> changed_pages_;
   std::vector<Page> intact_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/splitter/follow.h"
 #include "host/splitter/stall_watch.h"
 
 namespace varve::splitter {
@@ -21,6 +22,7 @@ constexpr Duration kLongPause = 2s;
 
 Protection::Protection(Replica& replica) : replica_(replica), note_(replica.ledger.note()), opener_(replica) {
   replica_.on_outside_write = [this] { open_gap(); };
+  replica_.path.on_much_acknowledged = [this] { report_check(); };
 }
 
 Protection::~Protection() {
@@ -53,9 +55,9 @@ Task<Error> Protection::wait_for_failure() {
   }
 }
 
-// After a crash outside a gap, the primary may lack saved writes that only the cluster has.
+// An older splitter's crash outside a gap may have left the primary short of saved writes.
 bool Protection::may_start_alone() const {
-  return !is_serving() && note_.max_stall && (note_.ahead || note_.stopped);
+  return !is_serving() && note_.max_stall && (note_.is_written_through || note_.ahead);
 }
 
 Duration Protection::patience() const {
@@ -163,11 +165,14 @@ Task<> Protection::join() {
     begin_looking();
     begin_upkeep();
   }
-  co_await replica_.reconcile(view, may_start_alone() ? patience() : 4 * kPatience);
+  const std::vector<Range> in_doubt =
+      co_await replica_.judge_primary(view, may_start_alone() ? patience() : 4 * kPatience);
   if (!is_serving()) co_await opener_.lineage().confirm();
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
   opener_.spend();
   replica_.host.establish();
+  if (!replica_.is_reconciled()) co_await follow_primary(replica_, *log_, view, in_doubt);
+  replica_.trust();
   const bool lapsed = admit_differences(view);
   co_await vouch();
   if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
@@ -192,16 +197,8 @@ Task<> Protection::join() {
 
 Task<> Protection::until_log_fails() { return log_->wait_until_saved(WriteId{UINT64_MAX}); }
 
-Task<> Protection::flush() {
-  note_acknowledged();
-  note_.flushed = std::max(note_.flushed, heard_);
-  return parallel_for(
-      2, 2, [this](size_t part) { return part == 0 ? replica_.flush() : replica_.ledger.tally_flush(); });
-}
-
 Task<> Protection::save_and_serve() {
   if (!is_serving() && replica_.is_reconciled()) note_.resizing_to.reset();
-  // A roll forward may have finished the resize.
   if (!is_serving() && !note_.added_data.empty())
     replica_.ledger.mark_dirty(std::exchange(note_.added_data, {}));
   note_.stopped = false;
@@ -217,23 +214,17 @@ void Protection::begin_upkeep() {
   budget_.spawn([this]() -> Task<> {
     // At random, so that volumes that start together do not all load their disk together.
     co_await sleep_for(Duration(runtime().random() % kCheckpointEvery.count()));
-    co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery, [this]() -> Task<> {
-      co_await replica_.primary.write_back();
-      co_await replica_.checkpoint();
-    });
+    co_await repeat("saving the state of " + replica_.name.text(), kCheckpointEvery,
+                    [this] { return replica_.checkpoint(); });
   });
 }
 
 void Protection::note_acknowledged() {
-  if (!log_) return;
-  note_.acknowledged = std::max(note_.acknowledged, log_->progress().saved);
-  heard_ = log_->progress().position;
+  if (log_) note_.acknowledged = std::max(note_.acknowledged, log_->progress().saved);
 }
 
 void Protection::leave() {
   note_acknowledged();
-  if (log_)
-    replica_.ledger.tally(note_.acknowledged);  // Saved changes may still be on their way to the primary.
   replica_.path.unlink();
   resending_.cancel();
   reporting_.cancel();
@@ -254,7 +245,7 @@ Task<> Protection::stop() {
   life_.cancel();
   resending_.cancel();
   if (!is_serving() || path.failure()) co_return;
-  if (path.passes_through()) co_return co_await path.sync();
+  if (path.passes_through()) co_return;
   bool log_answers = path.logging_period().has_value();
   try {
     if (log_answers) co_await with_timeout(kStopPatience, "", vouch());

@@ -14,7 +14,7 @@ class Protection {
   ~Protection();
 
   // Returns once the volume may be served. A volume that this host has protected before waits for the
-  // cluster for as long as it takes, unless its primary is whole and its group lets it go on alone.
+  // cluster for as long as it takes, unless its group lets it go on alone.
   Task<> start();
 
   // Returns why the volume can be served no longer.
@@ -33,9 +33,6 @@ class Protection {
   // Returns once the log knows that this splitter will not go on alone, whatever its group allows. That lasts
   // for a few seconds, in which its volume can be retired or moved with no moment left in doubt.
   Task<> promise_to_stay();
-
-  // Makes every finished change durable on the primary, and notes which they are.
-  Task<> flush();
 
   // Or tells the log more about the one that is open. Without a log, the next attachment does.
   void open_gap();
@@ -106,6 +103,7 @@ class Protection {
   Task<> keep_copying();
   Task<> copy();
   Task<> wait_for_calm();
+  Task<> name_the_way_back();
   Task<> keep_looking();
   void report_check();
   Task<> save_and_serve();
@@ -127,7 +125,6 @@ class Protection {
   Vouch promised_;                    // The last one that the log has saved.
   bool was_away_ = true;              // As in Vouch.
   std::optional<Duration> log_lead_;  // The log's clock was at most so far ahead of ours at that vouch.
-  Position heard_;                    // Every acknowledged write is at or before this.
   WriteId reported_;                  // What the last kChecked said the state directory has,
   Instant reported_at_;               // and when.
   Duration calm_{};                   // How long the primary had to behave before the last gap closed,
@@ -135,7 +132,8 @@ class Protection {
   std::optional<Replica::HostTime> alone_since_;
   Instant stays_until_;
   bool is_replaced_ = false;
-  bool awaits_word_ = false;  // It passes through, and has not yet heard whether its group is back.
+  bool has_found_difference_ = false;  // As `differs` in Lapse, until the way back has been named.
+  bool awaits_word_ = false;           // It passes through, and has not yet heard whether its group is back.
   Signal changed_;
   Scope resending_;  // These two use log_.
   Scope reporting_;

@@ -42,6 +42,8 @@ void Protection::lapse() {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
+  has_found_difference_ = has_found_difference_ || note_.outside_change;
+  details.differs = has_found_difference_;
   details.forestalls_comparison = note_.comparison.has_cause && replica_.ledger.dirty().all();
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
@@ -61,6 +63,8 @@ Task<> Protection::keep_copying() {
              (history_ == History::kWhole && admitted_ == ledger.generation()))
         co_await ledger.dirtied().wait();
       history_ = History::kAwaitsCopy;
+      Scope naming;
+      naming.spawn(deliver(name_the_way_back(), Promise<>()));
       Scope reporting;
       reporting.spawn([&]() -> Task<> {
         while (true) {
@@ -71,10 +75,10 @@ Task<> Protection::keep_copying() {
       co_await copy();
       co_await wait_for_calm();
       if (has_to_copy()) continue;
+      co_await race(naming.join(), until_log_fails());
       note_.found_loss = note_.started_alone = false;
       note_.outside_change.reset();
-      // A note that still had dirty ranges would open a needless gap after a crash. And a start compares the
-      // primary with history from the checkpoint on, which must not lie inside the copy.
+      // A note that still had dirty ranges would open a needless gap after a crash.
       co_await replica_.checkpoint();
       co_await replica_.before_synced();
       if (has_to_copy()) continue;
@@ -84,6 +88,18 @@ Task<> Protection::keep_copying() {
       spdlog::info("{} is protected", name);
     }
   });
+}
+
+// The log has pinned the moment before the gap, if the primary was found to differ from its history.
+Task<> Protection::name_the_way_back() {
+  if (!has_found_difference_) co_return;
+  co_await log_->wait_until_saved(log_->last_appended());
+  const VolumeName& name = replica_.name;
+  const VolumeView view = co_await replica_.host.cluster.call_leader(
+      name.group, DescribeVolumeRequest{.volume = name.volume}, 2s);
+  has_found_difference_ = false;
+  if (view.state.phase == VolumePhase::kResync && !view.state.divergences.empty())
+    spdlog::error("{}", view.state.divergences.back().describe(name.group, name.volume));
 }
 
 Task<> Protection::copy() {
@@ -117,6 +133,7 @@ Task<> Protection::correct(const std::vector<Range>& ranges) {
     replica_.ledger.mark_dirty(range);
     replica_.sentry.pages().forget(range);  // Or else a checkpoint would find the same change again.
   }
+  has_found_difference_ = has_found_difference_ || !ranges.empty();
   if (replica_.ledger.dirty().any()) open_gap();
   co_await wait_until_mirrored();
 }

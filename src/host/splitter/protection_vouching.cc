@@ -102,7 +102,7 @@ Task<> Protection::keep_looking() {
     if (replica_.path.failure() || replica_.path.passes_through()) co_return;
     co_await replica_.look();
     if (!replica_.path.logging_period()) continue;
-    const bool has_news = replica_.ledger.noted() > reported_;
+    const bool has_news = replica_.ledger.noted() > reported_ || replica_.path.has_unreported();
     if (has_news || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2) report_check();
   }
 }
@@ -111,8 +111,10 @@ void Protection::report_check() {
   if (!replica_.path.logging_period() || reporting_.size() > 0) return;
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
-  const Checked checked{
-      reported_, replica_.ledger.saved_checkpoint(), replica_.withdrawn_until, {}, runtime().wall_time()};
+  const Checked checked{.noted = reported_,
+                        .withdrawn_until = replica_.withdrawn_until,
+                        .host_time = runtime().wall_time(),
+                        .acknowledged = replica_.path.take_report()};
   const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
   const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
     co_await log.wait_until_saved(write);

@@ -1,8 +1,8 @@
 // One volume on its host: the primary, what is noted about it, and the path of its writes.
+// Its start is in replica_start.cc, and its checks while it runs in replica_checks.cc.
 #pragma once
 
 #include "host/splitter/host.h"
-#include "host/splitter/journal_tail.h"
 #include "host/splitter/proof.h"
 
 namespace varve::splitter {
@@ -33,26 +33,21 @@ class Replica {
   // the next save of the note.
   void ask_for_comparison(std::string_view why);
 
-  // After a crash the log may have changes that the primary lacks. They are rolled forward, or, if the
-  // primary may have newer bytes, marked dirty. `view` is of our own attachment.
-  Task<> reconcile(const VolumeView& view, Duration patience);
+  // After a crash, sees whether the primary is as the log says. Returns the ranges in which it may lawfully
+  // differ, the newest first. `view` is of our own attachment.
+  Task<std::vector<Range>> judge_primary(const VolumeView& view, Duration patience);
 
-  // Before distrust(), on a log that may have lost its last writes: gives the primary those that the log
-  // still has and a power cut took. After a mere kill the primary has them all, and perhaps newer ones.
-  Task<> salvage(const VolumeView& view, Duration patience);
-
+  // History equals the primary, but for what is dirty.
+  void trust() { reconciled_ = true; }
   bool is_reconciled() const { return reconciled_; }
 
   bool is_last_splitter_dead(const VolumeView& view) const { return proof_.is_last_splitter_dead(view); }
 
-  // Syncs the primary, and notes how far it is durable.
+  // Reads the known pages and the traces again, and saves them in the note.
   Task<> checkpoint();
 
   // The same, for a caller that has more to note, and then saves the note itself.
   Task<> take_stock();
-
-  // Syncs the primary for the application, and notes what it must hold from now on.
-  Task<> flush();
 
   // A cheap check that nobody else writes the primary. Checkpoints make it too, and read some pages.
   Task<> look();
@@ -90,6 +85,7 @@ class Replica {
   WritePath path;
   bool has_another_primary = false;     // Than the note was written for.
   bool was_changed_while_away = false;  // As this start has found.
+  Timestamp asked_at;                   // When the last attachment was asked for, by the host's clock.
   bool was_attached_in_rollback = false;
   uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.
@@ -107,25 +103,10 @@ class Replica {
   void heed_other_programs(const Traces& traces);
   void admit_outside_write(Timestamp after);
   CleanCheck clean_now() const;
-  LastLook last_look() const;
-  bool is_mirrored() const;
-  bool may_go_on_without(const VolumeView& view) const;
-  Task<std::optional<JournalTail>> tail_to_prefer(const VolumeView& view, ReadVolumeRequest changes,
-                                                  Duration patience);
-  Task<RangeSet> changed_after(Position since, const std::optional<JournalTail>& tail,
-                               ReadVolumeRequest changes, Duration patience);
-  Task<bool> has_foreign_bytes(const std::optional<JournalTail>& tail, ReadVolumeRequest changes,
-                               Duration patience);
-  Task<bool> has_all_flushed(const VolumeView& view, ReadVolumeRequest changes, Duration patience);
-  Task<> roll_forward(const VolumeRuns& changes);
-  Task<bool> try_to_replay(std::vector<Edit> edits);
 
   bool reconciled_ = false;
   bool is_note_outdated_ = false;
   bool is_change_undated_ = false;  // This start has found one, and has not heard the log since.
-  int thinned_ = 0;
-  bool prefers_history_ = false;
-  bool is_history_damaged_ = false;
   Proof proof_;
   std::optional<Heard> heard_;
   CleanCheck clean_;
@@ -133,8 +114,6 @@ class Replica {
   uint64_t closes_ = 0;
   Instant next_comparison_ = Instant::min();  // For a program that keeps the primary open.
   std::map<Trouble, std::string> troubles_;
-  std::optional<Sighting> flushed_;  // Since the last checkpoint.
-  uint64_t flushed_edits_ = 0;       // The sentry's count at that flush.
   LastLookFile last_look_;
   Semaphore checkpointing_{1};
 };

@@ -12,7 +12,6 @@ constexpr size_t kSessionsKept = 16;
 Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Duration patience) {
   ClusterClient& cluster = replica_.host.cluster;
   const VolumeName& name = replica_.name;
-  co_await replica_.path.sync();  // What is decided here may rule a later roll forward out.
   const bool returns = session_ != Session{};
   if (returns) co_await cluster.locate(name.group, patience, {{volume_, session_, note_.acknowledged}});
   VolumeView view =
@@ -30,7 +29,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
     co_await refuse_to_fence_a_live_splitter(view.state.last_write, patience);
   if (!returns || !is_served || view.state.clean_at > attached_at_)
     co_await lineage_.claim(view, is_served, patience);
-  co_await judge(view, knows_last_write, patience);
+  co_await judge(view, knows_last_write);
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
 
@@ -43,22 +42,20 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
       .lineage = note_.lineage,
       .last_write = changes_disks ? std::optional(view.state.last_write) : std::nullopt,
       .last_seen = note_.clean.in_log};
+  replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
   // The log may have been through a recovery in between.
-  co_await judge(view, knows_last_write, patience);
+  co_await judge(view, knows_last_write);
   replica_.hear_time(view.time);
   volume_ = view.id;
   session_ = next_session_;
   began_ = view.state.session_began;
   attached_at_ = view.time;
-  // The note and the log have taken it in. Its time alone would not void it, if that clock was fast.
-  co_await replica_.primary.forget_restore();
   co_return view;
 }
 
-Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write, Duration patience) {
+Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
   if (const auto objection = object_to_log(note_, view, knows_last_write)) {
-    if (!objection->shows_outside_change) co_await replica_.salvage(view, patience);
     replica_.distrust(*objection);
     note_.acknowledged = view.state.noted;  // Less would pass for a snapshot at the next attempt.
   } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {

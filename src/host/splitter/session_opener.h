@@ -26,7 +26,7 @@ class SessionOpener {
   Session session() const { return session_; }
 
  private:
-  Task<> judge(const VolumeView& view, bool knows_last_write, Duration patience);
+  Task<> judge(const VolumeView& view, bool knows_last_write);
   Task<> refuse_to_fence_a_live_splitter(WriteId last_write, Duration patience);
   Task<bool> answers_an_order();
   void draw_session(Session current);

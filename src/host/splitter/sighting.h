@@ -5,7 +5,7 @@
 
 namespace varve::splitter {
 
-// A place in the log, and the volume's last record there.
+// A write of the volume, and a place in the log within the session that reached it.
 struct Watermark {
   Position position;
   WriteId write;

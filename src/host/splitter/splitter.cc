@@ -97,12 +97,6 @@ bool Splitter::is_busy() const {
          std::ranges::any_of(freezers_, [](const auto& entry) { return entry.second.is_busy(); });
 }
 
-Task<> Splitter::sync(bool gently) {
-  return parallel_for(volumes_.size(), volumes_.size(), [this, gently](size_t index) -> Task<> {
-    if (volumes_[index].served_in()) co_await deliver(volumes_[index].sync(gently), Promise<>());
-  });
-}
-
 Task<> Splitter::require_state_directory() {
   return parallel_for(volumes_.size(), kChecksAtOnce, [this](size_t index) -> Task<> {
     if (volumes_[index].served_in()) co_await volumes_[index].checkpoint();

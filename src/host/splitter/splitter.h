@@ -50,9 +50,6 @@ class Splitter {
   // Whether a stop would cut a freeze, a resize or a rollback short.
   bool is_busy() const;
 
-  // As Volume's. A failure shows in that volume.
-  Task<> sync(bool gently);
-
   // Each throws unless the volumes that are protected could start again after a stop.
   Task<> require_state_directory();
   Task<> require_cluster();

@@ -34,11 +34,9 @@ void warn_of_stall(Replica& replica, Duration waited) {
 Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
   const Note& note = replica.ledger.note();
   Instant& group_alone = replica.host.last_alone[replica.name.group];
-  Scope syncing;
   Instant looked = now();
   Instant woke;
-  for (std::optional<Instant> synced_for;;
-       co_await sleep_for(replica.host.cluster.beat().until_next(kLookEvery))) {
+  for (;; co_await sleep_for(replica.host.cluster.beat().until_next(kLookEvery))) {
     if (now() - std::exchange(looked, now()) > kSuspension) woke = now();
     if (replica.path.is_alone()) group_alone = now();
     const std::optional<Instant> since = replica.path.waiting_since();
@@ -47,10 +45,6 @@ Task<> go_alone_on_stalls(Replica& replica, Signal& went_alone) {
     if (!note.max_stall) continue;
     const Duration limit =
         std::min(*note.max_stall, group_alone >= *since ? kStallInsideGap : Duration::max());
-
-    // A power cut inside a gap is not rolled forward, so what was saved before it must be durable here.
-    if (now() - *since >= limit / 2 && syncing.size() == 0 && std::exchange(synced_for, since) != since)
-      syncing.spawn(deliver(replica.checkpoint(), Promise<>()));
     if (now() - *since < limit || now() - woke < kGraceOnWaking) continue;
     spdlog::warn("{}: a write has waited {}: going on alone, inside a gap", replica.name.text(),
                  format_duration(limit));

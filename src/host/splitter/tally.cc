@@ -2,32 +2,31 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/codec.h"
+#include "host/splitter/slot.h"
 
 namespace varve::splitter {
 namespace {
 
-constexpr uint64_t kVersion = 1;
+constexpr SealedKind kTally{"varve tally", 2};
 constexpr Duration kBetweenSyncs = 200ms;
 
-constexpr size_t kSlotSize = 64;
-constexpr uint64_t kSecondSlot = 4 * kKiB;
-
-struct Stored {
-  Tally::Count count;
+// As it was before 0.4.0, behind one byte of length.
+struct OlderTally {
+  struct Count {
+    Session session;
+    WriteId acknowledged;
+    Position flushed;
+  };
+  Count count;
   uint64_t checksum = 0;
 };
 
-Bytes seal(const Tally::Count& count) {
-  const Bytes body = encode(Stored{count, checksum(encode(count), kVersion)});
-  return Bytes(std::string(1, static_cast<char>(body.size())).append(body.text()));
-}
-
-Tally::Count unseal(const Bytes& file) {
+Tally::Count read_count(const Bytes& slot) {
+  if (const auto count = read_slot<Tally::Count>(kTally, slot)) return *count;
   try {
-    if (file.empty() || file.data()[0] >= file.size()) return {};
-    const auto stored = decode<Stored>(file.slice(1, file.data()[0]));
-    if (stored.checksum == checksum(encode(stored.count), kVersion)) return stored.count;
+    if (slot.empty() || slot.data()[0] >= slot.size()) return {};
+    const auto [count, sum] = decode<OlderTally>(slot.slice(1, slot.data()[0]));
+    if (sum == checksum(encode(count), 1)) return {count.session, count.acknowledged};
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a power cut may leave anything.
   }
   return {};
@@ -41,55 +40,44 @@ Task<Tally::Count> Tally::open(Disk& disk, std::string name, Session session) {
   Count last;
   using Slot = std::pair<File*, uint64_t>;
   for (const auto& [file, offset] :
-       {Slot(written_.get(), 0), Slot(synced_.get(), 0), Slot(synced_.get(), kSecondSlot)}) {
-    const Count count = unseal(co_await file->read(offset, kSlotSize));
+       {Slot(written_.get(), 0), Slot(synced_.get(), 0), Slot(synced_.get(), kSlotSize)}) {
+    const Count count = read_count(co_await file->read(offset, kSlotSize));
     if (count.session != session) continue;
-    last = {session, std::max(last.acknowledged, count.acknowledged), std::max(last.flushed, count.flushed)};
+    last.acknowledged = std::max(last.acknowledged, count.acknowledged);
+    if (count.sighting.at.write > last.sighting.at.write) last.sighting = count.sighting;
   }
   syncer_.spawn(keep_syncing());
   co_return last;
 }
 
-void Tally::record(const Count& count) {
-  if (std::exchange(newest_, count) != count) changed_.notify();
-}
-
-std::function<void()> Tally::take_write() {
-  if (std::exchange(taken_, newest_) == newest_) return nullptr;
-  return [file = written_, count = newest_] {
+std::function<void()> Tally::write_of(SharedCount count) const {
+  return [file = written_, count = std::move(count)] {
     try {
-      file->write_now(0, seal(count));
+      file->write_now(0, fill_slot(kTally, *count));
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next sync reports it.
     }
   };
 }
 
-Task<> Tally::record_flush(Count count) {
-  if (count.session != last_flush_.session || count.acknowledged != last_flush_.acknowledged) {
-    record(last_flush_ = count);
-    ++flushes_;
-    changed_.notify();
-    flush_waits_.notify();
-  }
-  for (const uint64_t wanted = flushes_; flushes_synced_ < wanted;) co_await sync_ended_.wait();
+void Tally::record(SharedCount count) {
+  if (!std::exchange(unsynced_, std::move(count))) changed_.notify();
 }
 
-// A failure here must not fail the application's flush, which its primary has carried out.
+// The file has two slots, so that a torn write leaves the one before.
 Task<> Tally::keep_syncing() {
   bool has_failed = false;
-  for (Count synced;; sync_ended_.notify()) {
-    while (synced == newest_ && flushes_synced_ == flushes_) co_await changed_.wait();
-    if (flushes_synced_ == flushes_) co_await flush_waits_.wait_for(kBetweenSyncs);
-    const uint64_t covered = flushes_;
-    synced = newest_;
+  for (uint64_t slot = 0;;) {
+    while (!unsynced_) co_await changed_.wait();
+    co_await sleep_for(kBetweenSyncs);
+    const SharedCount count = std::exchange(unsynced_, nullptr);
     try {
-      co_await synced_->write_synced(next_slot_, {seal(synced)});
-      next_slot_ = kSecondSlot - next_slot_;
-      durable_ = synced;
+      Chain content{fill_slot(kTally, *count)};
+      co_await synced_->write_synced(slot, std::move(content));
+      slot = kSlotSize - slot;
+      durable_ = count;
     } catch (const Error& error) {
       if (!std::exchange(has_failed, true)) spdlog::warn("cannot sync the state directory: {}", error.what());
     }
-    flushes_synced_ = covered;
   }
 }
 

@@ -57,11 +57,6 @@ std::optional<GroupId> Volume::served_in() const {
   return replica_.path.passes_through() ? GroupId{} : replica_.ledger.note().group;
 }
 
-Task<> Volume::sync(bool gently) {
-  if (gently) co_await replica_.primary.write_back();
-  co_await replica_.path.sync(true);
-}
-
 void Volume::require_service() const {
   if (const auto& failure = replica_.path.failure()) throw Error(*failure);
 }
@@ -99,6 +94,12 @@ std::shared_ptr<const nbd::Source> Volume::source() {
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {
   return replica_.path.submit({make_zero(offset, length), keep_allocated});
+}
+
+// Every change that has been answered is durable already.
+Task<> Volume::flush() {
+  require_service();
+  co_return;
 }
 
 Task<std::vector<nbd::Extent>> Volume::extents(uint64_t offset, uint64_t length) {

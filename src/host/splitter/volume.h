@@ -38,9 +38,6 @@ class Volume : public nbd::Export {
   // Throws if its state cannot be saved, which a start needs.
   Task<> checkpoint() { return replica_.checkpoint(); }
 
-  // Leaves a stop little to sync. `gently` spares the disk's other users, and takes seconds.
-  Task<> sync(bool gently);
-
   uint64_t size() const override { return replica_.primary.size(); }
   uint32_t sector_size() const override { return replica_.primary.sector_size(); }
   bool writable() const override { return true; }
@@ -49,7 +46,7 @@ class Volume : public nbd::Export {
   bool begin_write(uint64_t offset, const Bytes& content, const nbd::Ticket& ticket) override;
   std::shared_ptr<const nbd::Source> source() override;
   Task<> zero(uint64_t offset, uint64_t length, bool keep_allocated) override;
-  Task<> flush() override { return protection_.flush(); }
+  Task<> flush() override;
   Task<std::vector<nbd::Extent>> extents(uint64_t offset, uint64_t length) override;
   Task<> wait_until_started() override { return started_.get(); }
   void on_connect() override;

@@ -2,13 +2,22 @@
 
 #include <algorithm>
 
-#include "base/util/defer.h"
-
 namespace varve::splitter {
 namespace {
 
-// A flush waits for the batch that is being made.
-constexpr size_t kMaxBatchBytes = 2 * kMiB;
+// Each batch takes a thread and a sync. With fewer at once, a write waits for the sync of those before it.
+constexpr size_t kMostBatches = 4;
+constexpr size_t kMostInBatch = 128;
+constexpr size_t kBatchBytes = kMiB;
+
+// The log keeps a range for each unreported write, and a start after a power cut may send them all again.
+constexpr uint64_t kReportAfterBytes = 8 * kMiB;
+constexpr uint64_t kLeastCountedBytes = kReportAfterBytes / 256;
+
+bool must_wait_for(const Record& later, const Record& earlier) {
+  return later.kind == RecordKind::kResize || earlier.kind == RecordKind::kResize ||
+         !changed_by(later).within(changed_by(earlier)).empty();
+}
 
 // A task that waits for one change.
 class Waiter : public nbd::Writer {
@@ -32,6 +41,7 @@ class Waiter : public nbd::Writer {
 WritePath::WritePath(Primary& primary, Ledger& ledger, Sentry& sentry)
     : primary_(primary), ledger_(ledger), sentry_(sentry) {
   applier_.spawn(keep_applying());
+  applier_.spawn(keep_ending());
 }
 
 Task<> WritePath::submit(Edit edit) {
@@ -64,10 +74,6 @@ void WritePath::enqueue(Change change) {
   ++submitted_;
 }
 
-Task<> WritePath::catch_up() {
-  for (const uint64_t target = answerable_; ended_ < target;) co_await advanced_.wait();
-}
-
 Task<> WritePath::settle() {
   for (const uint64_t target = submitted_; ended_ < target;) co_await advanced_.wait();
 }
@@ -82,11 +88,17 @@ void WritePath::log_to(Attachment& log) {
     if (change.state == State::kUnsaved) {
       change.write = log.append(change.edit.record);
     } else {
+      change.write = {};
       ++period_begins_after_;
     }
   }
-  applied_ = {log.progress().position, log.progress().saved};
-  aim_.reset();
+  period_begins_at_ = {log.progress().position, log.progress().saved};
+  if (ended_ >= period_begins_after_) applied_ = *std::exchange(period_begins_at_, {});
+  session_ = ledger_.note().sessions.back();
+  forget_counts();
+  // A start may have marked the ranges of earlier writes dirty, in place of sending them.
+  held_until_ = ledger_.begin_save();
+  newest_page_ = {};
   relay_.spawn(relay(log));
 }
 
@@ -159,120 +171,173 @@ Task<> WritePath::relay(Attachment& log) {
 
 Task<> WritePath::keep_applying() {
   while (true) {
-    const size_t ready = count_ready();
-    if (!aim_ && log_ != nullptr)
-      aim_ = {{log_->progress().position, log_->progress().saved}, ended_ + ready};
-    size_t count = 0;
-    for (size_t bytes = 0; count < ready && bytes < kMaxBatchBytes; ++count)
-      bytes += queue_.all()[count].edit.record.footprint();
-    if (count > 0) co_await apply_first(count);
-    if (aim_ && ended_ >= aim_->after) {
-      applied_ = aim_->mark;
-      aim_.reset();
+    const size_t count = size_of_next_batch();
+    if (count == 0) {
+      co_await ready_.wait();
+      continue;
     }
-    if (count == 0) co_await ready_.wait();
+    std::exception_ptr failure;
+    try {
+      co_await prepare_for(count);
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+    begin_batch(count, failure);
   }
 }
 
-Task<> WritePath::apply_first(size_t count) {
+size_t WritePath::size_of_next_batch() const {
+  if (flights_.size() >= kMostBatches) return 0;
+  const auto flying = queue_.all().first(flying_);
+  size_t count = 0;
+  for (size_t bytes = 0; const Change& change : queue_.all().subspan(flying_)) {
+    const auto blocks = [&](const Change& other) {
+      return must_wait_for(change.edit.record, other.edit.record);
+    };
+    if (!is_ready(change) || count == kMostInBatch || bytes >= kBatchBytes ||
+        std::ranges::any_of(flying, blocks))
+      break;
+    bytes += change.edit.record.footprint();
+    ++count;
+  }
+  return count;
+}
+
+// Whatever the primary gets that is in no log, the state directory must know beforehand.
+Task<> WritePath::prepare_for(size_t count) {
   bool any_alone = false;
-  for (size_t i = 0; i < count; ++i) {
-    if (queue_.all()[i].state != State::kAlone || passes_through_) continue;
-    ledger_.mark_dirty(changed_by(queue_.all()[i].edit.record));
+  for (const Change& change : queue_.all().subspan(flying_, count)) {
+    if (change.state != State::kAlone || passes_through_) continue;
+    ledger_.mark_dirty(changed_by(change.edit.record));
     any_alone = true;
   }
-  if (log_ != nullptr) ledger_.tally(log_->progress().saved);
-  std::optional<Error> error;
-  try {
-    if (any_alone && !ledger_.note().ahead)
-      co_await sync_batches(false);  // Earlier writes are about to lose their replay.
-    if (any_alone) co_await ledger_.get_ahead();
-    fill_batch(count, could_roll_forward(count));
-    co_await edit_primary(batch_);
-    if (!passes_through_ && !could_roll_forward(count)) co_await sync_batches(false);
-  } catch (const Error& thrown) {
-    error = thrown;
-    record_failure(count);
-  }
-  for (; count > 0; --count, ++ended_) batch_->tickets.push_back(queue_.take_front().ticket);
-  answer_all(batch_->tickets, error ? &*error : nullptr);
-  batch_->clear();
-  advanced_.notify();
-}
-
-void WritePath::fill_batch(size_t count, bool answers_early) {
-  batch_->prelude = ledger_.take_tally_write();
-  for (Change& change : queue_.all().first(count)) {
-    batch_->edits.push_back(change.edit);
-    if (answers_early)
-      batch_->tickets.push_back(change.awaits_end ? nbd::Ticket() : std::move(change.ticket));
-  }
-  if (answers_early) answerable_ = ended_ + count;
-}
-
-// If not, only the primary can make those changes outlast a power cut. Once history is thinned it no longer
-// says which bytes of a dirty range were written, and a host may stay down for that long.
-bool WritePath::could_roll_forward(size_t count) const {
-  if (ledger_.may_be_ahead()) return false;
-  return std::ranges::none_of(queue_.all().first(count), [&](const Change& change) {
-    return ledger_.may_be_dirty(changed_by(change.edit.record));
-  });
-}
-
-Task<> WritePath::replay(std::vector<Edit> edits) {
-  auto batch = std::make_shared<EditBatch>();
-  batch->edits = std::move(edits);
-  return edit_primary(std::move(batch));
-}
-
-Task<> WritePath::edit_primary(std::shared_ptr<EditBatch> batch) {
+  if (any_alone) co_await ledger_.get_ahead();
   try {
     if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.save();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // Checkpoints report it. The next start then goes by when the log last heard this splitter.
   }
-  bool were_made = false;
-  sentry_.before_edits(batch->edits);
-  const Defer count([&] {
-    sentry_.after_edits(were_made);
-    ++batches_;
-    if (primary_.size() != ledger_.dirty().size()) ledger_.resize(primary_.size());
-  });
-  if (sentry_.own_count().take_need_to_note(primary_.size())) co_await note_own_count();
-  co_await primary_.apply(std::move(batch));
-  were_made = true;
 }
 
-void WritePath::record_failure(size_t count) {
-  upset_at_ = now();
-  if (log_ != nullptr) log_->append(make_record(RecordKind::kLapse));
-  for (size_t i = 0; i < count; ++i) {
-    const Record& record = queue_.all()[i].edit.record;
-    ledger_.mark_dirty(changed_by(record));
-    if (record.kind == RecordKind::kResize && log_ != nullptr) log_->append(make_resize(primary_.size()));
+void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
+  const auto changes = queue_.all().subspan(flying_, count);
+  Flight& flight = flights_.emplace_back();
+  std::vector<nbd::Ticket> tickets;
+  for (Change& change : changes) {
+    flight.edits.push_back(change.edit);
+    if (!change.awaits_end) tickets.push_back(std::move(change.ticket));
+  }
+  flying_ += count;
+  sentry_.before_edits(flight.edits);
+  flight.count = count_after(changes.back());
+  flight.place =
+      line_->join(std::move(tickets), flight.count ? ledger_.tally().write_of(flight.count) : nullptr);
+  if (failure) {
+    flight.outcome.fail(std::move(failure));
+  } else {
+    applier_.spawn(deliver(primary_.apply({flight.edits, line_, flight.place}), flight.outcome));
+  }
+  begun_.notify();
+}
+
+Tally::SharedCount WritePath::count_after(const Change& last) const {
+  if (last.state == State::kAlone || last.write == WriteId{}) return nullptr;
+  Tally::Count count{session_, last.write};
+  if (ledger_.has_saved(held_until_)) {
+    const KnownPages& pages = sentry_.pages();
+    count.sighting = {{applied_.position, last.write}, pages.untouched_samples(), pages.written()};
+  }
+  return std::make_shared<Tally::Count>(std::move(count));
+}
+
+Task<> WritePath::keep_ending() {
+  while (true) {
+    while (flights_.empty()) co_await begun_.wait();
+    std::optional<Error> error;
+    try {
+      co_await flights_.front().outcome.get();
+    } catch (const Error& thrown) {
+      error = thrown;
+    }
+    ++changes_to_sync_;
+    if (error) co_await deliver(sync(), Promise<>());  // It fails the path if it was a sync that failed.
+    end_batch(error);
   }
 }
 
-Task<> WritePath::sync(bool with_times) {
-  co_await catch_up();
-  co_await sync_batches(with_times);
+void WritePath::end_batch(const std::optional<Error>& error) {
+  const Flight flight = std::move(flights_.front());
+  flights_.pop_front();
+  const size_t count = flight.edits.size();
+  sentry_.after_edits(flight.edits, !error);
+  if (primary_.size() != ledger_.dirty().size()) ledger_.resize(primary_.size());
+  if (error) {
+    record_failure(flight.edits);
+  } else if (flight.count) {
+    ledger_.tally().record(flight.count);
+  }
+  if (period_begins_at_ && ended_ + count >= period_begins_after_)
+    applied_ = *std::exchange(period_begins_at_, {});
+  note_applied(queue_.all().first(count), !error);
+  std::vector<nbd::Ticket> tickets = line_->leave(flight.place);
+  for (size_t i = 0; i < count; ++i) tickets.push_back(queue_.take_front().ticket);
+  flying_ -= count;
+  ended_ += count;
+  answer_all(tickets, error ? &*error : nullptr);
+  advanced_.notify();
+  ready_.notify();
+  if (unreported_bytes_ >= kReportAfterBytes) on_much_acknowledged();
 }
 
-Task<> WritePath::sync_batches(bool with_times) {
-  const uint64_t wanted = batches_;
-  const auto turn = co_await syncing_.acquire();
+// The log has these writes and the primary lacks them. So until the note says that they are dirty, neither
+// the log nor the tally may hear that later ones were acknowledged: a start would not look at them.
+void WritePath::record_failure(std::span<const Edit> edits) {
+  upset_at_ = now();
+  forget_counts();
+  held_until_ = UINT64_MAX;
+  if (failure_) return;  // The next start follows the primary there, with no gap.
+  if (log_ != nullptr) log_->append(make_record(RecordKind::kLapse));
+  for (const Edit& edit : edits) {
+    ledger_.mark_dirty(changed_by(edit.record));
+    if (edit.record.kind == RecordKind::kResize && log_ != nullptr)
+      log_->append(make_resize(primary_.size()));
+  }
+  held_until_ = ledger_.begin_save();
+}
+
+void WritePath::forget_counts() {
+  line_->cancel_preludes();
+  for (Flight& later : flights_) later.count = nullptr;
+}
+
+void WritePath::note_applied(std::span<const Change> changes, bool were_made) {
+  const Change& last = changes.back();
+  if (last.state == State::kAlone || last.write == WriteId{}) return;
+  applied_.write = last.write;
+  const Record& record = last.edit.record;
+  newest_page_ = were_made && record.kind != RecordKind::kResize ? page_of(record, 0) : Page{};
+  for (const Change& change : changes)
+    unreported_bytes_ += std::max(change.edit.record.length, kLeastCountedBytes);
+}
+
+Acknowledged WritePath::take_report() {
+  unreported_bytes_ = 0;
+  if (!ledger_.has_saved(held_until_)) return {};
+  return {applied_.write, newest_page_.range, newest_page_.checksum};
+}
+
+Task<> WritePath::sync() {
   if (failure_) throw Error(*failure_);
-  if ((with_times ? timed_batches_ : synced_batches_) >= wanted) co_return;
-  const uint64_t covered = batches_;
+  const uint64_t covered = changes_to_sync_;
+  if (covered == synced_) co_return;
   try {
-    co_await primary_.sync(with_times);
+    co_await primary_.sync();
   } catch (const Error& error) {
     // The kernel may have dropped what it could not write, and would not say so twice.
     fail(Error(ErrorCode::kFailed, "{}. Once the disk works, restart the splitter", error.what()));
     throw;
   }
-  synced_batches_ = covered;
-  if (with_times) timed_batches_ = covered;
+  synced_ = std::max(synced_, covered);
 }
 
 WritePath::Watch::Watch(WritePath& path, Range span) : path_(path), span_(span) {

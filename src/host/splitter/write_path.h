@@ -1,8 +1,9 @@
-// The way of every change to one volume: journal, then primary, then the caller. Changes reach the log and
-// the primary in the order in which they were submitted.
+// The way of every change to one volume: the journals, then the primary, durably, and then the caller.
+// Changes reach the log, and are answered, in the order in which they were submitted.
 //
-// The loop appends each change to the log. Those that are saved go to the primary's thread as one batch, and
-// that thread answers the writers itself. So a write may be answered a moment before it has ended here.
+// The loop appends each change to the log. Those that are saved go to the primary in batches, several at a
+// time if they do not overlap. The primary's threads answer the writers themselves, so a write may be
+// answered a moment before it has ended here.
 #pragma once
 
 #include "base/util/fifo.h"
@@ -26,18 +27,12 @@ class WritePath {
   void begin(Edit edit, nbd::Ticket ticket);
   Task<> begin_and_wait(Edit edit);
 
-  // Returns once every change that had been answered has ended.
-  Task<> catch_up();
-
-  // For changes that the log has already.
-  Task<> replay(std::vector<Edit> edits);
-
-  // Makes every answered change durable on the primary. A failure is final, and shows in failure().
-  Task<> sync(bool with_times = false);
+  // As Primary's. A failure is final, and shows in failure().
+  Task<> sync();
 
   // Someone else has written the primary, so the next sync() has work to do.
   void note_outside_write() {
-    ++batches_;
+    ++changes_to_sync_;
     upset_at_ = now();
   }
 
@@ -50,7 +45,7 @@ class WritePath {
   // Unsaved changes may or may not be in that log, so their ranges become dirty. They go on waiting.
   void unlink();
 
-  // From now until log_to(), changes are marked dirty and go to the primary alone, durably.
+  // From now until log_to(), changes are marked dirty and go to the primary alone.
   void go_alone();
 
   // From now on changes go to the primary as to any disk. The note must have given history up first.
@@ -71,17 +66,21 @@ class WritePath {
   // Set while every change that has not ended is in the current log, and different for each log.
   std::optional<uint64_t> logging_period() const;
 
-  // The primary holds every change up to here, apart from what is dirty.
+  // The primary durably holds every change up to here, apart from what is dirty.
   Watermark applied() const { return applied_; }
+
+  // For the log of the logging period, which then forgets the ranges of those writes.
+  Acknowledged take_report();
+  bool has_unreported() const { return unreported_bytes_ > 0; }
+
+  // Called once enough has been acknowledged to be worth a report.
+  std::function<void()> on_much_acknowledged = [] {};
 
   // Where the log holds every change that has ended. Throws kUnavailable without a log.
   Position saved_position() const;
 
   // When the oldest change that the log has not saved arrived.
   std::optional<Instant> waiting_since() const;
-
-  // Awaited before a batch of edits, if OwnCount asks for it.
-  std::function<Task<>()> note_own_count;
 
   // Collects the parts of a span in which the primary may differ from the log's end, at any time while it
   // lives: those of the changes that had not ended when it began, and of all later ones.
@@ -117,9 +116,12 @@ class WritePath {
     bool awaits_end = false;
   };
 
-  struct Aim {
-    Watermark mark;
-    uint64_t after = 0;  // It is reached once that many changes have ended.
+  // A batch that the primary has. Its changes stay in the queue until it has ended.
+  struct Flight {
+    std::vector<Edit> edits;
+    uint64_t place = 0;  // In the line of answers.
+    Tally::SharedCount count;
+    Promise<> outcome;
   };
 
   void enqueue(Change change);
@@ -127,12 +129,15 @@ class WritePath {
   bool is_ready(const Change& change) const;
   Task<> relay(Attachment& log);
   Task<> keep_applying();
-  Task<> apply_first(size_t count);
-  void fill_batch(size_t count, bool answers_early);
-  Task<> edit_primary(std::shared_ptr<EditBatch> batch);
-  Task<> sync_batches(bool with_times);
-  bool could_roll_forward(size_t count) const;
-  void record_failure(size_t count);
+  size_t size_of_next_batch() const;
+  Task<> prepare_for(size_t count);
+  void begin_batch(size_t count, std::exception_ptr failure);
+  Tally::SharedCount count_after(const Change& last) const;
+  Task<> keep_ending();
+  void end_batch(const std::optional<Error>& error);
+  void record_failure(std::span<const Edit> edits);
+  void note_applied(std::span<const Change> changes, bool were_made);
+  void forget_counts();
 
   Primary& primary_;
   Ledger& ledger_;
@@ -144,22 +149,26 @@ class WritePath {
   std::optional<Instant> upset_at_;
 
   Fifo<Change> queue_;  // Until they have ended. The NBD server bounds it.
-  std::shared_ptr<EditBatch> batch_ = std::make_shared<EditBatch>();
-  uint64_t answerable_ = 0;  // Changes up to this many may have been answered.
+  size_t flying_ = 0;   // The first so many of them are in these:
+  std::deque<Flight> flights_;
+  std::shared_ptr<AnswerLine> line_ = std::make_shared<AnswerLine>();
   uint64_t submitted_ = 0;
   uint64_t ended_ = 0;
   uint64_t period_ = 0;
-  uint64_t period_begins_after_ = 0;  // That many changes did not go to the current log.
+  uint64_t period_begins_after_ = 0;           // That many changes did not go to the current log.
+  std::optional<Watermark> period_begins_at_;  // Until they have ended.
   Watermark applied_;
-  std::optional<Aim> aim_;
+  Page newest_page_;  // Of that write.
+  Session session_;
+  uint64_t unreported_bytes_ = 0;
+  uint64_t held_until_ = 0;  // The version of the note that has every range which the primary failed.
   std::vector<Watch*> watches_;
   Signal ready_;
+  Signal begun_;
   Signal advanced_;
 
-  uint64_t batches_ = 1;  // What was on the primary at the start may not be durable either.
-  uint64_t synced_batches_ = 0;
-  uint64_t timed_batches_ = 0;
-  Semaphore syncing_{1};
+  uint64_t changes_to_sync_ = 1;  // What was on the primary at the start may not be durable.
+  uint64_t synced_ = 0;
 
   Scope relay_;
   Scope applier_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "history/foreign_pages.h"
 #include "history/point.h"
 #include "stored/pack/pack_error.h"
 
@@ -65,7 +64,6 @@ HistoryService::HistoryService(Bucket bucket, ClusterClient& cluster, RpcServer&
                                    });
   server.handle<FindPointRequest>({Role::kHost}, std::bind_front(&HistoryService::find_point, this));
   server.handle<DigestVolumeRequest>({Role::kHost}, std::bind_front(&HistoryService::digest_volume, this));
-  server.handle<JudgePagesRequest>({Role::kHost}, std::bind_front(&HistoryService::judge, this));
   tasks_.spawn(repeat("dropping idle readers", kPassLifetime / 2, [this] { return drop_idle_passes(); }));
 }
 
@@ -153,13 +151,6 @@ Task<VolumeRuns> HistoryService::read_volume(Identity caller, ReadVolumeRequest 
   if (reply.next >= std::min(reply.size, request.end) && !request.ranges_only)
     std::erase_if(passes_, [&](const Pass& pass) { return pass.reader == reader; });
   co_return reply;
-}
-
-Task<PagesVerdict> HistoryService::judge(Identity caller, JudgePagesRequest request) {
-  const LogStatus log =
-      co_await admit(caller, request.group, request.volume, std::max(request.floor, request.at));
-  const auto reader = group_reader_for(log.group, 0);
-  co_return co_await judge_pages(*reader, bucket_.store, std::move(request));
 }
 
 Task<std::optional<Bytes>> HistoryService::relay(ReadObjectRequest request) {

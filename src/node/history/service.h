@@ -48,7 +48,6 @@ class HistoryService {
   Task<Digests> digest_volume(Identity caller, DigestVolumeRequest request);
   Task<std::optional<VolumeAtPoint>> find_point(Identity caller, FindPointRequest request);
   Task<VolumeRuns> read_volume(Identity caller, ReadVolumeRequest request);
-  Task<PagesVerdict> judge(Identity caller, JudgePagesRequest request);
   Task<std::optional<Bytes>> relay(ReadObjectRequest request);
   std::shared_ptr<VolumeReader> reader_for(const LogStatus& log, const ReadVolumeRequest& request);
   std::shared_ptr<GroupReader> group_reader_for(const GroupInfo& group, uint64_t check);

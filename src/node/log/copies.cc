@@ -9,9 +9,6 @@ constexpr Duration kRoomIsKeptFor = 60s;
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
 
-// Released records are kept for their hosts only in a journal that is less full.
-constexpr double kKeepsReleasedBelow = 0.25;
-
 bool is_only_opened(const StreamExtent& extent) {
   return extent.first == extent.last && extent.last == extent.last_snapshot;
 }
@@ -97,7 +94,6 @@ void Copies::append(const AppendFrame& head, std::span<const Record> records) {
 void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record> records) {
   if (records.empty()) return;
   invariant(records.front().position == live.end() + 1, "a copy grows without holes");
-  free_released_if_crowded();
   need_room(records, kAppendLimit);
   journal_.queue({head.group, head.epoch}, records);
   for (const Record& record : records) live.tail.push_back(record);
@@ -155,7 +151,6 @@ Task<bool> Copies::handle(KeepRoomRequest request) {
   const auto found = live_.find(request.stream);
   if (found == live_.end()) co_return true;  // The record's refusal will tell its leader why.
   found->second.room = 0;
-  free_released_if_crowded();
   uint64_t wanted = request.bytes;
   for (const auto& [stream, live] : live_) {
     if (stream.group != request.stream.group && !live.sealed && now() < live.room_until) wanted += live.room;
@@ -172,7 +167,6 @@ Task<std::vector<Record>> Copies::handle(FetchRequest request) {
 
 Task<uint64_t> Copies::handle(StoreRequest request) {
   verify(request.records);
-  free_released_if_crowded();
   need_room(request.records, kSpareCopyLimit);
   co_await persist_missing(request.stream, std::move(request.records));
   co_return journal_.identity(request.stream);
@@ -207,7 +201,7 @@ void Copies::tidy(GroupId group, const Placement& placement, const GroupState& r
   }
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
-  trim({group, released.position, wanted_after(released)});
+  trim({group, released.position});
 }
 
 std::set<StreamId> Copies::tries_after(StreamId open) const {
@@ -229,19 +223,9 @@ void Copies::drop(const std::set<StreamId>& tries) {
 
 void Copies::trim(const TrimRequest& request) {
   const GroupId group = request.group;
-  for (const StreamId stream : streams_of(group)) journal_.trim(stream, request.wanted_after);
-  released_.erase(group);
-  if (request.wanted_after < request.through) released_[group] = request.through;
-  free_released_if_crowded();
+  for (const StreamId stream : streams_of(group)) journal_.trim(stream, request.through);
   for (auto it = live_.lower_bound({group, {}}); it != live_.end() && it->first.group == group; ++it)
     it->second.trimmed = now();
-}
-
-void Copies::free_released_if_crowded() {
-  if (released_.empty() || fullness() < kKeepsReleasedBelow) return;
-  for (const auto& [group, through] : std::exchange(released_, {})) {
-    for (const StreamId stream : streams_of(group)) journal_.trim(stream, through);
-  }
 }
 
 std::optional<GroupState> Copies::committed(StreamId stream) const {

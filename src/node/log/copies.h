@@ -101,7 +101,6 @@ class Copies {
   void note_synced(StreamId stream, Position through);
   std::vector<StreamId> streams_of(GroupId group) const;
   void trim(const TrimRequest& request);
-  void free_released_if_crowded();
   bool has_room(uint64_t bytes, double limit) const;
   void need_room(std::span<const Record> records, double limit) const;
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
@@ -112,8 +111,7 @@ class Copies {
   uint64_t life_ = runtime().random();
   std::optional<Instant> last_release_;
   std::map<StreamId, Live> live_;
-  std::map<GroupId, Position> released_;  // Of the groups that keep released records for their hosts.
-  std::set<StreamId> spent_;              // Their epochs are over, and all of their records are released.
+  std::set<StreamId> spent_;  // Their epochs are over, and all of their records are released.
 };
 
 }  // namespace varve

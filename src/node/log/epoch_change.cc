@@ -219,8 +219,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
       }
       next.placement.unchecked.push_back(std::move(restart));
     }
-    next.placement.closed = close_spans(old.value, end.tail, open.holders, wanted_after(released.value),
-                                        change.loss, is_out_of_room);
+    next.placement.closed =
+        close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);
     for (LogSpan& span : next.placement.closed) {
       if (end.barred && span.epoch == change.from) span.bar(*end.barred);
     }

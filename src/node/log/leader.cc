@@ -163,8 +163,8 @@ Timestamp Leader::read_clock() {
   return clock.time;
 }
 
-Position Leader::append(Record record) {
-  const Timestamp time = read_clock();
+Position Leader::append(Record record, bool is_in_step) {
+  const Timestamp time = is_in_step ? head_.time : read_clock();
   sequence(std::move(record), time);
   if (since_snapshot_ > kSnapshotEveryBytes) {
     since_snapshot_ = 0;
@@ -267,24 +267,6 @@ Task<std::vector<Record>> Leader::read(Position from, size_t max_bytes) {
   throw Error(ErrorCode::kUnavailable, "no copy of record {} of {} can be read", from, group_.name);
 }
 
-Task<std::vector<Record>> Leader::read_even_released(Position from, size_t max_bytes) {
-  try {
-    co_return co_await read(from, max_bytes);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotRetained) throw;
-  }
-  const std::vector<LogSpan> spans = committed_spans();
-  const LogSpan* span = span_reaching(spans, from);
-  std::vector<Record> records;
-  try {
-    if (span != nullptr && span->first <= from) records = co_await reader_.read(*span, from, max_bytes);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kUnavailable) throw;
-  }
-  if (records.empty()) throw Error(ErrorCode::kNotRetained, "record {} has left the journals", from);
-  co_return records;
-}
-
 Task<> Leader::note_loss(Position first) {
   LostTail loss{first, released_.time};
   const std::vector<LogSpan> spans = committed_spans();
@@ -341,9 +323,7 @@ Task<> Leader::release(GroupState shipped) {
   if (recorded.value.position > shipped.position) shipped = recorded.value;
   co_await update_placement(
       [&](Placement& placement) {
-        const auto is_unwanted = [after = wanted_after(shipped)](const LogSpan& span) {
-          return span.last <= after;
-        };
+        const auto is_unwanted = [&](const LogSpan& span) { return span.last <= shipped.position; };
         const auto is_known = [&](const auto& entry) {
           return entry.second.attachments <= shipped.attachments;
         };
@@ -421,8 +401,7 @@ Task<> Leader::note_refusals() {
 
 Task<> Leader::send_trim(NodeName node) {
   try {
-    co_await context_.ask(node, TrimRequest{group_.id, released_.position, wanted_after(released_)}, 5s,
-                          Lane::kControl);
+    co_await context_.ask(node, TrimRequest{group_.id, released_.position}, 5s, Lane::kControl);
   } catch (const Error&) {  // Its own tidying will read the release from etcd.
   }
 }

@@ -26,9 +26,6 @@ class Leader : public GroupLog {
   LogStatus status() const override;
   Task<std::vector<Record>> read(Position from, size_t max_bytes) override;
 
-  // The same, with what the copies still keep for hosts that may have to roll forward.
-  Task<std::vector<Record>> read_even_released(Position from, size_t max_bytes);
-
   void note_taken(Position through) override { context_.recent.trim(group_.id, through); }
   bool holds_old_segments() const override;
   Task<Timestamp> tick() override;
@@ -42,7 +39,7 @@ class Leader : public GroupLog {
   // waits. Both waits throw kNotLeader, and the first throws kUnavailable at `deadline`.
   bool has_room() const;
   Task<> wait_for_room(Instant deadline);
-  Position append(Record record);
+  Position append(Record record, bool is_in_step = false);
   Task<> wait_until_committed(Position position);
 
   // `watcher` is called after each commit, when a new epoch opens, and for the last time once it is deposed.

@@ -173,7 +173,6 @@ class RunningLogService : public LogService {
     server.handle<DescribeVolumeRequest>(kEveryone, std::bind_front(&RunningLogService::describe, this));
     serve_as_leader<AttachRequest>(server, {Role::kHost});
     serve_as_leader<ReassignVolumeRequest>(server, {Role::kAdmin, Role::kNode});
-    serve_as_leader<ReadChangesRequest>(server, {Role::kHost});
     serve_as_leader<WasVolumeRetiredRequest>(server, {Role::kHost});
     server.handle<WasGroupDeletedRequest>({Role::kHost},
                                           std::bind_front(&RunningLogService::was_deleted, this));

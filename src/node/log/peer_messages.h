@@ -91,7 +91,6 @@ struct TrimRequest {
   using Reply = Done;
   GroupId group;
   Position through;
-  Position wanted_after;  // See placement.h.
 };
 
 // Sent once etcd has recorded the group's deletion.

@@ -84,19 +84,6 @@ inline std::string placement_key(GroupId group) { return std::string(kPlacementP
 // The GroupState at the last released record. It changes often, so it has its own key that nobody watches.
 inline std::string released_key(GroupId group) { return "released/" + id_text(group); }
 
-// A host that crashes may ask for released records that are not durable on its primaries. Their spans stay in
-// the placement, and the nodes keep them while they have room.
-inline Position wanted_after(const GroupState& released) {
-  constexpr Duration kKeptForSilentHost = std::chrono::minutes(15);
-  Position after = released.position;
-  for (const auto& [id, volume] : released.volumes) {
-    if (volume.attached && volume.synced != Position{} &&
-        released.time - volume.clean_at < kKeptForSilentHost)
-      after = std::min(after, volume.synced);
-  }
-  return after;
-}
-
 // How far readers have been given the log. A write in that may never have been acknowledged, so no splitter
 // can speak for it, and clocks may go back. Yet the same point must always give the same bytes.
 struct Served {

@@ -137,37 +137,6 @@ Task<VolumeView> VolumeRoster::handle(Identity caller, AttachRequest request) {
   co_return *arrival->attached;
 }
 
-Task<LoggedChanges> VolumeRoster::handle(Identity caller, ReadChangesRequest request) {
-  LoggedChanges changes;
-  const auto leave_out_outdated = [&] {
-    const auto& volumes = leader_->committed().volumes;
-    for (const auto& [id, last] : request.volumes) {
-      const auto found = volumes.find(id);
-      if (found == volumes.end() || found->second.host != caller.name ||
-          found->second.session != last.session || found->second.last_write != last.write)
-        changes.outdated.insert(id);
-    }
-    for (const VolumeId id : changes.outdated) request.volumes.erase(id);
-  };
-  leave_out_outdated();
-  if (request.volumes.empty()) co_return changes;
-  std::vector<Record> records =
-      co_await leader_->read_even_released(request.from, ReadChangesRequest::kUsualReply);
-  leave_out_outdated();  // The log may have been through a recovery meanwhile.
-  for (Record& record : records) {
-    changes.next = record.position + 1;
-    if (record.position > request.until) break;
-    const auto last = request.volumes.find(record.volume);
-    if (last == request.volumes.end() || (!record.changes_content() && record.write != last->second.write))
-      continue;
-    if (request.without_content) record.payload = {};
-    changes.records.push_back(std::move(record));
-  }
-  if (changes.next == Position{})
-    throw Error(ErrorCode::kUnavailable, "the log has not reached that position");
-  co_return changes;
-}
-
 Task<bool> VolumeRoster::handle(Identity /*caller*/, WasVolumeRetiredRequest request) {
   co_await leader_->tick();
   co_return std::ranges::count(leader_->committed().left_serving, request.session) > 0;

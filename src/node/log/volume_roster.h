@@ -14,7 +14,6 @@ class VolumeRoster {
   Task<VolumeView> handle(Identity caller, DescribeVolumeRequest request);
   Task<VolumeView> handle(Identity caller, AttachRequest request);
   Task<Done> handle(Identity caller, ReassignVolumeRequest request);
-  Task<LoggedChanges> handle(Identity caller, ReadChangesRequest request);
   Task<bool> handle(Identity caller, WasVolumeRetiredRequest request);
   Task<std::vector<std::string>> handle(Identity caller, GiveUpRequest request);
   Task<Done> handle(Identity caller, DismissAlertRequest request);

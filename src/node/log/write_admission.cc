@@ -122,7 +122,7 @@ void WriteAdmission::admit_waiting() {
 // them.
 bool WriteAdmission::admit(Feed& feed, bool is_groups_turn) {
   if (!leader_->has_room()) return false;
-  const auto records = first_frame_of(feed.records.ready());
+  const auto records = next_to_append(feed.records.ready());
   if (const uint64_t bytes = content_bytes(records); bytes > 0) {
     if (!is_groups_turn) return false;
     feed.has_paid = feed.has_paid || may_append(bytes);
@@ -160,15 +160,17 @@ void WriteAdmission::append(Feed& feed, size_t count) {
   const bool acknowledges = feed.has_resent || before.last_write > feed.head.acknowledged;
   const bool needs_time = before.vouched_until && context_.clock.time() - head.time > kFreshTime;
   if (count == 0 && (acknowledges || needs_time)) leader_->append(make_record(RecordKind::kTick));
-  for (; count > 0; --count) {
+  for (bool is_in_step = false; count > 0; --count) {
     Record record = feed.records.take_ready();
+    is_in_step = is_in_step || record.kind == RecordKind::kStep;
     const VolumeState& volume = head.volumes.at(id);
     if (!volume.attached) throw Error(ErrorCode::kFenced, "the volume has been detached");
     invariant(record.write == volume.last_write + 1, "only its feed adds to a volume");
     check_record(volume, record);
     limit_reach(head, volume, record);
     record.volume = id;
-    leader_->append(std::move(record));
+    const bool follows_at_once = is_in_step && record.changes_content();
+    leader_->append(std::move(record), follows_at_once);
   }
   feed.has_asked = feed.has_resent = false;
 

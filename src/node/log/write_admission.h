@@ -39,7 +39,7 @@ class WriteAdmission {
     Position last_answer;
     const Answer* due = nullptr;  // Only for follow_log().
 
-    bool has_work() const { return has_asked || !records.ready().empty(); }
+    bool has_work() const { return has_asked || !next_to_append(records.ready()).empty(); }
   };
 
   struct Answer {

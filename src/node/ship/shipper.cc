@@ -12,7 +12,7 @@ constexpr size_t kMaxForgottenAtOnce = 5000;
 constexpr Duration kBookmarkShipsWithin = 2s;
 
 // The volumes keep their sessions' beginnings, so their splitters are told of a loss and not of a successor.
-// They lose their last writes, so that no primary is rolled forward from the history that replaces the old.
+// They lose their last writes, so that no primary is taken to equal the history that replaces the old.
 Task<GroupState> forget_history(std::shared_ptr<GroupLog> log) {
   GroupState fresh;
   co_await log->amend([&](GroupState& state) {

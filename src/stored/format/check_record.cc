@@ -9,7 +9,7 @@ void check_record(const VolumeState& volume, const Record& record) {
   const auto require = [&](bool holds, std::string_view rule) {
     if (!holds) throw Error(ErrorCode::kUsage, "a record for {} is refused: {}", volume.name, rule);
   };
-  require(record.kind >= RecordKind::kWrite && record.kind <= RecordKind::kChecked,
+  require(record.kind >= RecordKind::kWrite && record.kind <= RecordKind::kStep,
           "a splitter may not send its kind");
   if (record.kind == RecordKind::kWrite) {
     const size_t size = record.payload.size();

@@ -138,6 +138,8 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       leave_unproven(state, std::exchange(from, spared), spared + 1ns);
     }
     open_outage(state.gaps, from);
+    if (details.differs || volume.awaits_repair)
+      add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
   }
@@ -301,6 +303,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   volume.last_write = record.write;
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
   if (record.changes_content()) volume.written_at = record.time;
+  if (record.changes_content()) volume.unacknowledged.see(record, volume.size);
   switch (record.kind) {
     case RecordKind::kWrite:
       state.bytes += record.length;
@@ -324,7 +327,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
     case RecordKind::kChecked: {
       const auto checked = decode<Checked>(record.payload);
       volume.noted = checked.noted;
-      volume.synced = checked.synced;
+      volume.unacknowledged.hear(checked.acknowledged.value_or(Acknowledged{record.write}));
       if (checked.host_time) volume.host_lead = lead_of(*checked.host_time, record.time);
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));

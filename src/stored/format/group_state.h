@@ -7,8 +7,10 @@
 #include <optional>
 #include <vector>
 
+#include "stored/format/divergence.h"
 #include "stored/format/encryption_watch.h"
 #include "stored/format/record.h"
+#include "stored/format/unacknowledged.h"
 
 namespace varve {
 
@@ -80,14 +82,16 @@ struct VolumeState {
   Timestamp written_at;          // Of the last change or copy of its content.
   EncryptionWatch encryption;
   bool awaits_repair = false;  // A comparison has found a difference, and its gap has not opened yet.
-  Position synced;             // As in the last Checked.
-  std::string former_host;     // The volume was moved from it, and no splitter has spoken since.
-  bool is_replaced = false;    // As in the last Detach, until the next attachment.
+  Position unused_synced;
+  std::string former_host;   // The volume was moved from it, and no splitter has spoken since.
+  bool is_replaced = false;  // As in the last Detach, until the next attachment.
   Unused succession;
   Timestamp silent_from;             // Its splitter's last silence that was long enough to matter,
   Timestamp silent_until;            // between two of its records.
   Timestamp withdrawn_until;         // The latest of any Checked.
   std::chrono::seconds host_lead{};  // Its host's clock less the log's, as of the last Checked.
+  Unacknowledged unacknowledged;
+  std::vector<Divergence> divergences;  // The oldest first.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }

@@ -26,6 +26,7 @@ enum class RecordKind : uint8_t {
   kVouch = 6,    // Payload: Vouch.
   kDetach = 7,   // A clean stop: every acknowledged write is in the log. Payload: Detach, or none.
   kChecked = 8,  // Payload: Checked.
+  kStep = 9,     // The volume's next `length` records enter the log together, a nanosecond apart.
 
   // From the leader.
   kTick = 16,      // Moves time on.
@@ -148,13 +149,21 @@ struct Detach {
   bool is_replaced = false;  // It hands its clients over to a splitter that is about to attach.
 };
 
+// Every write up to this one is durable on the primary.
+struct Acknowledged {
+  WriteId write;
+  Range page;             // A sample of that write, or empty,
+  uint64_t checksum = 0;  // and its checksum.
+};
+
 // The splitter has just found no sign that anyone else writes its primary.
 struct Checked {
-  WriteId noted;    // Its state directory durably knows of this write, so one that does not is an old copy.
-  Position synced;  // The primary durably holds every change up to here.
+  WriteId noted;  // Its state directory durably knows of this write, so one that does not is an old copy.
+  Position unused_synced;
   Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
   Unused overwritten;
   std::optional<Timestamp> host_time;
+  std::optional<Acknowledged> acknowledged;  // A splitter before 0.4.0 does not say.
 };
 
 // Someone else has changed the primary, or put another in its place.
@@ -179,6 +188,8 @@ struct Lapse {
 
   // Set by the leader. Settled moments up to here are withheld, whatever the splitter says, and are no gap.
   std::optional<Timestamp> spares_until;
+
+  bool differs = false;  // The primary was found to differ from history, so the moment before is pinned.
 };
 
 // The decision to take volumes back to an earlier point, which stays retained until all of them have gone.

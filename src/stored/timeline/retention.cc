@@ -88,6 +88,9 @@ std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& sta
 std::vector<Timestamp> with_pins_of_log(std::vector<Timestamp> pinned, const GroupState& newest) {
   for (const auto& [id, volume] : newest.volumes) {
     if (volume.rollback) pinned.push_back(volume.rollback->target_time);
+    for (const Divergence& divergence : volume.divergences) {
+      if (divergence.is_pinned_at(newest.time)) pinned.push_back(divergence.moment_before);
+    }
     for (const Timestamp moment : volume.encryption.candidates(newest.time, volume.size))
       pinned.push_back(newest.before_outages(moment));
   }

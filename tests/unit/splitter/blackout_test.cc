@@ -1,6 +1,5 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -72,10 +71,9 @@ TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
   at_site([](Site& site) -> Task<> {
     co_await site.host.scribble(100);
     const Bytes saved = site.host.primary->content();
-    site.host.power_cut();
-    const Bytes left = site.host.primary->content();
+    co_await sleep_for(300ms);
     co_await site.black_out();
-    EXPECT_LE(site.host.primary->bytes_read, bytes_in_changed_pages(left, saved));
+    EXPECT_EQ(site.host.primary->bytes_read, 0);
     EXPECT_TRUE(site.host.primary->content() == saved);
     EXPECT_TRUE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
     for (int i = 0; i < 20; ++i) co_await site.host.scribble(10);
@@ -87,67 +85,24 @@ TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
   });
 }
 
-TEST(Blackout, AFlushedWriteThatEveryCopyLostIsKeptAndIsAGap) {
-  // The last look tells of the flush too, but it is synced later, so a power cut may take it.
-  for (const bool is_look_lost : {false, true}) {
+// The power fails before the state directory knows of that write, so only the primary has it.
+TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
+  for (const Range last : {kFirst, kSecond, Range{0, 4 * kKiB}, Range{kKiB, 512}}) {
     at_site([&](Site& site) -> Task<> {
       co_await site.write(kFirst);
+      co_await sleep_for(300ms);
       site.copy_disks();
-      const Bytes flushed = co_await site.write(kFirst);
+      co_await site.write(last);
       const Timestamp lost = runtime().wall_time();
-      co_await site.host.volume().flush();
-      site.host.power_cut();
-      if (is_look_lost) co_await site.host.state.remove("g@v.look");
-      co_await site.restart_nodes();
-      co_await site.host.start();
-      EXPECT_TRUE(site.holds(kFirst, flushed));
+      const Bytes saved = site.host.primary->content();
+      co_await site.black_out();
+      EXPECT_TRUE(site.host.primary->content() == saved);
       co_await site.expect_gap_at(lost);
     });
   }
 }
 
-// The journals keep one unflushed write and forget the next, which is on `page`. The primary has it the other
-// way round. Returns whether the first is back afterwards.
-Task<bool> lose_a_write_on(Range page, Site& site, Duration until_power_cut, bool is_mounted_since = false) {
-  auto image = site.host.primary->take_copy();
-  const Bytes kept = co_await site.write(kFirst);
-  site.estate.store.faults().down = true;
-  site.copy_disks();
-  co_await site.write(kSecond);
-  co_await sleep_for(300ms);
-  image.change(make_write(page.offset, co_await site.write(page)));
-  co_await sleep_for(until_power_cut);
-  site.host.power_cut();
-  if (is_mounted_since) image.change(make_write(page.offset, site.estate.noise(page.length)));
-  site.host.primary->put_back(image);
-  co_await site.restart_nodes();
-  site.estate.store.faults().down = false;
-  co_await site.host.start();
-  co_await site.host.expect_mirrored();
-  co_return site.holds(kFirst, kept);
-}
-
-TEST(Blackout, ALostWriteOnAKnownPageDoesNotStopTheRollForward) {
-  for (const Range page : {Range{0, 4 * kKiB}, Range{kKiB, 512}}) {
-    at_site([&](Site& site) -> Task<> { EXPECT_TRUE(co_await lose_a_write_on(page, site, 300ms)); });
-  }
-}
-
-TEST(Blackout, ButAnothersWriteOnThatPageDoes) {
-  at_site(
-      [](Site& site) -> Task<> { EXPECT_FALSE(co_await lose_a_write_on({0, 4 * kKiB}, site, 300ms, true)); });
-}
-
-TEST(KnownIssue, LostWriteOnAKnownPageStopsTheRollForward) {
-  expect_known_issue("was not rolled forward", [](bool has_trigger) {
-    at_site([&](Site& site) -> Task<> {
-      EXPECT_TRUE(co_await lose_a_write_on({has_trigger ? 0 : 768 * kKiB, 4 * kKiB}, site, 0ms))
-          << "it was not rolled forward";
-    });
-  });
-}
-
-TEST(Blackout, WhileAPrimaryIsRolledForwardPutsNoOlderBytesOverFlushedOnes) {
+TEST(Blackout, DuringAStartPutsNoOlderBytesOverSavedOnes) {
   for (const Duration delay : {3ms, 6ms, 10ms, 1000ms}) {
     at_site([&](Site& site) -> Task<> {
       co_await site.write({768 * kKiB, 4 * kKiB});
@@ -208,7 +163,7 @@ TEST(Blackout, AWriteThatOnlyThePrimaryRemembersIsFoundAndIsAGap) {
       const sim::SimDisk::Image state = site.host.state.take_copy();
       const Bytes written_back = co_await site.write(kSecond);
       const Timestamp lost = runtime().wall_time();
-      co_await site.host.primary->sync(false);
+      co_await site.host.primary->sync();
       site.host.kill();
       site.host.state.put_back(state);
       co_await site.black_out();
@@ -230,7 +185,7 @@ TEST(Blackout, AWriteThatOnlyTheFilesTimeGivesAwayIsAGapFromThatWrite) {
     const sim::SimDisk::Image state = site.host.state.take_copy();
     const Bytes written_back = co_await site.write(kSecond);
     const Timestamp lost = runtime().wall_time();
-    co_await site.host.primary->sync(true);
+    co_await site.host.primary->sync();
     site.host.kill();
     site.host.state.put_back(state);
     co_await site.black_out();
@@ -322,8 +277,8 @@ TEST(Blackout, OnceADiskIsSeenToBeOldNoLaterMomentIsRestoredUntilTheHostHasSpoke
       site.disks[leader] = site.estate.machines.at(leader).journal.take_copy();
       if (is_one_current) site.disks.erase(leader);
       const Bytes last = co_await site.write(kFirst);
-      const Timestamp after = co_await Estate::moment();
       site.host.kill();
+      const Timestamp after = co_await Estate::moment();
       co_await site.restart_nodes();
       co_await sleep_for(1min);
       EXPECT_EQ(co_await failure_of(site.estate.restore(after)), ErrorCode::kInGap);
@@ -353,7 +308,7 @@ TEST(Blackout, AVerifyThatMeetsTheLossOfEveryCopyReportsNoDifference) {
       {}, 20);
 }
 
-TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
+TEST(Blackout, WithACopyWipedThePrimaryStillHasEverySavedWrite) {
   at_site([](Site& site) -> Task<> {
     site.disks[(co_await site.estate.admin.call_leader("g", LogStatusRequest{}, 5s)).leader] = {};
     co_await site.host.scribble(50);
@@ -368,7 +323,7 @@ TEST(Blackout, WithACopyWipedThePrimaryStillGetsEverySavedWrite) {
   });
 }
 
-TEST(Blackout, WithTheLogsEndLostThePrimaryGetsWhatIsLeft) {
+TEST(Blackout, WithTheLogsEndLostThePrimaryKeepsEveryWrite) {
   for (const bool hide_from_etcd : {false, true}) {
     at_site([&](Site& site) -> Task<> {
       co_await site.write(kFirst);
@@ -432,7 +387,7 @@ TEST(Blackout, ALogThatGoesBackToAnEarlierSessionFencesNobody) {
       kGapPolicy);
 }
 
-TEST(Blackout, WithTheLogsEndLostAnotherPrimarysWritesAreNotSalvaged) {
+TEST(Blackout, WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites) {
   at_site([](Site& site) -> Task<> {
     co_await site.write(kFirst);
     site.host.power_cut();

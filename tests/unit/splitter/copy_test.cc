@@ -129,7 +129,7 @@ TEST(FirstCopy, APowerCutJustAfterItUncoversNothingThatLooksForeign) {
   const auto body = [](Estate& estate) -> Task<> {
     TestHost host(estate, 8 * kKiB);
     host.primary->tamper(make_write(0, estate.noise(8 * kKiB)));
-    co_await host.primary->sync(true);
+    co_await host.primary->sync();
     host.primary->slowest = 60ms;
     co_await host.start();
     co_await parallel_for(6, 6, [&](size_t) { return host.volume().write(0, estate.noise(8 * kKiB)); });
@@ -172,7 +172,7 @@ TEST(FirstCopy, OfAHugeEmptyVolumeIsQuickAndAHugeTrimIsOneRecord) {
     co_await host.volume().write(17 * kTiB - 1000, data);
     const WriteId before = (co_await estate.state()).volumes.begin()->second.last_write;
     co_await host.volume().zero(kTiB, 16 * kTiB, false);
-    EXPECT_EQ((co_await estate.state()).volumes.begin()->second.last_write, before + 1);
+    EXPECT_EQ((co_await estate.state()).volumes.begin()->second.last_change(), before + 1);
     const Bytes around = co_await estate.restore(co_await Estate::moment(), Range{17 * kTiB - 1000, 2000});
     EXPECT_TRUE(is_all_zero(around.slice(0, 1000)) && around.slice(1000) == data.slice(1000));
   });
@@ -208,14 +208,14 @@ TEST(Primary, AFailedWriteIsAGapAndHistoryFollowsThePrimary) {
   });
 }
 
-TEST(Primary, AFailedSyncEndsServiceAndTheNextStartRollsForward) {
+TEST(Primary, AFailedSyncEndsServiceAndTakesNoSavedWrite) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
     co_await host.scribble(20);
     const Bytes saved = host.primary->content();
     host.primary->failing_syncs = true;
-    EXPECT_EQ(co_await failure_of(host.volume().flush()), ErrorCode::kFailed);
+    EXPECT_EQ(co_await failure_of(host.volume().write(0, saved.slice(0, 100))), ErrorCode::kFailed);
     host.primary->failing_syncs = false;
     EXPECT_EQ(co_await failure_of(host.volume().flush()), ErrorCode::kFailed);
     EXPECT_EQ(co_await failure_of(host.wait_for_failure()), ErrorCode::kFailed);

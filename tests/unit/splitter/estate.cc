@@ -139,15 +139,6 @@ Task<> TestHost::expect_mirrored() {
   EXPECT_TRUE(history == primary->content()) << "history differs from the primary";
 }
 
-uint64_t bytes_in_changed_pages(const Bytes& one, const Bytes& other) {
-  uint64_t bytes = 0;
-  for (uint64_t at = 0; at < one.size(); at += kKnownPage) {
-    const uint64_t length = std::min(kKnownPage, one.size() - at);
-    if (one.slice(at, length) != other.slice(at, length)) bytes += length;
-  }
-  return bytes;
-}
-
 void simulate(const std::function<Task<>(Estate&)>& body, const GroupPolicy& policy, uint64_t seeds) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();

@@ -110,9 +110,6 @@ class TestHost {
   std::unique_ptr<Running> running_;
 };
 
-// The size of all the pages in which two contents of one size differ.
-uint64_t bytes_in_changed_pages(const Bytes& one, const Bytes& other);
-
 // Runs `body` for several seeds; VARVE_SEEDS=N runs that many.
 void simulate(const std::function<Task<>(Estate&)>& body, const GroupPolicy& policy = {}, uint64_t seeds = 3);
 

@@ -126,37 +126,6 @@ TEST(Gap, OutlastsAPowerCutAndAStartWithoutTheCluster) {
   });
 }
 
-TEST(Gap, APrimaryThatMayLackSavedWritesWaitsForTheCluster) {
-  simulate_gap_group([](Estate& estate) -> Task<> {
-    TestHost host(estate);
-    co_await host.protect();
-    co_await host.scribble(20);
-    const Bytes saved = host.primary->content();
-    host.power_cut();
-    host.cut_off();
-    const auto heal = runtime().at(now() + 1min, [&] { estate.network.heal(); });
-    co_await host.start();
-    EXPECT_TRUE(host.primary->content() == saved);
-  });
-}
-
-// A file system can lose its cache within one boot, and the state directory's evidence with it.
-TEST(Gap, AKilledSplitterWaitsForTheClusterToo) {
-  simulate_gap_group([](Estate& estate) -> Task<> {
-    TestHost host(estate);
-    co_await host.protect();
-    co_await host.scribble(20);
-    co_await sleep_for(1s);
-    host.kill();
-    host.cut_off();
-    const Instant healed = now() + 1min;
-    const auto heal = runtime().at(healed, [&] { estate.network.heal(); });
-    co_await host.start();
-    EXPECT_TRUE(now() >= healed);
-    co_await host.expect_mirrored();
-  });
-}
-
 TEST(Gap, APowerCutWhileComingBackLosesNoAcknowledgedWrite) {
   simulate_gap_group([](Estate& estate) -> Task<> {
     TestHost host(estate);

@@ -13,7 +13,7 @@ TEST(KnownPages, OneThatLosesItsSlotWhileItIsReadIsNotCalledIntactIfItDiffers) {
           const Edit edit{make_write(offset, story.estate.noise(100))};
           pages.before_edits({&edit, 1});
           primary.tamper(edit.record);
-          pages.after_edits(true);
+          pages.after_edits({&edit, 1}, true);
         };
         write(kCold);
         write(kHot);

@@ -51,7 +51,7 @@ TEST(Proof, AWriteBesideAnIdleSplitterNeedsNoAlarm) {
     co_await story.remember();
     co_await sleep_for(25s);
     story.tamper(Trace::kQuiet);
-    co_await story.host.primary->sync(false);
+    co_await story.host.primary->sync();
     const Timestamp after = co_await Estate::moment();
     co_await sleep_for(300ms);
     co_await story.expect_gap_at(after);
@@ -117,16 +117,17 @@ TEST(Proof, AWriteJustBeforeACleanStopIsSeen) {
   });
 }
 
-TEST(Proof, PagesThatAnotherProgramHasRewrittenAreNotRolledOver) {
+TEST(Proof, PagesThatAnotherProgramHasRewrittenAreKeptAndAreAGap) {
   for (const bool was_flushed : {false, true}) {
     for (const bool loses_power : {false, true}) {
       const auto body = [&](Story& story) -> Task<> {
         TestHost& host = story.host;
-        co_await wait_for_checkpoint(host);  // After a later one, these would not be rolled forward at all.
+        co_await wait_for_checkpoint(host);
         for (int version = 0; version < 3; ++version) co_await story.write(kHot, 200 * kKiB);
         co_await sleep_for(1200ms);
         co_await story.remember();
         co_await host.volume().write(was_flushed ? kCold : kHot, story.estate.noise(200 * kKiB));
+        if (loses_power) co_await sleep_for(300ms);  // The write is then known to be acknowledged.
         loses_power ? host.power_cut() : host.kill();
         if (was_flushed) story.estate.store.faults().down = true;
         const uint64_t length = was_flushed ? 10 : 200 * kKiB;
@@ -135,6 +136,7 @@ TEST(Proof, PagesThatAnotherProgramHasRewrittenAreNotRolledOver) {
         co_await host.start();
         EXPECT_TRUE(host.primary->content() == left);
         story.estate.store.faults().down = false;
+        if (was_flushed) co_await sleep_for(1min);  // No sample has those ten bytes.
         co_await host.expect_mirrored();
         EXPECT_EQ((co_await story.estate.state()).gaps.size(), 1);
         EXPECT_TRUE(co_await story.estate.restore(story.point) == story.content);

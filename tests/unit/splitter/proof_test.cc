@@ -1,6 +1,5 @@
 // What is no outside write opens no gap, and what cannot be proven is compared.
 #include "story.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -75,19 +74,20 @@ TEST(Proof, ManyFailuresOfOnePrimaryAreOneGap) {
   tell(body, {Kind::kFile});
 }
 
-TEST(Proof, AWriteThatTheKernelDroppedIsRolledForwardAndIsNoOutsideWrite) {
+TEST(Proof, AWriteWhoseSyncFailedIsNotAcknowledgedAndIsNoOutsideWrite) {
   const auto body = [](Story& story) -> Task<> {
     TestHost& host = story.host;
-    co_await host.volume().write(kHot, story.estate.noise(4 * kKiB));
-    const Bytes saved = host.primary->content();
-    host.primary->tamper(make_zero(kHot, 4 * kKiB), Trace::kNone);
     host.primary->failing_syncs = true;
+    EXPECT_TRUE(co_await failure_of(host.volume().write(kHot, story.estate.noise(4 * kKiB))));
     co_await failure_of(host.wait_for_failure());
-    host.kill();
+    host.power_cut();
     host.primary->failing_syncs = false;
+    const Bytes left = host.primary->content();
     co_await host.start();
-    EXPECT_TRUE(host.primary->content() == saved);
-    co_await story.expect_no_gap();
+    EXPECT_TRUE(host.primary->content() == left);
+    co_await sleep_for(30s);
+    co_await host.expect_mirrored();
+    EXPECT_THAT((co_await story.estate.state()).suspect, IsEmpty());
   };
   tell(body, {Kind::kFile});
 }
@@ -119,8 +119,8 @@ TEST(Proof, ACopyThatForestallsAComparisonLeavesItsPointsSuspect) {
   });
 }
 
-TEST(KnownIssue, SlowAnswerLeavesAChangeUndated) {
-  expect_known_issue("is not refused", [](bool is_slow) {
+TEST(Proof, AChangeIsDatedThoughTheNodesAnswerSlowly) {
+  for (const bool is_slow : {false, true}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost host(estate);
       co_await host.protect();
@@ -144,7 +144,7 @@ TEST(KnownIssue, SlowAnswerLeavesAChangeUndated) {
       EXPECT_TRUE(find_outage(state.gaps, after) || find_outage(state.suspect, after));
       EXPECT_NE(find_outage(state.gaps, after), nullptr) << "a moment after the change is not refused";
     });
-  });
+  }
 }
 
 }  // namespace

@@ -174,7 +174,7 @@ TEST(Starting, AStoppedHostOfAGapGroupNeedsNoClusterAndItsGapBeginsThen) {
   simulate(body, kGapPolicy);
 }
 
-TEST(Starting, AfterASitesPowerCutTheJournalsAloneRollThePrimaryForward) {
+TEST(Starting, AfterASitesPowerCutNeedsNoStore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();

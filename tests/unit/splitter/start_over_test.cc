@@ -90,7 +90,6 @@ TEST(StartOver, WaitsForAHostThatMayNeedWhatOnlyTheJournalsHave) {
     co_await host.scribble(10);
     const Bytes saved = host.primary->content();
     host.power_cut();
-    EXPECT_FALSE(host.primary->content() == saved);
     for (const bool dry_run : {true, false})
       EXPECT_EQ(co_await failure_of(adopt(estate, dry_run)), ErrorCode::kFailed);
     co_await host.protect();

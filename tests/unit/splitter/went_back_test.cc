@@ -21,7 +21,7 @@ TEST(Proof, APrimaryThatAloneWentBackIsKeptThoughItsLastPagesWereWrittenAgain) {
   });
 }
 
-TEST(Proof, APrimaryThatLacksTheLastFlushIsNotRolledForward) {
+TEST(Proof, APrimaryThatLacksTheLastWriteIsKept) {
   for (const bool loses_power : {false, true}) {
     tell([&](Story& story) -> Task<> {
       const auto snapshot = story.host.primary->take_copy();

@@ -1,0 +1,39 @@
+// Makes edits durable on a file or a block device, from any number of threads at once.
+//
+// Whole blocks go around the page cache, many at a time. Anything else goes through it, and then no other
+// edit is under way, since the kernel cannot keep a dirty page and a direct write to it apart.
+#pragma once
+
+#include <atomic>
+#include <shared_mutex>
+
+#include "base/io/descriptor.h"
+#include "host/splitter/edit_batch.h"
+
+namespace varve::splitter {
+
+class DurableEditor {
+ public:
+  // It turns O_DIRECT on and off for `file`, so that must not be read. `sector_size` is set for a device.
+  DurableEditor(const Descriptor& file, std::optional<uint32_t> sector_size)
+      : file_(file), sector_size_(sector_size) {}
+
+  // As Primary's apply() and sync(). A resize sets `size`.
+  void make(std::span<const Edit> edits, std::atomic<uint64_t>& size);
+  void sync();
+
+ private:
+  bool is_whole_blocks(const Edit& edit) const;
+  bool set_direct(bool is_direct) const;
+  void write_directly(std::span<const Edit> edits) const;
+  void make_through_cache(const Edit& edit) const;
+  void drop_cached(Range range) const;
+  void sync_with(int (*call)(int));
+
+  const Descriptor& file_;
+  const std::optional<uint32_t> sector_size_;
+  std::shared_mutex cache_;  // Held alone while it has dirty pages of ours.
+  std::atomic<int> sync_errno_ = 0;
+};
+
+}  // namespace varve::splitter

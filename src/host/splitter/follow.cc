@@ -1,0 +1,101 @@
+#include "host/splitter/follow.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/util/units.h"
+
+namespace varve::splitter {
+namespace {
+
+// A leader holds a step in memory until all of it has come. It has room for the largest write, in pieces.
+constexpr size_t kLargestStep = kMaxWriteSize + (64 * kKiB);
+
+// More than fits takes several steps. The newest write comes first and is not divided if it fits, so that
+// after each step every write is either whole or as it is on the primary.
+class Steps {
+ public:
+  explicit Steps(Attachment& log) : log_(log) {}
+
+  Task<> make_room(uint64_t bytes) {
+    if (bytes_ + bytes > kLargestStep) co_await send();
+  }
+
+  Task<> add(Record record) {
+    co_await make_room(record.footprint());
+    bytes_ += record.footprint();
+    records_.push_back(std::move(record));
+  }
+
+  Task<> send() {
+    if (records_.empty()) co_return;
+    Record step = make_record(RecordKind::kStep);
+    step.length = records_.size();
+    log_.append(std::move(step));
+    for (Record& record : std::exchange(records_, {})) log_.append(std::move(record));
+    bytes_ = 0;
+    co_await log_.wait_until_saved(log_.last_appended());
+  }
+
+ private:
+  Attachment& log_;
+  std::vector<Record> records_;
+  size_t bytes_ = 0;
+};
+
+Task<std::optional<Record>> try_to_read(Primary& primary, Range range) {
+  try {
+    co_return co_await read_as_record(primary, range);
+  } catch (const Error&) {
+    co_return std::nullopt;  // The copy reports it.
+  }
+}
+
+}  // namespace
+
+Task<Record> read_as_record(Primary& primary, Range range) {
+  const nbd::Extent extent = (co_await primary.extents(range, 1)).at(0);
+  if (extent.is_hole) co_return make_zero(range.offset, extent.length);
+  Bytes content = co_await primary.read(range.offset, std::min(range.length, kMiB));
+  co_return is_all_zero(content) ? make_zero(range.offset, content.size())
+                                 : make_write(range.offset, std::move(content));
+}
+
+Task<> follow_primary(Replica& replica, Attachment& log, VolumeView& view, std::vector<Range> ranges) {
+  Ledger& ledger = replica.ledger;
+  const uint64_t size = replica.primary.size();
+  const bool lacks_resize = size != view.state.size && ledger.note().resizing_to == view.state.size;
+  // Until all that a shrink cut off is back, history has zeros there, which the primary never had.
+  const bool can_undo_resize = lacks_resize && size <= view.state.size + kMaxWriteSize;
+  if (ledger.dirty().any() || ledger.note().ahead || (size != view.state.size && !can_undo_resize)) {
+    for (const Range& range : ranges) ledger.mark_dirty(range);
+    co_return;
+  }
+  Steps steps(log);
+  if (lacks_resize) co_await steps.add(make_resize(view.state.size = size));
+  RangeSet sent;
+  uint64_t bytes = 0;
+  for (const Range& range : ranges) {
+    co_await steps.make_room(range.length);
+    for (Range rest : sent.gaps_in(range.within({0, size}))) {
+      while (!rest.empty()) {
+        std::optional<Record> record = co_await try_to_read(replica.primary, rest);
+        const uint64_t length = record ? record->length : rest.length;
+        if (record) {
+          co_await steps.add(std::move(*record));
+        } else {
+          ledger.mark_dirty(rest);
+        }
+        bytes += length;
+        rest = Range::between(rest.offset + length, rest.end());
+      }
+    }
+    sent.add(range);
+  }
+  co_await steps.send();
+  if (bytes > 0) {
+    spdlog::info("{}: history has followed its primary in {} that was being written at the crash",
+                 replica.name.text(), format_size(bytes));
+  }
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,66 @@
+#include "host/splitter/older_note.h"
+
+#include "base/util/units.h"
+#include "host/splitter/follow.h"
+
+namespace varve::splitter {
+namespace {
+
+Task<bool> holds(Primary& primary, const VolumeRun& run, Range part) {
+  if (!run.is_zeros)
+    co_return co_await primary.read(part.offset, part.length) == edit_for(run, part).record.payload;
+  while (!part.empty()) {
+    const Record record = co_await read_as_record(primary, part);
+    if (record.kind != RecordKind::kZero) co_return false;
+    part = Range::between(part.offset + record.length, part.end());
+  }
+  co_return true;
+}
+
+// That splitter synced each write while it was ahead, and each write to a range that was dirty.
+Task<bool> lacks_saved_writes(Replica& replica, const VolumeView& view, Duration patience) {
+  Ledger& ledger = replica.ledger;
+  const Note& note = ledger.note();
+  const ReadVolumeRequest request{.group = replica.name.group,
+                                  .volume = view.id,
+                                  .since = note.synced.position,
+                                  .at = view.position,
+                                  .end = replica.primary.size(),
+                                  .ranges_only = note.ahead};
+  bool lacks = false;
+  co_await replica.host.read_history(request, patience, [&](const VolumeRuns& reply) -> Task<> {
+    for (const VolumeRun& run : reply.runs) {
+      const Range range{run.offset, run.length};
+      if (request.ranges_only) ledger.mark_dirty(range);
+      for (uint64_t at = range.offset; at < range.end() && !lacks;) {
+        const std::optional<Range> dirty = ledger.dirty().next(at);
+        const Range part = Range::between(at, dirty ? dirty->offset : range.end()).within(range);
+        lacks = !part.empty() && !co_await holds(replica.primary, run, part);
+        at = dirty ? dirty->end() : range.end();
+      }
+    }
+  });
+  co_return lacks;
+}
+
+}  // namespace
+
+Task<> take_over_older_note(Replica& replica, const VolumeView& view, Duration patience) {
+  bool lacks = view.state.last_change() > replica.ledger.note().synced.write;
+  try {
+    lacks = lacks && co_await lacks_saved_writes(replica, view, patience);
+  } catch (const Error& error) {
+    // If the moment of this attachment has been thinned away meanwhile, that of the next one will do.
+    if (error.code() == ErrorCode::kNotRetained) throw Error(ErrorCode::kInGap, "{}", error.what());
+    if (error.code() != ErrorCode::kDamaged) throw;
+  }
+  if (!lacks) co_return replica.ask_for_comparison("a splitter of an earlier release crashed");
+  if (replica.host.supersedes_until >= view.state.clean_at) co_return replica.distrust(kChanged);
+  throw Error(ErrorCode::kUsage,
+              "a splitter of an earlier release crashed, and its primary may lack writes that were saved.\n"
+              "To bring them back, run `varve restore {0}@latest --onto {1}=PRIMARY`, and start again. To "
+              "keep the primary as it is, add `--supersede {2}`: earlier points stay",
+              replica.name.group, replica.name.volume, format_time(view.time));
+}
+
+}  // namespace varve::splitter

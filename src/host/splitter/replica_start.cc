@@ -1,0 +1,67 @@
+// Replica's part that decides at a start whether history still mirrors the primary. It only reads that.
+#include "host/splitter/older_note.h"
+#include "host/splitter/replica.h"
+
+namespace varve::splitter {
+
+Task<> Replica::open() {
+  co_await primary.wait_until_open();
+  co_await ledger.load(primary.size());
+  Note& note = ledger.note();
+  if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);
+  LastLook look = co_await last_look_.open(host.state, fmt::format("{}@{}.look", name.group, name.volume));
+  co_await path.sync();  // What is read from now on must outlast a power cut.
+  const Traces traces = (co_await sentry.read_traces()).traces;
+  proof_ = co_await Proof::gather(primary, traces, note, ledger.dirty(), std::move(look));
+  sentry.pages().inherit(proof_.intact_pages());
+  if (const auto verdict = proof_.judge_alone()) {
+    carry_out(*verdict);
+    if (verdict->objection) note.resizing_to.reset();
+  }
+  has_another_primary = note.primary != primary.identity();
+  if (has_another_primary) note.lineage = 0;
+  note.primary = primary.identity();
+  note.size = primary.size();
+  reconciled_ = reconciled_ || note.stopped || (note.ahead && ledger.dirty().all());
+  if (reconciled_) note.is_written_through = true;
+}
+
+void Replica::carry_out(const Verdict& verdict) {
+  if (verdict.objection) distrust(*verdict.objection);
+  if (!verdict.unproven.empty()) ask_for_comparison(verdict.unproven);
+}
+
+void Replica::date_outside_change(const VolumeView& view) {
+  std::optional<OutsideChange>& change = ledger.note().outside_change;
+  if (std::exchange(is_change_undated_, false) && change)
+    change = proof_.change_while_away(is_note_outdated_, &view);
+}
+
+Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration patience) {
+  was_attached_in_rollback = view.state.rollback.has_value();
+  proof_.note_request(asked_at);
+  date_outside_change(view);
+  if (reconciled_) co_return {};
+  Note& note = ledger.note();
+  if (!note.is_written_through) {
+    co_await take_over_older_note(*this, view, patience);
+    co_return {};
+  }
+  const Unacknowledged& logged = view.state.unacknowledged;
+  const WriteId acknowledged = std::max(note.sighting.at.write, logged.reported.write);
+  if (acknowledged < logged.forgotten) {
+    distrust({"the log has lost count of its last writes"});
+    co_return {};
+  }
+  const std::vector<Range> ranges = logged.ranges_after(acknowledged);
+  RangeSet in_doubt;
+  for (const Range& range : ranges) in_doubt.add(range);
+  const Verdict verdict = co_await proof_.judge(primary, ledger.dirty(), view, in_doubt);
+  carry_out(verdict);
+  date_outside_change(view);
+  if (auto& change = note.outside_change; verdict.objection && change)
+    change->unseen_since = std::min(change->unseen_since.value_or(Timestamp::max()), proof_.pages_read_at());
+  co_return ranges;
+}
+
+}  // namespace varve::splitter

@@ -1,0 +1,27 @@
+// A primary was found to differ from its history, other than by writes that were never acknowledged. History
+// then follows the primary inside a gap, and the moment before stays, since it may be the better of the two.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/util/time.h"
+
+namespace varve {
+
+struct Divergence {
+  static constexpr Duration kPinnedFor = std::chrono::days(7);
+
+  Timestamp moment_before;
+  Timestamp found;
+
+  bool is_pinned_at(Timestamp time) const { return time - found < kPinnedFor; }
+
+  // For an operator, with the way back.
+  std::string describe(std::string_view group, std::string_view volume) const;
+};
+
+// Keeps the newest, and the first few that are still pinned, so that later ones cannot push a pin along.
+void add_divergence(std::vector<Divergence>& divergences, Divergence newest);
+
+}  // namespace varve
