@@ -42,6 +42,7 @@ SHORT_RUNS = [
     "restore_many --groups 5 --size 20",
     "soak --minutes 0.1 --rate 1MB/s",
     "steady even --minutes 4 --round 5 --rate 0.5",
+    "storm --nodes 3 --groups 4 --hosts 2 --rate 0.2MB/s --calm 1 --shortage 2",
     "streams {captures} rows --set node.disk_cache=64MiB",
     "streams.alarm {captures} rows",
     "streams.patch README.md --size 1 --groups 2 --nodes 3",
