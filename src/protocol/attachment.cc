@@ -118,8 +118,11 @@ Task<Location> Attachment::watch_for_successor(Location at) {
     while (!is_stalled()) co_await sleep_for(cluster_.beat().until_next(kWriteIsSuspicious / 2));
     const Promise<Location> successor;
     Scope search;
-    search.spawn(deliver(cluster_.await_successor(at), successor));
-    while (is_stalled() && !successor.settled()) co_await sleep_for(10ms);
+    search.spawn([&]() -> Task<> {
+      co_await deliver(cluster_.await_successor(at), successor);
+      changed_.notify();
+    });
+    while (is_stalled() && !successor.settled()) co_await changed_.wait();
     if (!successor.settled()) continue;
     if (is_stalled()) channel_->distrust_path();  // The far end may be resending its answer ever more slowly.
     co_return co_await successor.get();

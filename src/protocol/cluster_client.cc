@@ -15,6 +15,11 @@ constexpr Duration kFirstPause = 5ms;
 constexpr Duration kLongestPause = 100ms;
 constexpr Duration kPauseForSuccessor = 20ms;
 constexpr size_t kNodesToAsk = 4;
+
+// More searches than these share their rate of questions, until the pauses have grown to the limit.
+constexpr size_t kSearchesAtFullSpeed = 4;
+constexpr Duration kLongestSharedPause = 2s;
+
 constexpr Duration kUnableFor = 5s;
 constexpr Duration kLongestBetweenWidenings = 5s;
 
@@ -26,16 +31,23 @@ bool is_passing(const Error& error) {
 
 }  // namespace
 
-// Asks each node again and again, and follows their hints, until a leader confirms itself.
+// Asks each node again and again, and follows their hints, until a leader confirms itself. An answer serves
+// every search for that group which had begun when it was asked for.
 class ClusterClient::Search {
  public:
   // With `current`, only a successor will do.
   Search(ClusterClient& client, LocateRequest question, std::optional<Location> current)
       : client_(client), question_(std::move(question)), current_(std::move(current)) {
     if (current_) newest_ = *current_;
-    for (const Address& node : client.some_nodes(question_.group)) ask(node);
+    const auto known = client.locations_.find(question_.group);
+    const bool knows_copies = known != client.locations_.end() && !known->second.copies.empty();
+    for (const Address& node : knows_copies ? known->second.copies : client.some_nodes(question_.group))
+      ask(node);
     tasks_.spawn(widen());
   }
+  Search(const Search&) = delete;
+  Search& operator=(const Search&) = delete;
+  ~Search() { client_.searches_.erase(listed_); }
 
   Task<Location> result() const { return found_.get(); }
   const std::string& last_error() const { return last_error_; }
@@ -54,11 +66,21 @@ class ClusterClient::Search {
 
   // Ever more slowly: if the cluster is only busy, every host is searching.
   Task<> widen() {
+    co_await sleep_for(shared(kLongestPause));
+    for (const Address& node : client_.some_nodes(question_.group)) ask(node);
     for (Duration pause = kLocateTimeout;; pause = std::min(2 * pause, kLongestBetweenWidenings)) {
-      co_await sleep_for(pause);
+      co_await sleep_for(shared(pause));
       if (now() - pause >= client_.moved_on_) client_.move_on();
       for (const Address& node : client_.some_nodes(question_.group)) ask(node);
     }
+  }
+
+  // If the cluster is overloaded, all of a host's groups search at once.
+  Duration shared(Duration pause) const {
+    if (client_.searches_.size() <= kSearchesAtFullSpeed) return pause;
+    const auto stretched =
+        std::min<Duration>(pause * client_.searches_.size() / kSearchesAtFullSpeed, kLongestSharedPause);
+    return std::max(pause, (stretched / 2) + Duration(runtime().random() % stretched.count()));
   }
 
   bool is_silent(const Address& address) const {
@@ -81,7 +103,11 @@ class ClusterClient::Search {
         if (asked - node.answering_since.value_or(asked) >= kLocateTimeout && is_silent(newest_.leader)) {
           question.unreachable = newest_.leader;
         }
-        consider(address, co_await client_.rpc_.call(address, std::move(question), kLocateTimeout));
+        const Location answer = co_await client_.rpc_.call(address, std::move(question), kLocateTimeout);
+        client_.learn(answer.nodes);
+        for (auto [each, end] = client_.searches_.equal_range(question_.group); each != end; ++each) {
+          if (each->second->began_ <= asked) each->second->consider(address, answer);
+        }
         node = {.answering_since = node.answering_since.value_or(now())};
       } catch (const Error& error) {
         if (!is_passing(error)) found_.fail(std::current_exception());
@@ -92,13 +118,12 @@ class ClusterClient::Search {
       const bool is_copy = std::ranges::count(newest_.copies, address) > 0;
       // A leader that is only busy answers, so this adds nothing to the load of a busy cluster.
       if (is_copy && !answers(newest_.leader)) pause = std::min(pause, kPauseForSuccessor);
-      co_await sleep_for(
-          std::max(pause, std::min<Duration>((now() - began_) / (is_copy ? 16 : 4), kLocateTimeout)));
+      const Duration for_age = std::min<Duration>((now() - began_) / (is_copy ? 16 : 4), kLocateTimeout);
+      co_await sleep_for(shared(std::max(pause, for_age)));
     }
   }
 
   void consider(const Address& from, const Location& answer) {
-    client_.learn(answer.nodes);
     if (answer.group.id == newest_.group.id && answer.epoch < newest_.epoch) return;
     newest_ = answer;
     if (!answer.leads) {
@@ -122,6 +147,7 @@ class ClusterClient::Search {
   std::map<Address, Node> nodes_;
   std::string last_error_ = "no node answers";
   Promise<Location> found_;
+  decltype(searches_)::iterator listed_ = client_.searches_.emplace(question_.group, this);
   Scope tasks_;
 };
 
@@ -168,7 +194,7 @@ std::optional<Location> ClusterClient::last_location(const std::string& group) c
 
 Task<Location> ClusterClient::await_successor(Location current) {
   // One search serves all the calls and volumes that wait for this group, which may be a thousand.
-  const auto turn = co_await searches_.try_emplace(current.group.name, 1).first->second.acquire();
+  const auto turn = co_await successor_turns_.try_emplace(current.group.name, 1).first->second.acquire();
   const Location& known = locations_[current.group.name];
   if (known.leads && known.leader != current.leader && known.epoch > current.epoch) co_return known;
   const Search search(*this, {current.group.name}, current);

@@ -90,7 +90,8 @@ class ClusterClient {
   Address last_live_;
   std::map<Address, Instant> unable_until_;    // Such a node is pinged later than the others.
   std::map<std::string, Location> locations_;  // The last known. `leads` is cleared when it fails.
-  std::map<std::string, Semaphore> searches_;
+  std::map<std::string, Semaphore> successor_turns_;
+  std::multimap<std::string, Search*> searches_;  // Those under way, by group.
 };
 
 }  // namespace varve

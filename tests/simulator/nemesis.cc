@@ -23,6 +23,7 @@ Task<> Nemesis::run() {
                            &Nemesis::fail_reads,   &Nemesis::fail_reads_on_host}) {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
+  if (world_.chance(0.4)) kinds.push_back(&Nemesis::slow_processors);
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
   if (plan.wild_clocks) kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
   if (plan.wrong_clocks > 0) kinds.insert(kinds.end(), 4, &Nemesis::jump_minority_of_clocks);

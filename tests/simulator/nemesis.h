@@ -25,6 +25,7 @@ class Nemesis {
   Task<> reset_connections();
   Task<> lose_packets();
   Task<> slow_disk();
+  Task<> slow_processors();
   Task<> fill_disk();
   Task<> fail_reads();
   Task<> fail_reads_on_host();

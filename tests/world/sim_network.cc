@@ -84,6 +84,7 @@ struct SimNetwork::Fabric {
   std::map<Address, Port*> ports;
   std::vector<std::weak_ptr<Pipe>> pipes;
   Signal healed;
+  std::function<void(std::string_view)> tap;
 
   Duration latency() { return world.between(least, most); }
   bool is_cut(const std::string& from, const std::string& to) const { return cuts.contains({from, to}); }
@@ -137,6 +138,7 @@ class SimNetwork::End : public Connection {
 
  private:
   void put(std::optional<Bytes> message) {
+    if (message && fabric_->tap) fabric_->tap(message->text());
     Instant due = fabric_->world.now() + fabric_->latency();
     if (const auto loss = fabric_->losses.find(out_->from); loss != fabric_->losses.end()) {
       for (Duration wait = 200ms; wait < 5s && fabric_->world.chance(loss->second); wait *= 2, ++out_->resent)
@@ -249,6 +251,8 @@ void SimNetwork::reset_connections(const std::string& machine) {
     pipe->changed.notify();
   }
 }
+
+void SimNetwork::tap(std::function<void(std::string_view)> listener) { fabric_->tap = std::move(listener); }
 
 void SimNetwork::set_latency(Duration least, Duration most) {
   fabric_->least = least;

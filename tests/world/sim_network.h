@@ -33,6 +33,9 @@ class SimNetwork {
 
   void set_latency(Duration least, Duration most);
 
+  // `listener` sees every message as it is sent.
+  void tap(std::function<void(std::string_view)> listener);
+
  private:
   struct Fabric;
   class End;

@@ -13,20 +13,25 @@ void Process::enter(const Callback& action) {
 }
 
 void Process::dispatch(Callback callback) {
-  if (paused_ || !held_.empty()) {
-    held_.push_back(std::move(callback));
-  } else {
-    enter(callback);
-  }
+  if (!paused_ && held_.empty() && step_time_ == 0s) return enter(callback);
+  held_.push_back(std::move(callback));
+  if (!paused_) work_off_held();
 }
 
 void Process::resume() {
   paused_ = false;
-  world_.schedule(world_.now(), [this] {
+  work_off_held();
+}
+
+void Process::work_off_held() {
+  if (std::exchange(is_working_off_, true)) return;
+  world_.schedule(world_.now() + step_time_, [this] {
+    is_working_off_ = false;
     while (!paused_ && !held_.empty()) {
       const Callback callback = std::move(held_.front());
       held_.pop_front();
       enter(callback);
+      if (step_time_ > 0s && !held_.empty()) return work_off_held();
     }
   });
 }

@@ -31,18 +31,24 @@ class Process : public Runtime {
   void pause() { paused_ = true; }
   void resume();
 
+  // A processor that is too slow: each callback takes this long, and the others queue behind it.
+  void set_step_time(Duration time) { step_time_ = time; }
+
   void shift_wall_clock(Duration by) { clock_error_ += by; }
   void hold_steady_clock_back(Duration by) { steady_lag_ += by; }  // Only by part of a pause.
   const std::string& name() const { return name_; }
 
  private:
   void dispatch(Callback callback);
+  void work_off_held();
 
   World& world_;
   std::string name_;
   Duration clock_error_{};
   Duration steady_lag_{};
+  Duration step_time_{};
   bool paused_ = false;
+  bool is_working_off_ = false;
   std::deque<Callback> held_;
 };
 

@@ -64,6 +64,9 @@ class Mirror {
 
   Signal& changed() { return changed_; }
 
+  // `listener` gets each key whose value may have changed or gone. It must not look at the value yet.
+  void on_change(std::function<void(const std::string&)> listener) { listener_ = std::move(listener); }
+
   // Whether its watch is open, and for how long that has been so or not.
   bool is_following() const { return is_following_; }
   Duration state_age() const { return now() - state_began_; }
@@ -74,17 +77,20 @@ class Mirror {
     if (revision <= std::max(watched_, read_ahead_[name])) co_return;
     read_ahead_[name] = revision;
     values_[name] = value;
+    listener_(name);
     changed_.notify();
   }
 
  private:
   Task<> follow() {
     const KvListing listing = co_await kv_.list(prefix_);
+    for (const auto& [name, value] : values_) listener_(name);
     values_.clear();
     read_ahead_.clear();
     watched_ = listing.revision;
     for (const KvEntry& entry : listing.entries)
       values_[entry.key.substr(prefix_.size())] = decode<T>(entry.value);
+    for (const auto& [name, value] : values_) listener_(name);
     loaded_ = true;
     const auto watch = kv_.watch(prefix_, listing.revision);
     set_following(true);
@@ -96,6 +102,7 @@ class Mirror {
         watched_ = change.revision;
         if (const auto read = read_ahead_.find(name); read != read_ahead_.end() && read->second >= watched_)
           continue;
+        listener_(name);
         if (change.value) {
           values_[name] = decode<T>(*change.value);
         } else {
@@ -118,6 +125,7 @@ class Mirror {
   std::map<std::string, T, std::less<>> values_;
   Revision watched_;
   std::map<std::string, Revision> read_ahead_;  // What refresh() has seen.
+  std::function<void(const std::string&)> listener_ = [](const std::string&) {};
   Signal changed_;
   Scope tasks_;
 };

@@ -15,6 +15,9 @@ constexpr double kIdleGroupRate = 1e6;
 
 constexpr double kLeastRoom = 1e-6;
 
+// The logs of a lost node share answers that are this old. A new log needs to see the one before it.
+constexpr Duration kSharedAnswerAge = 50ms;
+
 double load_of(const NodeHealth& health, bool to_lead) {
   if (to_lead) return health.led_rate + (kIdleGroupRate * health.groups_led);
   return health.write_rate + (kIdleGroupRate * (health.groups_led + health.groups_followed));
@@ -50,7 +53,9 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
     if (!contains(candidates, node)) candidates.push_back(node);
   }
   std::erase_if(candidates, [&](const NodeName& node) { return contains(chosen, node); });
-  std::vector<NodeHealth> alive = co_await context.peers.probe(candidates, wishes.count - chosen.size());
+  const Duration max_age = wishes.current.empty() ? Duration{} : kSharedAnswerAge;
+  std::vector<NodeHealth> alive =
+      co_await context.peers.probe(candidates, wishes.count - chosen.size(), max_age);
   std::erase_if(alive, [](const NodeHealth& health) { return health.disk_failed; });
 
   const std::map<NodeName, double> places = draw_places(alive);

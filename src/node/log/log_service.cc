@@ -22,6 +22,7 @@ constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
 constexpr Duration kLongestScan = 100ms;
+constexpr Duration kTotalsLast = 250ms;
 
 class RunningLogService : public LogService {
  public:
@@ -96,6 +97,13 @@ class RunningLogService : public LogService {
   }
 
  private:
+  struct Totals {
+    Instant good_until = Instant::min();
+    uint32_t streams_held = 0;
+    double write_rate = 0;
+    double led_rate = 0;
+  };
+
   // A holder that is cut from etcd would go on answering to the name, which a new group may take.
   Task<> end_log(GroupId group, LogSpan open) {
     const std::vector<NodeName> holders = open.nodes();
@@ -194,31 +202,40 @@ class RunningLogService : public LogService {
     });
   }
 
+  // It walks all groups, so it is done at most so often, however many ask.
+  const Totals& totals() {
+    if (now() < totals_.good_until) return totals_;
+    totals_ = {.good_until = now() + kTotalsLast,
+               .streams_held = static_cast<uint32_t>(context_.copies.groups().size()),
+               .write_rate = context_.copies.write_rate()};
+    for (const auto& leader : supervisor_.leaders()) totals_.led_rate += leader->write_rate();
+    return totals_;
+  }
+
   NodeHealth health() {
-    const auto leaders = supervisor_.leaders();
-    NodeHealth health{.name = context_.self,
-                      .wall_time = runtime().wall_time(),
-                      .clock_error = context_.clock.own_error(),
-                      .journal_used = context_.journal.used(),
-                      .journal_capacity = context_.journal.capacity(),
-                      .disk_failed = context_.journal.failed(),
-                      .groups_led = static_cast<uint32_t>(leaders.size()),
-                      .streams_held = static_cast<uint32_t>(context_.copies.groups().size()),
-                      .write_rate = context_.copies.write_rate(),
-                      .disk_slow = context_.copies.disk_slow(),
-                      .life = context_.copies.life(),
-                      .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
-                      .group_limit = context_.copies.pressure().group_limit,
-                      .loses_packets = context_.peers.self_loses_packets(),
-                      .journal_laps = context_.copies.laps(),
-                      .disk_full = context_.journal.lacks_disk_space(),
-                      .etcd = context_.etcd_contact(),
-                      .store = context_.store_contact(),
-                      .last_release_age = context_.copies.last_release_age(),
-                      .steady_time = now().time_since_epoch(),
-                      .leapt = context_.clock.leapt()};
-    for (const auto& leader : leaders) health.led_rate += leader->write_rate();
-    return health;
+    const Totals& total = totals();
+    return {.name = context_.self,
+            .wall_time = runtime().wall_time(),
+            .clock_error = context_.clock.own_error(),
+            .journal_used = context_.journal.used(),
+            .journal_capacity = context_.journal.capacity(),
+            .disk_failed = context_.journal.failed(),
+            .groups_led = static_cast<uint32_t>(supervisor_.groups_led()),
+            .streams_held = total.streams_held,
+            .write_rate = total.write_rate,
+            .disk_slow = context_.copies.disk_slow(),
+            .life = context_.copies.life(),
+            .groups_followed = static_cast<uint32_t>(supervisor_.groups_followed()),
+            .led_rate = total.led_rate,
+            .group_limit = context_.copies.pressure().group_limit,
+            .loses_packets = context_.peers.self_loses_packets(),
+            .journal_laps = context_.copies.laps(),
+            .disk_full = context_.journal.lacks_disk_space(),
+            .etcd = context_.etcd_contact(),
+            .store = context_.store_contact(),
+            .last_release_age = context_.copies.last_release_age(),
+            .steady_time = now().time_since_epoch(),
+            .leapt = context_.clock.leapt()};
   }
 
   Task<Location> locate(Identity caller, LocateRequest request) {
@@ -354,6 +371,7 @@ class RunningLogService : public LogService {
       context_.copies.drop(tries);
   }
 
+  Totals totals_;
   LogContext context_;
   Supervisor supervisor_{context_};
   FrameServer frames_{context_.copies, supervisor_};

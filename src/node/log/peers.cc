@@ -10,54 +10,89 @@ namespace {
 constexpr Duration kLossesCountFor = 3s;
 constexpr Duration kLossyFor = 30s;
 
-constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kWaitForStragglers = 20ms;
 
 }  // namespace
 
 void Peers::watch(const std::set<NodeName>& nodes) {
-  std::erase_if(watched_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (auto& [node, peer] : peers_) {
+    if (!nodes.contains(node)) peer.pinging.cancel();
+  }
   for (const NodeName& node : nodes) {
-    const auto [entry, is_new] = watched_.try_emplace(node);
-    if (is_new) entry->second.pinging.spawn(ping(node, entry->second));
+    Peer& peer = peers_[node];
+    if (peer.is_watched()) continue;
+    // What it said long ago counts for nothing.
+    peer.health.reset();
+    peer.pressure = {};
+    peer.failure.reset();
+    peer.heard_at = Instant::min();
+    peer.losses.clear();
+    peer.pinging.spawn(ping(node));
   }
 }
 
-Task<> Peers::ping(NodeName node, Peer& peer) {
+const Peers::Peer* Peers::find_watched(const NodeName& node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.is_watched() ? &found->second : nullptr;
+}
+
+Task<> Peers::ping(NodeName node) {
   while (true) {
-    try {
-      const Callee callee = directory_.callee(node);
-      const Address& address = callee.address;
-      const Instant asked = now();
-      if (!peer.is_down) peer.packets_resent = rpc_.packets_resent(address);
-      peer.health = co_await (peer.is_down ? ask_twice(callee) : ask_health(callee));
-      const bool was_late = peer.is_down || now() - asked >= kLateFromLoss;
-      if (was_late && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
-      peer.pressure = {peer.health->fullness(), peer.health->group_limit};
-      peer.is_down = false;
-    } catch (const Error& error) {
-      if (!std::exchange(peer.is_down, true)) spdlog::warn("{} is down: {}", node, error.what());
-    }
+    co_await refresh(node, {});
     co_await sleep_for(kPingInterval);
   }
+}
+
+// Returns once the node has answered, or has been found down, within `max_age`.
+Task<> Peers::refresh(NodeName node, Duration max_age) {
+  Peer& peer = peers_[node];
+  for (const Instant since = now() - max_age + 1ns; peer.heard_at < since;) {
+    if (peer.asking.size() == 0) peer.asking.spawn(ask(node, peer));
+    if (peer.asking.size() == 0) break;  // It is not listed.
+    co_await peer.heard.wait();
+  }
+}
+
+Task<> Peers::ask(NodeName node, Peer& peer) {
+  const bool was_down = is_down(node);
+  const HealthRequest question = std::exchange(peer.next_question, {});
+  try {
+    const Callee callee = directory_.callee(node);
+    const Address& address = callee.address;
+    const Instant asked = now();
+    if (!was_down) peer.packets_resent = rpc_.packets_resent(address);
+    peer.health = co_await (was_down ? ask_twice(callee, question) : ask_health(callee, question));
+    const bool was_late = was_down || now() - asked >= kLateFromLoss;
+    if (was_late && peer.is_watched() && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
+    peer.pressure = {peer.health->fullness(), peer.health->group_limit};
+    peer.failure.reset();
+  } catch (const Error& error) {
+    if (!std::exchange(peer.failure, error)) {
+      spdlog::warn("{} is down: {}", node, error.what());
+      lost_.notify();
+    }
+  }
+  peer.heard_at = now();
+  peer.heard.notify();
 }
 
 Task<> Peers::watch_alive(NodeName node) {
   while (true) {
     co_await sleep_for(kPingInterval);
-    co_await ask_health(directory_.callee(node));
+    co_await refresh(node, kPingInterval);
+    if (const std::optional<Error>& failure = peers_.at(node).failure) throw Error(*failure);
   }
 }
 
 // Throws if the node is down.
-Task<NodeHealth> Peers::ask_health(Callee callee) {
-  co_return co_await race(watch_machine(callee.address), ask_twice(callee));
+Task<NodeHealth> Peers::ask_health(Callee callee, HealthRequest question) {
+  co_return co_await race(watch_machine(callee.address), ask_twice(callee, question));
 }
 
-Task<NodeHealth> Peers::ask_twice(Callee callee) {
+Task<NodeHealth> Peers::ask_twice(Callee callee, HealthRequest question) {
   for (int tries = 1;; ++tries) {
     try {
-      co_return co_await rpc_.call(callee, HealthRequest{}, kPingTimeout);
+      co_return co_await rpc_.call(callee, question, kPingTimeout);
     } catch (const Error&) {
       if (tries == kPingsToBeDown) throw;
     }
@@ -69,6 +104,10 @@ Task<NodeHealth> Peers::ask_twice(Callee callee) {
 Task<NodeHealth> Peers::watch_machine(Address address) {
   const uint32_t resent = rpc_.packets_resent(address);
   co_await sleep_for(kPingIsUnheard);
+  // If the ping arrived and only its answer was lost, this end has nothing to resend. So it sends another.
+  Scope nudging;
+  if (rpc_.packets_resent(address) <= resent)
+    nudging.spawn(deliver(rpc_.call(address, HealthRequest{}, kPingTimeout), Promise<NodeHealth>()));
   while (rpc_.packets_resent(address) <= resent) co_await sleep_for(kBetweenKnocks / 4);
   while (true) {
     const Promise<> reached;
@@ -89,7 +128,8 @@ void Peers::note_loss(Peer& peer) {
   size_t up = 0;
   size_t lossy = 0;
   size_t losses = 0;
-  for (auto& [name, each] : watched_) {
+  for (auto& [name, each] : peers_) {
+    if (!each.is_watched()) continue;
     std::erase_if(each.losses, [](Instant at) { return now() - at > kLossesCountFor; });
     up += is_down(name) && each.losses.empty() ? 0 : 1;
     lossy += each.losses.empty() ? 0 : 1;
@@ -101,28 +141,23 @@ void Peers::note_loss(Peer& peer) {
 }
 
 bool Peers::is_down(const NodeName& node) const {
-  const auto found = watched_.find(node);
-  return found != watched_.end() && found->second.is_down;
+  const Peer* peer = find_watched(node);
+  return peer != nullptr && peer->failure;
 }
 
 const NodeHealth* Peers::health(const NodeName& node) const {
-  const auto found = watched_.find(node);
-  if (found == watched_.end()) return nullptr;
-  const std::optional<NodeHealth>& health = found->second.health;
-  return health ? &*health : nullptr;
+  const Peer* peer = find_watched(node);
+  return peer != nullptr && peer->health ? &*peer->health : nullptr;
 }
 
 Pressure Peers::pressure(const NodeName& node) const {
-  const auto found = watched_.find(node);
-  return found == watched_.end() ? Pressure{} : found->second.pressure;
+  const Peer* peer = find_watched(node);
+  return peer == nullptr ? Pressure{} : peer->pressure;
 }
 
-void Peers::note_pressure(const NodeName& node, Pressure pressure) {
-  if (const auto found = watched_.find(node); found != watched_.end()) found->second.pressure = pressure;
-}
+void Peers::note_pressure(const NodeName& node, Pressure pressure) { peers_[node].pressure = pressure; }
 
-Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough,
-                                           HealthRequest request) {
+Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t enough, Duration max_age) {
   std::vector<NodeHealth> answers;
   size_t awaited = 0;
   Signal changed;
@@ -131,11 +166,8 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
     const size_t weight = is_down(node) ? 0 : 1;
     awaited += weight;
     asking.spawn([&, node, weight]() -> Task<> {
-      try {
-        NodeHealth health = co_await rpc_.call(directory_.callee(node), request, kProbeTimeout);
-        answers.push_back(std::move(health));
-      } catch (const Error&) {  // A node that does not answer is left out.
-      }
+      co_await refresh(node, max_age);
+      if (const Peer& peer = peers_.at(node); !peer.failure && peer.health) answers.push_back(*peer.health);
       awaited -= weight;
       changed.notify();
     });

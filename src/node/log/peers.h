@@ -1,4 +1,5 @@
-// What one node knows of the others. It decides when a failover is tried, never whether one is safe.
+// What one node knows of the others. It decides when a failover is tried, never whether one is safe. Each is
+// asked one question at a time, whose answer serves the pings and every log that wants it.
 #pragma once
 
 #include <deque>
@@ -22,6 +23,9 @@ class Peers {
   // under half of that.
   bool is_down(const NodeName& node) const;
 
+  // Notified when a watched node is found down.
+  Signal& lost() { return lost_; }
+
   // Pings any node, and throws kUnavailable once it is down by the same rule. It never returns.
   Task<> watch_alive(NodeName node);
 
@@ -34,29 +38,43 @@ class Peers {
   Pressure pressure(const NodeName& node) const;
   void note_pressure(const NodeName& node, Pressure pressure);
 
-  // Asks these nodes now. Returns soon after `enough` have answered, without waiting for a silent one.
-  Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough, HealthRequest request = {});
+  // What these nodes say now, or said within `max_age`. Returns soon after `enough` have answered, without
+  // waiting for a silent one.
+  Task<std::vector<NodeHealth>> probe(std::vector<NodeName> nodes, size_t enough, Duration max_age = {});
+
+  // The next question asks that node to find out whether the store works, even if it is idle.
+  void ask_to_try_store(const NodeName& node) { peers_[node].next_question.try_store = true; }
 
  private:
   struct Peer {
     std::optional<NodeHealth> health;
     Pressure pressure;
-    bool is_down = false;
-    uint32_t packets_resent = 0;  // Before the first ping that is unanswered.
-    std::deque<Instant> losses;   // Of the last few seconds.
+    std::optional<Error> failure;       // Of the last question.
+    Instant heard_at = Instant::min();  // Or found down.
+    uint32_t packets_resent = 0;        // Before the first ping that is unanswered.
+    std::deque<Instant> losses;         // Of the last few seconds.
+    HealthRequest next_question;
+    Signal heard;
+    Scope asking;
     Scope pinging;
+
+    bool is_watched() const { return pinging.size() > 0; }
   };
 
-  Task<> ping(NodeName node, Peer& peer);
-  Task<NodeHealth> ask_health(Callee callee);
-  Task<NodeHealth> ask_twice(Callee callee);
+  const Peer* find_watched(const NodeName& node) const;
+  Task<> refresh(NodeName node, Duration max_age);
+  Task<> ping(NodeName node);
+  Task<> ask(NodeName node, Peer& peer);
+  Task<NodeHealth> ask_health(Callee callee, HealthRequest question);
+  Task<NodeHealth> ask_twice(Callee callee, HealthRequest question);
   Task<NodeHealth> watch_machine(Address address);
   void note_loss(Peer& peer);
 
   Directory& directory_;
   RpcClient& rpc_;
-  std::map<NodeName, Peer> watched_;
+  Signal lost_;
   Instant lossy_until_ = Instant::min();
+  std::map<NodeName, Peer> peers_;  // Entries are never erased, so references to them stay good.
 };
 
 }  // namespace varve

@@ -26,7 +26,10 @@ Task<> Relief::survey() {
   std::vector<NodeHealth> others;
   if ((lacks_etcd() || lacks_store()) && !context_.copies.groups().empty()) {
     const std::vector<NodeName> nodes = context_.directory.sample(kNodesToAsk);
-    others = co_await context_.peers.probe(nodes, nodes.size(), {.try_store = lacks_store()});
+    for (const NodeName& node : nodes) {
+      if (lacks_store()) context_.peers.ask_to_try_store(node);
+    }
+    others = co_await context_.peers.probe(nodes, nodes.size());
   }
   const bool had_none = std::exchange(fitter_, {}).empty();
   for (const NodeHealth& other : others) {

@@ -9,7 +9,13 @@
 namespace varve {
 namespace {
 
+// A node with many logs looks at each less often. A lost node, or a changed placement, is seen to at once.
 constexpr Duration kReviewInterval = 20ms;
+constexpr Duration kReviewIntervalForEachLog = 200us;
+constexpr Duration kLongestReviewInterval = 100ms;
+
+constexpr size_t kUrgentAttempts = 3;
+constexpr Duration kLongestRetryPause = 250ms;
 constexpr Duration kRepairInterval = 1s;
 constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
@@ -29,19 +35,31 @@ Task<bool> has_volume_in(Kv& kv, GroupId group, std::string host) {
   co_return std::ranges::any_of((co_await load<GroupState>(kv, released_key(group))).value.volumes, is_its);
 }
 
+// For a node whose journal has failed. It can still answer a seal.
+Task<> find_leader(LogContext& context, TakeOverRequest request) {
+  const std::vector<NodeName> chosen = co_await choose_nodes(context, {.count = 1});
+  if (chosen.empty()) throw Error(ErrorCode::kUnavailable, "no node can take over");
+  co_await context.call(chosen.front(), request, kTakeOverTimeout, Lane::kControl);
+}
+
 }  // namespace
 
 Supervisor::Supervisor(LogContext& context)
     : context_(context), placements_(context.kv, std::string(kPlacementPrefix)) {
-  for (Signal* changed : {&placements_.changed(), &context.directory.nodes().changed()}) {
-    tasks_.spawn([this, changed]() -> Task<> {
-      while (true) {
-        co_await changed->wait();
-        placements_changed_ = true;
-        woken_.notify();
-      }
-    });
-  }
+  placements_.on_change([this](const std::string& key) { note_change(id_from(key)); });
+  tasks_.spawn([this]() -> Task<> {
+    for (;; co_await context_.directory.nodes().changed().wait()) {
+      for (const auto& [key, current] : placements_.all()) note_change(id_from(key));
+      watch_partners();
+    }
+  });
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await context_.peers.lost().wait();
+      next_review_ = now();
+      woken_.notify();
+    }
+  });
   tasks_.spawn(run());
 }
 
@@ -66,14 +84,9 @@ Supervisor::Led Supervisor::find(GroupId group) const {
 
 std::vector<std::shared_ptr<Leader>> Supervisor::leaders() const {
   std::vector<std::shared_ptr<Leader>> leaders;
-  for (const auto& [id, group] : groups_) {
-    if (group.led.leader) leaders.push_back(group.led.leader);
-  }
+  leaders.reserve(leaders_.size());
+  for (const auto& [id, leader] : leaders_) leaders.push_back(leader);
   return leaders;
-}
-
-size_t Supervisor::groups_followed() const {
-  return std::ranges::count_if(concerns_, [&](GroupId id) { return !groups_.at(id).led.leader; });
 }
 
 std::map<GroupId, std::string> Supervisor::deleted_groups() const {
@@ -93,18 +106,26 @@ void Supervisor::hear(GroupId group, const std::string& host, const Testimony& t
 Task<> Supervisor::run() {
   co_await context_.directory.wait_until_loaded();
   while (true) {
-    if (std::exchange(placements_changed_, false)) follow_placements();
-    for (const GroupId id : concerns_) {
-      Group& group = groups_.at(id);
-      watch_for_halt(id, group);
-      if (group.turn.in_use() > 0) continue;
-      if (group.led.leader) {
-        review_led(id, group);
-      } else if (const Placement* current = placement(id); current != nullptr && !current->deleted) {
-        review_followed(id, group, *current);
-      }
+    if (!changed_.empty()) follow_changes();
+    if (now() >= next_review_) {
+      const Duration interval = kReviewIntervalForEachLog * static_cast<int64_t>(concerns_.size());
+      next_review_ = now() + std::clamp(interval, kReviewInterval, kLongestReviewInterval);
+      for (const auto& [id, group] : concerns_) review(id, *group);
     }
-    co_await woken_.wait_for(kReviewInterval);
+    slots_.serve_lines([&](GroupId id) {
+      if (concerns_.contains(id)) review(id, groups_.at(id));
+    });
+    if (changed_.empty()) co_await woken_.wait_for(next_review_ - now());
+  }
+}
+
+void Supervisor::review(GroupId id, Group& group) {
+  watch_for_halt(id, group);
+  if (group.turn.in_use() > 0) return;
+  if (group.led.leader) {
+    review_led(id, group);
+  } else if (const Placement* current = placement(id); current != nullptr && !current->deleted) {
+    review_followed(id, group, *current);
   }
 }
 
@@ -113,8 +134,9 @@ void Supervisor::watch_for_halt(GroupId id, Group& group) {
   if (!group.halted_since) group.halted_since = now();
   if (now() - *group.halted_since >= kHaltIsSuspicious) etcd_pulse_.take();
   if (group.led.leader->has_gone_back()) return;  // A successor would not know to bar it.
-  if (may_be_replaced(group) && group.finding_successor.size() == 0)
-    group.finding_successor.spawn(ask_for_successor(id, group.led.leader));
+  if (!may_be_replaced(group) || group.finding_successor.size() > 0) return;
+  if (auto slot = slots_.take(id, ChangeSlots::Kind::kHearsay))
+    group.finding_successor.spawn(ask_for_successor(id, group.led.leader, *std::move(slot)));
 }
 
 bool Supervisor::may_be_replaced(const Group& group) const {
@@ -123,9 +145,10 @@ bool Supervisor::may_be_replaced(const Group& group) const {
 }
 
 // It answers pings, so nobody else would try. If they lack etcd too, they fail before they seal anything.
-Task<> Supervisor::ask_for_successor(GroupId id, std::shared_ptr<Leader> leader) {
+Task<> Supervisor::ask_for_successor(GroupId id, std::shared_ptr<Leader> leader, ChangeSlots::Slot slot) {
   const LogSpan open = leader->placement().open;
   try {
+    const ChangeSlots::Slot held = std::move(slot);
     const auto chosen = co_await choose_nodes(context_, {1, {}, open.nodes(), {context_.self}});
     if (!chosen.empty() && chosen.front() != context_.self)
       co_await pass_on(leader, {id, open.epoch, {}, leader->write_rate()}, chosen.front());
@@ -135,24 +158,48 @@ Task<> Supervisor::ask_for_successor(GroupId id, std::shared_ptr<Leader> leader)
   co_await sleep_for(kImprovementInterval);
 }
 
-void Supervisor::follow_placements() {
-  concerns_.clear();
-  std::set<NodeName> partners;
-  const auto add = [&](GroupId id, const LogSpan& open) {
-    concerns_.insert(id);
-    groups_.try_emplace(id);
-    for (const Holder& holder : open.holders) partners.insert(holder.node);
-  };
+void Supervisor::note_change(GroupId id) {
+  changed_.insert(id);
+  woken_.notify();
+}
+
+void Supervisor::follow_changes() {
+  const std::set<GroupId> changed = std::exchange(changed_, {});
+  for (const GroupId id : changed) follow(id);
+  watch_partners();
+  for (const GroupId id : changed) {
+    if (concerns_.contains(id)) review(id, groups_.at(id));
+  }
+}
+
+// Works out afresh whether the group concerns this node, and which others it then has to watch.
+void Supervisor::follow(GroupId id) {
   const auto is_listed = [&](const Holder& holder) {
     return context_.directory.nodes().find(holder.node) != nullptr;
   };
-  for (const auto& [key, current] : placements_.all()) {
-    if (current.deleted) continue;
-    if (current.open.is_held_by(context_.self) || std::ranges::none_of(current.open.holders, is_listed)) {
-      add(id_from(key), current.open);
-    }
+  const Placement* current = placement(id);
+  const bool is_placed_here =
+      current != nullptr && !current->deleted &&
+      (current->open.is_held_by(context_.self) || std::ranges::none_of(current->open.holders, is_listed));
+  const bool is_led = leaders_.contains(id);
+  if (concerns_.erase(id) == 0 && !is_placed_here && !is_led) return;
+
+  Group& group = groups_[id];
+  for (const NodeName& node : std::exchange(group.partners, {})) {
+    if (--partners_.at(node) == 0) partners_.erase(node);
   }
-  for (const auto& leader : leaders()) add(leader->group().id, leader->placement().open);
+  if (is_placed_here) group.partners = current->open.nodes();
+  if (is_led)
+    std::ranges::copy(group.led.leader->placement().open.nodes(), std::back_inserter(group.partners));
+  for (const NodeName& node : group.partners) ++partners_[node];
+  if (std::exchange(group.is_followed, is_placed_here && !is_led)) --followed_;
+  if (group.is_followed) ++followed_;
+  if (is_placed_here || is_led) concerns_[id] = &group;
+}
+
+void Supervisor::watch_partners() {
+  std::set<NodeName> partners;
+  for (const auto& [node, concerns] : partners_) partners.insert(node);
   partners.erase(context_.self);
   const auto& nodes = context_.directory.nodes().all();
   auto next = nodes.upper_bound(context_.self);
@@ -195,22 +242,22 @@ void Supervisor::review_led(GroupId id, Group& group) {
   if (now() < group.next_attempt) return;
 
   const std::optional<Replicator::Trouble> trouble = leader->trouble();
-  if (context_.journal.failed()) return attempt(group, hand_over(leader));
+  if (context_.journal.failed()) {
+    if (auto slot = take_slot(id, group, open.epoch, Need::kHalted))
+      tasks_.spawn(attempt(group, *std::move(slot), hand_over(leader)));
+    return;
+  }
   if (trouble && trouble->sealed_at && now() - *trouble->sealed_at < kRivalsHeadStart) return;
   EpochChange change{.from = open.epoch, .loss = leader->loss()};
   if (trouble) std::tie(change.avoid, change.stuck) = std::tie(trouble->late, trouble->stuck);
   if (!trouble || trouble->sealed_at || !trouble->gone.empty() || change.loss) {
-    return attempt(group, lead_next(id, std::move(change)));
+    if (auto slot = take_slot(id, group, open.epoch, Need::kHalted))
+      tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, std::move(change))));
+    return;
   }
 
   if (now() < group.next_improvement) return;
   if (change.stuck.empty() && now() < group.calm_until) change.avoid.clear();
-  if (change.stuck.empty() && !change.avoid.empty()) {
-    // If the last move did not help, all nodes may be as busy, and each move adds to their work.
-    const bool helped = now() > group.calm_until + kLongestCalm / 4;
-    group.calm = helped ? 4 * kImprovementInterval : std::min(2 * group.calm, kLongestCalm);
-    group.calm_until = now() + group.calm;
-  }
   const bool leaving = context_.is_draining(context_.self) || change.avoid.contains(context_.self);
   const bool misplaced =
       !change.avoid.empty() || open.holders.size() > leader->group().policy.copies ||
@@ -220,14 +267,27 @@ void Supervisor::review_led(GroupId id, Group& group) {
   if (!change.stuck.empty()) group.next_spreading = now() + kSpreadingInterval;
   if (!leaving && !misplaced && !fitter) {
     if (now() < group.next_spreading) return;
-    if (!lacks_copies) group.next_spreading = now() + kSpreadingInterval;
-    if (!lacks_copies && !could_be_in_more_zones(open)) return;
     change.is_for_zones = !lacks_copies;
+    if (change.is_for_zones && !could_be_in_more_zones(open)) {
+      group.next_spreading = now() + kSpreadingInterval;
+      return;
+    }
   }
+  auto slot = take_slot(id, group, open.epoch, change.stuck.empty() ? Need::kImprovement : Need::kStuckCopy);
+  if (!slot) return;
+  if (change.stuck.empty() && !change.avoid.empty()) {
+    // If the last move did not help, all nodes may be as busy, and each move adds to their work.
+    const bool helped = now() > group.calm_until + kLongestCalm / 4;
+    group.calm = helped ? 4 * kImprovementInterval : std::min(2 * group.calm, kLongestCalm);
+    group.calm_until = now() + group.calm;
+  }
+  if (change.is_for_zones) group.next_spreading = now() + kSpreadingInterval;
   group.next_improvement = now() + kImprovementInterval;
   change.optional = true;
-  if (fitter) return attempt(group, hand_to_fitter(leader, *fitter));
-  attempt(group, leaving ? hand_over(leader, change.stuck) : lead_next(id, std::move(change)));
+  tasks_.spawn(attempt(group, *std::move(slot),
+                       fitter    ? hand_to_fitter(leader, *fitter)
+                       : leaving ? hand_over(leader, change.stuck)
+                                 : lead_next(id, std::move(change))));
 }
 
 bool Supervisor::could_be_in_more_zones(const LogSpan& open) const {
@@ -253,13 +313,12 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
   const auto place = std::ranges::find(placement.open.holders, context_.self, &Holder::node) -
                      placement.open.holders.begin();
   if (now() < group.next_attempt || (place > 1 && now() - *group.orphaned_at < kRivalsHeadStart)) return;
-  if (!context_.journal.failed()) return attempt(group, lead_next(id, {.from = placement.open.epoch}));
-  // This node can still answer a seal, so it finds one that can lead.
-  attempt(group, [](LogContext& context, TakeOverRequest request) -> Task<> {
-    const std::vector<NodeName> chosen = co_await choose_nodes(context, {.count = 1});
-    if (chosen.empty()) throw Error(ErrorCode::kUnavailable, "no node can take over");
-    co_await context.call(chosen.front(), request, kTakeOverTimeout, Lane::kControl);
-  }(context_, {id, placement.open.epoch}));
+  const Epoch from = placement.open.epoch;
+  if (auto slot = take_slot(id, group, from, Need::kHalted)) {
+    tasks_.spawn(attempt(
+        group, *std::move(slot),
+        context_.journal.failed() ? find_leader(context_, {id, from}) : lead_next(id, {.from = from})));
+  }
 }
 
 // The leader's own calls to hand over would be lost as well.
@@ -269,11 +328,12 @@ void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement&
       context_.journal.failed() || now() < group.next_improvement) {
     return;
   }
+  auto slot = take_slot(id, group, placement.open.epoch, Need::kStuckCopy);
+  if (!slot) return;
   group.next_improvement = now() + kImprovementInterval;
-  attempt(group, lead_next(id, {.from = placement.open.epoch,
-                                .avoid = {leader->name},
-                                .stuck = {leader->name},
-                                .optional = true}));
+  EpochChange change{
+      .from = placement.open.epoch, .avoid = {leader->name}, .stuck = {leader->name}, .optional = true};
+  tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, std::move(change))));
 }
 
 void Supervisor::take_over_for(GroupId group, std::string host) {
@@ -289,28 +349,45 @@ Task<> Supervisor::look_into_complaint(GroupId id, std::string host) {
   try {
     const Placement* current = placement(id);
     const Epoch from = current == nullptr ? Epoch{} : current->open.epoch;
-    if (current != nullptr && may_try() && co_await has_volume_in(context_.kv, id, host) && may_try())
-      attempt(group, lead_next(id, {.from = from}));
+    auto slot = current != nullptr && may_try() ? slots_.take(id, ChangeSlots::Kind::kHearsay) : std::nullopt;
+    if (slot && co_await has_volume_in(context_.kv, id, host) && may_try())
+      tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, {.from = from})));
   } catch (const Error&) {  // It will complain again.
   }
   group.complainers.erase(host);
 }
 
-void Supervisor::attempt(Group& group, Task<> change) {
-  tasks_.spawn([](Group& of, Task<> task) -> Task<> {
-    const auto turn = co_await of.turn.acquire();
-    try {
-      co_await task;
-      of.attempts = 0;
-      of.last_complaint.clear();
-    } catch (const Error& error) {
-      const bool is_news = std::exchange(of.last_complaint, error.what()) != error.what();
-      if (is_news && error.code() != ErrorCode::kNotLeader)
-        spdlog::warn("cannot open a new epoch: {}", error.what());
-      const Duration pause = std::min<Duration>(10ms * ++of.attempts, 250ms);
-      of.next_attempt = now() + (pause / 2) + Duration(runtime().random() % pause.count());
+std::optional<ChangeSlots::Slot> Supervisor::take_slot(GroupId id, Group& group, Epoch from, Need need) {
+  using enum ChangeSlots::Kind;
+  if (std::exchange(group.tried, {from, need}) != std::pair(from, need)) group.attempts = 0;
+  if (need == Need::kImprovement) return slots_.take(id, kOptional);
+  return slots_.take(id, group.attempts < kUrgentAttempts ? kUrgent : kRetry);
+}
+
+// After several attempts in vain the slot is kept for a while, so the rate of retries has a bound that
+// is the same for any number of groups.
+Task<> Supervisor::attempt(Group& group, ChangeSlots::Slot slot, Task<> change) {
+  const auto epoch_led = [&] {
+    return group.led.leader ? group.led.leader->placement().open.epoch : Epoch{};
+  };
+  const Epoch before = epoch_led();
+  const Duration longest = std::min<Duration>(10ms * ++group.attempts, kLongestRetryPause);
+  const Duration pause = (longest / 2) + Duration(runtime().random() % longest.count());
+  try {
+    const auto turn = co_await group.turn.acquire();
+    co_await change;
+    group.last_complaint.clear();
+    if (epoch_led() != before) {
+      group.attempts = 0;
+      slot.note_success();
     }
-  }(group, std::move(change)));
+  } catch (const Error& error) {
+    const bool is_news = std::exchange(group.last_complaint, error.what()) != error.what();
+    if (is_news && error.code() != ErrorCode::kNotLeader)
+      spdlog::warn("cannot open a new epoch: {}", error.what());
+    group.next_attempt = now() + pause;
+  }
+  if (group.attempts > kUrgentAttempts) co_await sleep_for(kLongestRetryPause);
 }
 
 Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
@@ -339,8 +416,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   if (!next) co_return;
   group.testimonies.clear();
   group.orphaned_at.reset();
-  placements_changed_ = true;
-  woken_.notify();
+  note_change(id);
   if (next->continues) co_return incumbent->resume(*next);
 
   stop_leading(group);
@@ -348,6 +424,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   group.led = {leader, std::make_shared<WriteAdmission>(context_, leader),
                std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader),
                std::make_shared<StoreWitness>(context_, leader)};
+  leaders_[id] = leader;
   group.repairing.spawn(repeat("checking what was read of " + name, kRepairInterval,
                                [witness = group.led.witness] { return witness->check_restarts(); }));
   group.repairing.spawn(repeat("restoring the copies of " + name, kRepairInterval,
@@ -431,9 +508,12 @@ Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> co
 }
 
 void Supervisor::stop_leading(Group& group) {
-  placements_changed_ = true;  // It may have been a concern only because it was led here.
+  if (!group.led.leader) return;
+  const GroupId id = group.led.leader->group().id;
+  note_change(id);  // It may have been a concern only because it was led here.
+  leaders_.erase(id);
   group.repairing.cancel();
-  if (group.led.leader) group.led.leader->depose();
+  group.led.leader->depose();
   group.led = {};
 }
 

@@ -1,6 +1,7 @@
 // Decides when this node should lead a log, stop leading it, or change its copies.
 #pragma once
 
+#include "node/log/change_slots.h"
 #include "node/log/etcd_pulse.h"
 #include "node/log/relief.h"
 #include "node/log/store_witness.h"
@@ -28,7 +29,8 @@ class Supervisor {
   Led led(GroupId group) const;
   Led find(GroupId group) const;
   std::vector<std::shared_ptr<Leader>> leaders() const;
-  size_t groups_followed() const;
+  size_t groups_led() const { return leaders_.size(); }
+  size_t groups_followed() const { return followed_; }
 
   // From a mirror, or null.
   const Placement* placement(GroupId group) const { return placements_.find(id_text(group)); }
@@ -49,11 +51,17 @@ class Supervisor {
   Task<> move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);
 
  private:
+  // Why a log should have a new epoch.
+  enum class Need : uint8_t { kHalted, kStuckCopy, kImprovement };
+
   struct Group {
     Led led;
     Testimonies testimonies;
-    Semaphore turn{1};  // One change at a time.
-    size_t attempts = 0;
+    Semaphore turn{1};               // One change at a time.
+    std::vector<NodeName> partners;  // The open epoch's holders, while it is a concern.
+    bool is_followed = false;
+    std::pair<Epoch, Need> tried;
+    size_t attempts = 0;  // For that, in vain.
     Instant next_attempt;
     Instant next_improvement;
     Instant next_spreading;  // Over more zones, or more nodes.
@@ -68,17 +76,22 @@ class Supervisor {
   };
 
   Task<> run();
-  void follow_placements();
+  void note_change(GroupId id);
+  void follow_changes();
+  void follow(GroupId id);
+  void watch_partners();
+  void review(GroupId id, Group& group);
   Task<> look_into_complaint(GroupId id, std::string host);
   void watch_for_halt(GroupId id, Group& group);
   bool may_be_replaced(const Group& group) const;
-  Task<> ask_for_successor(GroupId id, std::shared_ptr<Leader> leader);
+  Task<> ask_for_successor(GroupId id, std::shared_ptr<Leader> leader, ChangeSlots::Slot slot);
   Task<> look_for_epoch(StreamId stream);
   Task<> refresh_placement(GroupId id);
   void review_led(GroupId id, Group& group);
   void review_followed(GroupId id, Group& group, const Placement& placement);
   void relieve_lossy_leader(GroupId id, Group& group, const Placement& placement);
-  void attempt(Group& group, Task<> change);
+  std::optional<ChangeSlots::Slot> take_slot(GroupId id, Group& group, Epoch from, Need need);
+  static Task<> attempt(Group& group, ChangeSlots::Slot slot, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
   Task<> pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);
   Task<> pass_on(std::shared_ptr<Leader> leader, TakeOverRequest request, NodeName to);
@@ -91,10 +104,16 @@ class Supervisor {
   Mirror<Placement> placements_;
   Relief relief_{context_};
   EtcdPulse etcd_pulse_{context_.kv};
-  std::map<GroupId, Group> groups_;  // Entries are never erased, so references to them stay good.
-  std::set<GroupId> concerns_;       // Those that it holds a copy of, or that have no holder left.
-  bool placements_changed_ = true;
   Signal woken_;
+  ChangeSlots slots_{woken_};
+  std::map<GroupId, Group> groups_;  // Entries are never erased, so references to them stay good.
+  std::map<GroupId, Group*>
+      concerns_;  // Those that it leads or holds a copy of, or that have no holder left.
+  std::map<GroupId, std::shared_ptr<Leader>> leaders_;
+  size_t followed_ = 0;
+  std::map<NodeName, size_t> partners_;  // With how many concerns each holds.
+  std::set<GroupId> changed_;            // Since follow_changes().
+  Instant next_review_;
   Scope tasks_;
 };
 
