@@ -23,6 +23,7 @@ constexpr Duration kLongestSharedPause = 2s;
 constexpr Duration kUnableFor = 5s;
 constexpr Duration kLongestBetweenWidenings = 5s;
 
+constexpr Duration kTimerIsLate = 100ms;
 constexpr Duration kSpeakAfter = 2s;
 
 bool is_passing(const Error& error) {
@@ -112,8 +113,10 @@ class ClusterClient::Search {
       } catch (const Error& error) {
         if (!is_passing(error)) found_.fail(std::current_exception());
         last_error_ = error.what();
-        node = {.failing_since = node.failing_since.value_or(asked),
-                .failures = std::min(node.failures + 1, 2)};
+        // A timeout that came late shows that this process was not running, and the answer may be waiting.
+        const int failures =
+            now() - asked > kLocateTimeout + kTimerIsLate ? 0 : std::min(node.failures + 1, 2);
+        node = {.failing_since = node.failing_since.value_or(asked), .failures = failures};
       }
       const bool is_copy = std::ranges::count(newest_.copies, address) > 0;
       // A leader that is only busy answers, so this adds nothing to the load of a busy cluster.

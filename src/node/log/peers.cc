@@ -12,6 +12,11 @@ constexpr Duration kLossyFor = 30s;
 
 constexpr Duration kWaitForStragglers = 20ms;
 
+// Limits grow in proportion once three peers in four take longer than this to answer.
+constexpr Duration kSlowAnswer = 50ms;
+constexpr double kMostSlowness = 8;
+constexpr int kAnswersInDelay = 4;
+
 }  // namespace
 
 void Peers::watch(const std::set<NodeName>& nodes) {
@@ -26,6 +31,7 @@ void Peers::watch(const std::set<NodeName>& nodes) {
     peer.pressure = {};
     peer.failure.reset();
     peer.heard_at = Instant::min();
+    peer.delay = {};
     peer.losses.clear();
     peer.pinging.spawn(ping(node));
   }
@@ -59,12 +65,14 @@ Task<> Peers::ask(NodeName node, Peer& peer) {
   try {
     const Callee callee = directory_.callee(node);
     const Address& address = callee.address;
-    const Instant asked = now();
+    const Instant asked = peer.asked_at = now();
     if (!was_down) peer.packets_resent = rpc_.packets_resent(address);
     peer.health = co_await (was_down ? ask_twice(callee, question) : ask_health(callee, question));
     const bool was_late = was_down || now() - asked >= kLateFromLoss;
     if (was_late && peer.is_watched() && rpc_.packets_resent(address) > peer.packets_resent) note_loss(peer);
     peer.pressure = {peer.health->fullness(), peer.health->group_limit};
+    // One answer that spans a pause of this node says little of the next.
+    peer.delay += (std::min(now() - asked, kPingTimeout) - peer.delay) / kAnswersInDelay;
     peer.failure.reset();
   } catch (const Error& error) {
     if (!std::exchange(peer.failure, error)) {
@@ -91,8 +99,9 @@ Task<NodeHealth> Peers::ask_health(Callee callee, HealthRequest question) {
 
 Task<NodeHealth> Peers::ask_twice(Callee callee, HealthRequest question) {
   for (int tries = 1;; ++tries) {
+    measure_slowness();
     try {
-      co_return co_await rpc_.call(callee, question, kPingTimeout);
+      co_return co_await rpc_.call(callee, question, stretched(kPingTimeout));
     } catch (const Error&) {
       if (tries == kPingsToBeDown) throw;
     }
@@ -122,6 +131,21 @@ Task<NodeHealth> Peers::watch_machine(Address address) {
   }
 }
 
+// An answer that is still awaited counts too, or a sudden overload would be seen only after its first
+// victims.
+void Peers::measure_slowness() {
+  std::vector<Duration> delays;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_watched() && !peer.failure)
+      delays.push_back(std::max(peer.delay, peer.asking.size() > 0 ? now() - peer.asked_at : Duration{}));
+  }
+  slowness_ = 1;
+  if (delays.empty()) return;
+  const auto quartile = delays.begin() + ((std::ssize(delays) - 1) / 4);
+  std::ranges::nth_element(delays, quartile);
+  slowness_ = std::clamp(to_seconds(*quartile) / to_seconds(kSlowAnswer), 1.0, kMostSlowness);
+}
+
 // A healed partition gives one loss for each peer, so one of them must have had two.
 void Peers::note_loss(Peer& peer) {
   peer.losses.push_back(now());
@@ -143,6 +167,12 @@ void Peers::note_loss(Peer& peer) {
 bool Peers::is_down(const NodeName& node) const {
   const Peer* peer = find_watched(node);
   return peer != nullptr && peer->failure;
+}
+
+bool Peers::is_silent(const NodeName& node) const {
+  const Peer* peer = find_watched(node);
+  return peer != nullptr &&
+         (peer->failure || (peer->asking.size() > 0 && now() - peer->asked_at >= kPingTimeout));
 }
 
 const NodeHealth* Peers::health(const NodeName& node) const {
@@ -173,7 +203,7 @@ Task<std::vector<NodeHealth>> Peers::probe(std::vector<NodeName> nodes, size_t e
     });
   }
   while (awaited > 0 && answers.size() < enough) co_await changed.wait();
-  const Instant deadline = now() + kWaitForStragglers;
+  const Instant deadline = now() + stretched(kWaitForStragglers);
   while (asking.size() > 0 && (awaited > 0 || answers.size() < enough) && now() < deadline) {
     co_await changed.wait_for(deadline - now());
   }

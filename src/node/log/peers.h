@@ -23,6 +23,13 @@ class Peers {
   // under half of that.
   bool is_down(const NodeName& node) const;
 
+  // Down, or owing an answer for longer than a ping may usually take.
+  bool is_silent(const NodeName& node) const;
+
+  // A limit on how long another node may take, lengthened while nearly all of them are slow to answer. The
+  // cluster or this node is then overloaded, and moving logs would only add to that.
+  Duration stretched(Duration limit) const { return std::chrono::round<Duration>(limit * slowness_); }
+
   // Notified when a watched node is found down.
   Signal& lost() { return lost_; }
 
@@ -53,6 +60,8 @@ class Peers {
     Instant heard_at = Instant::min();  // Or found down.
     uint32_t packets_resent = 0;        // Before the first ping that is unanswered.
     std::deque<Instant> losses;         // Of the last few seconds.
+    Instant asked_at;
+    Duration delay{};  // Of its last few answers.
     HealthRequest next_question;
     Signal heard;
     Scope asking;
@@ -68,11 +77,13 @@ class Peers {
   Task<NodeHealth> ask_health(Callee callee, HealthRequest question);
   Task<NodeHealth> ask_twice(Callee callee, HealthRequest question);
   Task<NodeHealth> watch_machine(Address address);
+  void measure_slowness();
   void note_loss(Peer& peer);
 
   Directory& directory_;
   RpcClient& rpc_;
   Signal lost_;
+  double slowness_ = 1;
   Instant lossy_until_ = Instant::min();
   std::map<NodeName, Peer> peers_;  // Entries are never erased, so references to them stay good.
 };

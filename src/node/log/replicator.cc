@@ -36,7 +36,9 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
 
 Replicator::~Replicator() {
   context_.copies.follow(stream_, {});
-  for (Copy& copy : copies_) distrust_if_down(copy);
+  for (Copy& copy : copies_) {
+    if (copy.channel && context_.peers.is_silent(copy.node)) copy.channel->distrust_path();
+  }
 }
 
 // Its end may be resending an answer ever more slowly, which this end cannot see.
@@ -138,7 +140,8 @@ void Replicator::note_synced(Copy& copy, Position through) {
   if (copy.sent < end()) sending_.request();
   const Duration behind = copy.behind_since ? now() - *copy.behind_since : Duration{};
   copy.behind_since.reset();
-  if (behind > kCopyIsSluggish) copy.sluggish.add(std::min(behind, kCopyIsLate).count());
+  if (behind > context_.peers.stretched(kCopyIsSluggish))
+    copy.sluggish.add(std::min(behind, kCopyIsLate).count());
   advance();
 }
 
@@ -171,7 +174,8 @@ Replicator::Trouble Replicator::trouble() const {
     const bool is_full =
         context_.lacks_disk_space(copy.node) || context_.pressure(copy.node).fullness > Copies::kAppendLimit;
     const bool stuck =
-        failing || lossy || is_full || (copy.behind_since && now() - *copy.behind_since > kCopyIsLate);
+        failing || lossy || is_full ||
+        (copy.behind_since && now() - *copy.behind_since > context_.peers.stretched(kCopyIsLate));
     if (stuck || sluggish) trouble.late.insert(copy.node);
     if (stuck) trouble.stuck.insert(copy.node);
   }

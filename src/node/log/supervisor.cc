@@ -336,9 +336,12 @@ void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement&
   tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, std::move(change))));
 }
 
-void Supervisor::take_over_for(GroupId group, std::string host) {
-  if (groups_[group].complainers.insert(host).second)
-    tasks_.spawn(look_into_complaint(group, std::move(host)));
+// The host has waited for kLeaderIsSilent, and cannot know that all nodes are slow.
+void Supervisor::take_over_for(GroupId id, std::string host) {
+  Group& group = groups_[id];
+  if (now() - std::exchange(group.complained_at, now()) > kSplitterLocates) group.complained_since = now();
+  if (now() - group.complained_since + kLeaderIsSilent < context_.peers.stretched(kLeaderIsSilent)) return;
+  if (group.complainers.insert(host).second) tasks_.spawn(look_into_complaint(id, std::move(host)));
 }
 
 Task<> Supervisor::look_into_complaint(GroupId id, std::string host) {
@@ -349,9 +352,12 @@ Task<> Supervisor::look_into_complaint(GroupId id, std::string host) {
   try {
     const Placement* current = placement(id);
     const Epoch from = current == nullptr ? Epoch{} : current->open.epoch;
+    const std::string name = current == nullptr ? "" : current->group;
     auto slot = current != nullptr && may_try() ? slots_.take(id, ChangeSlots::Kind::kHearsay) : std::nullopt;
-    if (slot && co_await has_volume_in(context_.kv, id, host) && may_try())
+    if (slot && co_await has_volume_in(context_.kv, id, host) && may_try()) {
+      spdlog::info("{} cannot reach the leader of {}, so this node tries to take over", host, name);
       tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, {.from = from})));
+    }
   } catch (const Error&) {  // It will complain again.
   }
   group.complainers.erase(host);

@@ -42,7 +42,7 @@ class Supervisor {
   void expect_epoch(StreamId stream) { tasks_.spawn(look_for_epoch(stream)); }
 
   // Begins to take over because `host` cannot reach the leader, if it has a volume in the group.
-  void take_over_for(GroupId group, std::string host);
+  void take_over_for(GroupId id, std::string host);
 
   Task<Done> take_over(TakeOverRequest request);
   Task<Done> end_log(EndLogRequest request);
@@ -70,6 +70,8 @@ class Supervisor {
     std::optional<Instant> orphaned_at;
     std::optional<Instant> halted_since;  // It is led here, and can commit nothing.
     std::set<std::string> complainers;    // Hosts whose complaints are being looked into.
+    Instant complained_since;
+    Instant complained_at;
     std::string last_complaint;
     Scope repairing;
     Scope finding_successor;
