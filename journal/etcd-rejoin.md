@@ -1,5 +1,7 @@
 # Starting an etcd member on a disk that may be old
 
+This is the first design. Its rule for a start without a quorum stands. Its rejoin at every start was replaced by [a barrier](etcd-barrier.md).
+
 ## The problem
 
 Raft is safe only if members remember. A member that returns with an old copy of its disk has forgotten entries that it

@@ -47,10 +47,21 @@ present ever had it, be it a member's or a node's. The disks that are present ar
 
 It is the same for a commit in the two or three seconds before a missing member is noticed, or by a node whose disk is late, old or hung, if the power fails before another node's next note.
 
+## Five members
+
+From five nodes up there are now five members, and a cluster of three can add two. A commit is on three disks. One may be late and one old, and the third is then among the four that compare disks, whoever
+else was down. So the case as written loses nothing, with no help from the nodes. It takes two members down, or two late, or two old disks, and then the nodes' notes must fail as well.
+
+With three members it stays a limit. The disks that are present are, byte for byte, those of a lawful history: the power failed at the moment of the copy, and killed the third machine. A design can only
+choose between starting in both histories and waiting for an operator in both. That operator would have no more to go on, and while etcd is down nothing ships and no group fails over.
+`models/etcd_start.pml` shows both halves: `N=5 CUT LATE=1` holds, and `N=3 CUT LATE=1` does not.
+
 ## Tests
 
+`test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late`.
+
 `test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one`, `EtcdRule.ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut` and `EtcdTest.WithoutOneMemberACommitIsNotedOnTheNodesDiskBeforeItReturns`.
-[The case](../../tests/known_issues/loss/late-etcd-member-loses-saved-writes.py) commits past every node, as one whose disk does not return would, and is expected to fail.
+[The case](../../tests/known_issues/loss/late-etcd-member-loses-saved-writes.py) commits past every node, as one whose disk does not return would, on three members, and is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # One lost disk, while another member restarts, loses etcd
 
-Found by a model tester that recorded histories under faults. It is open.
+Found by a model tester that recorded histories under faults. It is fixed.
 
 ## How it shows
 
@@ -9,12 +9,12 @@ Hosts' writes are still saved, and nothing ships. The way on is [to empty etcd a
 
 ## Cause
 
-Every start [removes the member and adds a new one](../etcd-rejoin.md). In between the cluster has two members and needs both, and the first one's disk belongs to a member that was removed.
+Every start [removed the member and added a new one](../etcd-rejoin.md). In between the cluster had two members and needed both, and the first one's disk belonged to a member that was removed.
 The window is one change of membership, so the case watches the list of members to hit it. A second member that keeps its disk only holds etcd up until it is back.
 
 ## Options
 
-All were reasoned, and none was built.
+These were reasoned first, and none was built. All of them try to make the change of membership safe, or to tell an old disk from a current one.
 
 | Option | Why not |
 | --- | --- |
@@ -27,6 +27,10 @@ All were reasoned, and none was built.
 
 With five members, four remain in the window, and they can lose one.
 
-## Test
+## The fix
 
-[The case](../../tests/known_issues/loss/one-etcd-disk-lost-in-a-restart-loses-etcd.py) is expected to fail.
+A restart changes no membership. The member has the others commit [a barrier](../etcd-barrier.md), after which it does not matter whether its disk is old.
+
+## Tests
+
+`test_no_restart_changes_the_membership` and `test_a_disk_that_is_lost_at_any_step_of_anothers_restart_loses_nothing`, after SIGTERM and after SIGKILL. Both fail at 6edc5e47.

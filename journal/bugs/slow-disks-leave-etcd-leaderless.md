@@ -16,7 +16,7 @@ The election timeout is short, to make failovers quick. A vote must be on disk b
 | --- | --- |
 | A longer timeout for all | A node that crashes with etcd's leader must cost under 1 s, and an election takes one to two timeouts |
 | A long timeout for one member | It refuses votes for that long after it last heard the leader, so it slows every election that needs it |
-| Stay beside etcd, and start it again with a longer timeout after failed elections | Not built. etcd would no longer be the process that systemd and operators signal. And a member that restarts must rejoin or pass the start rule, so a wrong guess during a partition would take down the members that are left |
+| Stay beside etcd, and start it again with a longer timeout after failed elections | Not built. etcd would no longer be the process that systemd and operators signal. And a member that restarts must pass the start rule, so a wrong guess during a partition would take down the members that are left |
 | Let the process beside each member restart it when its syncs become slow | Not built. All would restart without a quorum, by the start rule, which [can lose commits](late-etcd-member-loses-saved-writes.md). A slow disk must not bring that about |
 | Time the disk when the member starts | Built |
 

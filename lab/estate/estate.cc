@@ -10,8 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kEtcdMembers = 3;
-
 std::string first_variable(std::initializer_list<const char*> names, std::string otherwise = "") {
   for (const char* name : names) {
     if (const char* value = std::getenv(name)) return value;
@@ -59,7 +57,7 @@ void Estate::create(const EstateOptions& options) {
   }
   apply_overrides(layout, options.settings);
   check_node_settings(layout.node);
-  for (size_t i = 1; i <= kEtcdMembers; ++i) {
+  for (size_t i = 1; i <= (options.nodes < 5 ? 3 : 5); ++i) {
     const Process& member = add_process(fmt::format("etcd{}", i), "etcd", 2);
     layout.etcd.endpoints.push_back(member.address(0));
     layout.etcd.peers.push_back(member.address(1));

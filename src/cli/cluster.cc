@@ -5,13 +5,12 @@
 #include "cli/command.h"
 #include "config/enrolment.h"
 #include "config/text.h"
+#include "node/etcd/racks.h"
 
 namespace varve::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kEtcdMembers = 3;
 
 struct Options {
   fs::path folder;
@@ -26,13 +25,6 @@ struct NewNode {
   std::string zone;
 };
 
-Address with_port(const std::string& host, uint16_t port) {
-  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
-  Address address = has_port ? host : fmt::format("{}:{}", host, port);
-  host_of(address);
-  return address;
-}
-
 // NAME=HOST[:PORT][,ZONE]
 std::vector<NewNode> parse_nodes(const std::vector<std::string>& texts) {
   std::vector<NewNode> nodes;
@@ -42,7 +34,7 @@ std::vector<NewNode> parse_nodes(const std::vector<std::string>& texts) {
       throw Error(ErrorCode::kUsage, "write each node like node1=192.0.2.11, not {:?}", text);
     const size_t comma = text.find(',', equals);
     const NewNode node{text.substr(0, equals),
-                       with_port(text.substr(equals + 1, comma - equals - 1), kNodePort),
+                       with_default_port(text.substr(equals + 1, comma - equals - 1), kNodePort),
                        comma == std::string::npos ? "" : text.substr(comma + 1)};
     check_name("node", node.name);
     if (std::ranges::any_of(nodes, [&](const NewNode& other) {
@@ -59,17 +51,17 @@ std::vector<NewNode> parse_nodes(const std::vector<std::string>& texts) {
 
 // Each member also takes the port after its own, for Raft.
 void place_etcd(EtcdConfig& etcd, std::vector<std::string> hosts, const std::vector<NewNode>& nodes) {
-  if (hosts.empty()) {
-    for (const NewNode& node : std::span(nodes).first(std::min(nodes.size(), kEtcdMembers))) {
-      hosts.push_back(node.address.substr(0, node.address.rfind(':')));
-    }
-  }
+  const auto machine_of = [](const Address& address) { return address.substr(0, address.rfind(':')); };
+  std::vector<RackedHost> racked;
+  racked.reserve(nodes.size());
+  for (const NewNode& node : nodes) racked.push_back({machine_of(node.address), node.zone});
+  if (hosts.empty()) hosts = choose_etcd_hosts(racked);
   etcd.endpoints.clear();
   etcd.peers.clear();
   std::set<Address> taken;
   for (const NewNode& node : nodes) taken.insert(node.address);
   for (const std::string& host : hosts) {
-    const Address& endpoint = etcd.endpoints.emplace_back(with_port(host, kEtcdPort));
+    const Address& endpoint = etcd.endpoints.emplace_back(with_default_port(host, kEtcdPort));
     const Address& peer = etcd.peers.emplace_back(with_next_port(endpoint));
     if (!taken.insert(endpoint).second || !taken.insert(peer).second) {
       throw Error(ErrorCode::kUsage, "{} or {} is used twice: give --etcd other machines or ports", endpoint,
@@ -79,6 +71,9 @@ void place_etcd(EtcdConfig& etcd, std::vector<std::string> hosts, const std::vec
   if (hosts.size() != 3 && hosts.size() != 5) {
     throw Error(ErrorCode::kUsage, "etcd needs three or five members: name each one's machine with --etcd");
   }
+  std::ranges::transform(etcd.endpoints, hosts.begin(), machine_of);
+  if (const auto crowded = describe_crowded_rack(hosts, racked))
+    spdlog::warn("{}: name machines in three racks with --etcd", *crowded);
 }
 
 std::string next_steps(const Options& options) {
@@ -120,7 +115,7 @@ Task<> create(Invocation& invocation, const Options& options) {
     return file;
   };
   save_config(path_for("cluster.toml", "a safe place: it issues all credentials"), cluster,
-              "The cluster file. It issues all credentials, so keep it secret, and off the nodes.");
+              kClusterFileComment);
   save_recovery_kit(path_for(kKitName, "a safe place away from this site"), cluster);
   for (const NewNode& node : nodes) {
     Config config = enrol_node(cluster, node.name, node.address);
@@ -159,7 +154,7 @@ const Registration kCluster([](CLI::App& varve) {
   add_setting(command, "--journal-size", "node.journal_size");
   command
       .add_option("--etcd", options.etcd,
-                  "HOST[:PORT] of an etcd member; repeat it [the first three nodes, 7402]")
+                  "HOST[:PORT] of an etcd member; repeat it [three or five nodes, across the zones; 7402]")
       ->allow_extra_args(false);
   command.add_option("--kit", options.kit,
                      "Use a lost cluster's store and key, in order to adopt its bucket");

@@ -22,6 +22,7 @@ Task<> examine_cluster(Invocation& invocation, Doctor& doctor, std::optional<Clu
   if (role == Role::kHost) co_return;
   report = co_await survey(cluster, {.patience = kDoctorPatience});
   doctor.check_cluster(*report);
+  doctor.check_etcd_spread(*report);
   if (role <= Role::kAdmin && report->etcd_answered) {
     doctor.check_issued(co_await cluster.call_any(ListCredentialsRequest{}, kDoctorPatience));
   }

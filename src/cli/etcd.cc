@@ -23,7 +23,7 @@ struct Options {
   pid_t beside = 0;
 };
 
-// This process becomes etcd, so another keeps its list of revoked nodes.
+// This process becomes etcd, so another keeps its lists of members and of revoked nodes.
 std::vector<std::string> companion_command() {
   std::vector<std::string> words;
   std::ifstream own("/proc/self/cmdline");
@@ -54,23 +54,24 @@ void stop_with(const Descriptor& pipe) {
 Task<> accompany(const EtcdConfig& config, pid_t member) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   spdlog::set_level(spdlog::level::err);  // The member says itself when etcd has no quorum.
-  if (getppid() == member) co_await keep_revocation_list(config);
+  if (getppid() != member) co_return;
+  Etcd etcd(etcd_options(config));
+  co_await race(remember_members(config, etcd), keep_revocation_list(config, etcd));
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
   require_etcd_member(invocation.config());
   const EtcdConfig& config = invocation.config().etcd;
   if (options.beside != 0) co_return co_await accompany(config, options.beside);
-  const std::vector<std::string> refusing = prepare_revocation_list(config);
+  prepare_revocation_list(config);
   std::optional<Child> companion;
-  // It starts first, so that a member that rejoins knows what was revoked while it was away.
+  // It starts first, so that a member that returns knows what was revoked while it was away.
   const std::shared_ptr<Descriptor> lifeline = start_companion(companion);
-  std::vector<std::string> command = co_await prepare_etcd_member(config);
-  command.insert(command.end(), refusing.begin(), refusing.end());
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   // Each heartbeat wakes Go's idle threads, which then spin. Two carry what Varve asks of a member.
   setenv("GOMAXPROCS", "2", 0);  // NOLINT(concurrency-mt-unsafe)
+  CommandLine command = co_await prepare_etcd_member(config);
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   stop_with(*lifeline);
   if (companion->poll())
     throw Error(ErrorCode::kFailed, "the process that keeps out revoked nodes has ended");
@@ -79,11 +80,12 @@ Task<> run(Invocation& invocation, const Options& options) {
 }
 
 const Registration kEtcd([](CLI::App& varve) {
-  auto [command, options] = add_command(
-      varve, "etcd", "Run one etcd member, safely on its own disk, an old one or an empty one", run);
+  auto [command, options] =
+      add_command(varve, "etcd", "Run one etcd member, on any disk; or list, add and remove members", run);
   command.add_option(kBesideFlag, options.beside)->group("");
   add_setting(command, "--data-dir", "etcd.data_dir");
-  add_examples(command, {"varve etcd --config /etc/varve/etcd.toml"});
+  add_examples(command, {"varve etcd --config /etc/varve/etcd.toml",
+                         "varve --config cluster.toml etcd add 192.0.2.14"});
 });
 
 }  // namespace

@@ -208,10 +208,8 @@ void check_node_settings(const NodeConfig& node) {
 void require_etcd_member(const Config& config) {
   require(config, {"etcd.member", "etcd.peers", "etcd.endpoints", "etcd.ca", "etcd.certificate", "etcd.key"});
   const EtcdConfig& etcd = config.etcd;
-  if (etcd.peers.size() != etcd.endpoints.size() || std::ranges::count(etcd.peers, etcd.member) != 1) {
-    throw Error(ErrorCode::kUsage,
-                "etcd.peers must hold etcd.member, and one address for each of etcd.endpoints");
-  }
+  if (etcd.peers.size() != etcd.endpoints.size())
+    throw Error(ErrorCode::kUsage, "etcd.peers must hold one address for each of etcd.endpoints");
 }
 
 void require_authorities(const Config& config) {

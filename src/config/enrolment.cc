@@ -19,6 +19,13 @@ TlsCredentials issue(const KeyPair& authority, const Identity& who, std::vector<
 
 }  // namespace
 
+Address with_default_port(const std::string& host, uint16_t port) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  Address address = has_port ? host : fmt::format("{}:{}", host, port);
+  host_of(address);
+  return address;
+}
+
 Config create_cluster(Config layout) {
   layout.authorities = {create_authority("Varve cluster"), create_authority("Varve etcd")};
   if (!layout.store.encryption_key) {

@@ -22,6 +22,12 @@ Config enrol_node(const Config& cluster, const NodeName& name, const Address& ad
 // For the member at `cluster.etcd.peers[index]`.
 Config enrol_etcd_member(const Config& cluster, size_t index);
 
+// From HOST[:PORT]. Throws kUsage if that is malformed.
+Address with_default_port(const std::string& host, uint16_t port);
+
+constexpr std::string_view kClusterFileComment =
+    "The cluster file. It issues all credentials, so keep it secret, and off the nodes.";
+
 // The same config with new keys and certificates. Throws kUsage unless this cluster issued the old ones.
 Config renew_certificates(const Config& cluster, Config config, Duration lifetime);
 

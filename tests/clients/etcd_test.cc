@@ -42,7 +42,9 @@ class EtcdTest : public testing::Test {
             "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
             "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer, "--client-cert-auth",
             "--trusted-ca-file=" + ca_file_, "--cert-file=" + certificate_file_, "--key-file=" + key_file_,
-            "--heartbeat-interval=50", "--election-timeout=500", Etcd::watch_progress_flag(),
+            "--heartbeat-interval=50", "--election-timeout=500",
+            fmt::format("--experimental-watch-progress-notify-interval={}ms",
+                        Etcd::kWatchProgressEvery.count()),
             fmt::format("--quota-backend-bytes={}", quota_)},
         folder_ / (name + ".log"));
   }
@@ -235,7 +237,8 @@ TEST_F(EtcdTest, WithoutOneMemberACommitIsNotedOnTheNodesDiskBeforeItReturns) {
     while (!witnessed.lacks_member()) co_await sleep_for(10ms);
     for (int commits = 0; commits < 5;) {
       try {
-        const uint64_t before = co_await etcd_->committed_index();
+        co_await etcd_->get("key");
+        const uint64_t before = co_await etcd_->committed_index_of(etcd_->chosen_member());
         co_await witnessed.commit({.changes = {{"key", text("value")}}});
         const std::optional<Bytes> note = co_await disk.load(SeenOfEtcd::kFile);
         EXPECT_GT(note ? decode<SeenOfEtcd>(*note).committed_index : 0, before);

@@ -1,9 +1,13 @@
 """etcd members come back on their own, an old or an empty disk, and no change is lost."""
 
+import os
 import shutil
+import signal
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+
+import pytest
 
 from lab.harness.programs import VARVE, Background, wait_until
 from tests.fixtures.capture import Etcd
@@ -37,6 +41,155 @@ def create_groups_until_nodes_note_it(lab):
         wait_until(
             lambda: any(m.exists() and m.read_bytes() != b for m, b in zip(marks, before)), "a node's note"
         )
+
+
+def identity(lab, member):
+    return lab.etcd_status(member)["header"]["member_id"]
+
+
+def log_of(lab, member):
+    return (lab.root / "logs" / f"{member}.log").read_text()
+
+
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_no_restart_changes_the_membership(make_lab, nodes):
+    lab = make_lab(nodes=nodes)
+    before = {member: identity(lab, member) for member in lab.names("etcd")}
+    assert len(before) == nodes
+    for how in (signal.SIGTERM, signal.SIGKILL):
+        for member in (lab.etcd_leader(), *before):
+            lab.kill(member, how=how)
+            lab.start(member)
+            assert identity(lab, member) == before[member]
+    for some in (MEMBERS[:2], before):
+        lab.kill(*some)
+        lab.start_together(*some)
+        assert {member: identity(lab, member) for member in before} == before
+    lab.create_group("g")
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_a_disk_that_is_lost_at_any_step_of_anothers_restart_loses_nothing(lab, how):
+    steps = ("waiting for a majority", "starting on its disk", None)
+    for number, step in enumerate(steps):
+        lab.create_group(f"g{number}")
+        victim, seen = lab.process("etcd2")["pid"], len(log_of(lab, "etcd1"))
+        survivors = [identity(lab, member) for member in ("etcd1", "etcd3")]
+        lab.kill("etcd1", how=how)
+        with ThreadPoolExecutor() as pool:
+            starting = pool.submit(lab.start, "etcd1")
+            wait_until(
+                lambda: starting.done() or step and step in log_of(lab, "etcd1")[seen:], step, pause=0.001
+            )
+            os.kill(victim, signal.SIGKILL)
+            lab.kill("etcd2")
+            swap_disk(lab, "etcd2")
+            lab.start("etcd2")
+            starting.result()
+        assert groups_in_etcd(lab) == [f"g{each}" for each in range(number + 1)]
+        assert [identity(lab, member) for member in ("etcd1", "etcd3")] == survivors
+        identity(lab, "etcd2")
+
+
+@pytest.mark.parametrize("leader_runs_on", [True, False])
+def test_a_copy_taken_while_its_member_was_stopped_loses_nothing(lab, leader_runs_on):
+    leader = lab.etcd_leader()
+    reverted, lagging = (member for member in MEMBERS if member != leader)
+    lab.kill(reverted, how=signal.SIGTERM)
+    old = shutil.copytree(lab.data_dir(reverted), lab.fresh_path("disk"))
+    lab.start(reverted)
+    identity(lab, reverted)
+    lab.kill(lagging)
+    lab.create_group("only-on-two")
+    lab.kill(reverted)
+    swap_disk(lab, reverted, old)
+    if not leader_runs_on:
+        lab.kill(leader)
+    lab.start_together(lagging, reverted, *([] if leader_runs_on else [leader]))
+    for member in MEMBERS:
+        identity(lab, member)
+    lab.kill(leader)
+    assert groups_in_etcd(lab) == ["only-on-two"]
+
+
+def test_a_member_that_lacks_what_its_leader_knows_it_had_joins_as_a_new_one(lab):
+    leader = lab.etcd_leader()
+    reverted, other = (member for member in MEMBERS if member != leader)
+    old, before = copy_disk(lab, reverted), identity(lab, reverted)
+    lab.kill(other)
+    lab.create_group("g")
+    lab.start(other)
+    term = lab.etcd_status(other)["raftTerm"]
+    lab.kill(reverted)
+    swap_disk(lab, reverted, old)
+    lab.start(reverted)
+    assert identity(lab, reverted) != before or lab.etcd_status(reverted)["raftTerm"] != term
+    lab.kill(leader)
+    assert groups_in_etcd(lab) == ["g"]
+
+
+def test_a_member_with_a_damaged_database_joins_as_a_new_one(lab):
+    lab.create_group("g")
+    before = identity(lab, "etcd1")
+    lab.kill("etcd1")
+    (lab.data_dir("etcd1") / "member/snap/db").write_bytes(b"damaged" * 10_000)
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") != before
+    lab.kill("etcd2")
+    assert groups_in_etcd(lab) == ["g"]
+
+
+def test_a_disk_from_before_etcd_was_begun_anew_never_takes_part(lab):
+    lab.create_group("forgotten")
+    old, before = copy_disk(lab, "etcd1"), identity(lab, "etcd1")
+    lab.kill(*MEMBERS, *lab.names("node"))
+    for machine in (*MEMBERS, *lab.names("node")):
+        swap_disk(lab, machine)
+    lab.lab("up")
+    lab.kill("etcd1")
+    swap_disk(lab, "etcd1", old)
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") != before
+    lab.kill("etcd2")
+    assert groups_in_etcd(lab) == []
+
+
+def test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late(make_lab):
+    lab = make_lab(nodes=5)
+    late, reverted, lagging, *others = lab.names("etcd")
+    lab.kill(lagging)
+    lab.create_group("g")
+    old = copy_disk(lab, reverted)
+    lab.kill(*lab.names("node"))  # So no node notes the next commit.
+    key = b64encode(b"last-commit").decode()
+    Etcd(lab).call("put", key=key, value=key)
+    lab.kill(late, reverted, *others)
+    swap_disk(lab, reverted, old)
+    lab.start_together(reverted, lagging, *others, *lab.names("node"))
+    assert groups_in_etcd(lab) == ["g"]
+    lab.start(late)
+    identity(lab, late)
+    assert Etcd(lab).call("range", key=key)["kvs"][0]["value"] == key
+
+
+def test_an_etcd_that_refuses_a_flag_is_found_out_before_anything_is_changed(lab):
+    """The script stands in for etcd 3.7, which knows no experimental flag, and then for a later one."""
+    (script := lab.fresh_path("bin") / "etcd").parent.mkdir()
+    env, before = lab.env | {"PATH": f"{script.parent}:{lab.env['PATH']}"}, identity(lab, "etcd1")
+
+    def refuse(flag):
+        script.write_text(
+            f"#!/bin/bash\n[[ $* != *{flag}* ]] || exit 2\n"
+            f'exec {shutil.which("etcd")} "${{@/#--watch-progress/--experimental-watch-progress}}"\n'
+        )
+        script.chmod(0o755)
+
+    lab.kill("etcd1")
+    refuse("--pre-vote")
+    assert "stay as they are" in lab.lab("start", "etcd1", env=env, expect=1).stderr
+    refuse("--experimental-")
+    lab.start("etcd1", env=env)
+    assert identity(lab, "etcd1") == before
 
 
 def test_each_member_in_turn_loses_its_disk(lab):

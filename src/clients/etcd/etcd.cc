@@ -140,8 +140,10 @@ Etcd::Etcd(EtcdOptions options)
     : gateway_(std::make_unique<Gateway>(options)), prefix_(std::move(options.prefix)) {}
 Etcd::~Etcd() = default;
 
-std::string Etcd::watch_progress_flag() {
-  return fmt::format("--experimental-watch-progress-notify-interval={}ms", kWatchProgressEvery.count());
+void Etcd::use_endpoints(const std::vector<Address>& endpoints) { gateway_->use_endpoints(endpoints); }
+size_t Etcd::chosen_member() const { return gateway_->member(); }
+uint64_t Etcd::term() const {
+  return gateway_->term().is_null() ? 0 : number({{"term", gateway_->term()}}, "term");
 }
 
 Task<std::optional<KvEntry>> Etcd::get(std::string key) {
@@ -203,13 +205,13 @@ std::unique_ptr<KvWatch> Etcd::watch(std::string prefix, Revision after) {
 }
 
 Task<std::vector<std::string>> Etcd::silent_members() {
-  const std::vector<Address>& members = gateway_->endpoints();
+  const std::vector<size_t> members = gateway_->members();
   std::set<Address> silent;
-  co_await parallel_for(members.size(), members.size(), [&](size_t member) -> Task<> {
+  co_await parallel_for(members.size(), members.size(), [&](size_t index) -> Task<> {
     try {
-      co_await gateway_->check_member(member);
+      co_await gateway_->check_member(members[index]);
     } catch (const Error&) {
-      silent.insert(members[member]);
+      silent.insert(gateway_->endpoint(members[index]));
     }
   });
   co_return std::vector(silent.begin(), silent.end());
@@ -230,18 +232,13 @@ Task<bool> Etcd::reclaim_space() {
   };
   const Revision newest = revision_of(co_await gateway_->read("kv/range", {{"key", to_base64(prefix_)}}));
   co_await attempt(gateway_->member(), "kv/compaction", {{"revision", newest.value}, {"physical", true}});
-  for (size_t member = 0; member < gateway_->endpoints().size(); ++member)
+  for (const size_t member : gateway_->members())
     co_await attempt(member, "maintenance/defragment", Json::object());
   for (Json& alarm : alarms) {
     alarm["action"] = "DEACTIVATE";
     co_await gateway_->maintain(gateway_->member(), "maintenance/alarm", alarm);
   }
   co_return true;
-}
-
-Task<uint64_t> Etcd::committed_index() {
-  co_await gateway_->choose_member();
-  co_return co_await committed_index_of(gateway_->member());
 }
 
 Task<uint64_t> Etcd::committed_index_of(size_t member) {

@@ -31,7 +31,6 @@ class Etcd : public Kv {
  public:
   // Members must tell idle watches of their progress this often: a watch that hears nothing counts as broken.
   static constexpr std::chrono::milliseconds kWatchProgressEvery{500};
-  static std::string watch_progress_flag();
 
   // Sends nothing yet.
   explicit Etcd(EtcdOptions options);
@@ -47,8 +46,15 @@ class Etcd : public Kv {
   // This does that if it is needed, and returns whether it was.
   Task<bool> reclaim_space();
 
-  // How far Raft's log is committed: as a member that has a quorum knows it, or as that one does in any case.
-  Task<uint64_t> committed_index();
+  // Calls go to these members from now on. A member keeps its index for good: that of the options comes
+  // first.
+  void use_endpoints(const std::vector<Address>& endpoints);
+
+  // The member that last answered a read, and Raft's term in the last answer.
+  size_t chosen_member() const;
+  uint64_t term() const;
+
+  // How far that member knows Raft's log to be committed, also if it has no quorum.
   Task<uint64_t> committed_index_of(size_t member);
 
   // As a member that has a quorum lists them. A change that throws kUnavailable may still take effect.

@@ -41,11 +41,21 @@ ErrorCode code_of_grpc(int status) {
 }  // namespace
 
 Etcd::Gateway::Gateway(EtcdOptions options)
-    : endpoints_(std::move(options.endpoints)),
-      patience_(options.patience),
-      http_({.ca = options.ca, .certificate = options.certificate, .key = options.key}),
-      members_(endpoints_.size()) {
-  if (endpoints_.empty()) throw Error(ErrorCode::kUsage, "etcd has no endpoints");
+    : patience_(options.patience),
+      http_({.ca = options.ca, .certificate = options.certificate, .key = options.key}) {
+  use_endpoints(options.endpoints);
+}
+
+void Etcd::Gateway::use_endpoints(const std::vector<Address>& endpoints) {
+  if (endpoints.empty()) throw Error(ErrorCode::kUsage, "etcd has no endpoints");
+  used_.clear();
+  for (const Address& endpoint : endpoints) {
+    const size_t member = std::ranges::find(endpoints_, endpoint) - endpoints_.begin();
+    if (member == endpoints_.size()) endpoints_.push_back(endpoint);
+    if (std::ranges::count(used_, member) == 0) used_.push_back(member);
+  }
+  members_.resize(endpoints_.size());
+  if (std::ranges::count(used_, member_) == 0) member_ = used_.front();
 }
 
 HttpRequest Etcd::Gateway::request_to(size_t member, const std::string& path, const Json& request) const {
@@ -88,7 +98,7 @@ Task<Json> Etcd::Gateway::ask(size_t member, const std::string& path, const Json
 
 // It outlives the calls that wait for it, so that a handshake which is slow is not begun again.
 Task<> Etcd::Gateway::keep_probing(size_t member) {
-  while (searchers_ > 0) {
+  while (searchers_ > 0 && std::ranges::count(used_, member) > 0) {
     try {
       co_await with_timeout(patience_, "asking etcd", ask(member, kRange, probe()));
       if (searchers_ > 0 && members_[member_].answered < search_began_) member_ = member;
@@ -109,11 +119,11 @@ Task<> Etcd::Gateway::search() {
   const auto [began, ended] = std::pair(now(), searches_ended_);
   if (searchers_++ == 0) search_began_ = began;
   const Defer leave([this] { --searchers_; });
-  for (size_t member = 0; member < members_.size(); ++member) {
-    if (!std::exchange(members_[member].is_probed, true)) probes_.spawn(keep_probing(member));
-  }
   while (searches_ended_ == ended) {
-    if (std::ranges::all_of(members_, [&, since = began](const Member& m) { return m.unreachable >= since; }))
+    for (const size_t member : used_) {
+      if (!std::exchange(members_[member].is_probed, true)) probes_.spawn(keep_probing(member));
+    }
+    if (std::ranges::all_of(used_, [&, since = began](size_t m) { return members_[m].unreachable >= since; }))
       throw Error(complaint_);
     co_await probed_.wait();
   }

@@ -27,7 +27,10 @@ class Etcd::Gateway {
   // What that member says of itself, also if it has no leader.
   Task<Json> status(size_t member);
 
-  const std::vector<Address>& endpoints() const { return endpoints_; }
+  void use_endpoints(const std::vector<Address>& endpoints);
+  std::vector<size_t> members() const { return used_; }
+  const Address& endpoint(size_t member) const { return endpoints_[member]; }
+  const Json& term() const { return term_; }
 
   // The member that last answered a read.
   size_t member() const { return member_; }
@@ -60,7 +63,8 @@ class Etcd::Gateway {
   Task<HttpResponse> give_up_when_stranded(size_t member);
   Task<Json> send_once(const std::string& path, const Json& request);
 
-  std::vector<Address> endpoints_;
+  std::vector<Address> endpoints_;  // It only grows, since calls in flight name members by index.
+  std::vector<size_t> used_;
   Duration patience_;
   HttpClient http_;
   size_t member_ = 0;

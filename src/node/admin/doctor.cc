@@ -12,7 +12,8 @@
 #include "base/util/units.h"
 #include "node/access/credential_list.h"
 #include "node/admin/disk_room.h"
-#include "node/etcd/member.h"
+#include "node/etcd/member_list.h"
+#include "node/etcd/racks.h"
 #include "stored/catalogue/layout.h"
 
 namespace varve {
@@ -110,7 +111,13 @@ void Doctor::check_disk(const NodeConfig& node) {
 }
 
 Task<> Doctor::check_etcd(const EtcdConfig& etcd) {
-  for (const Address& endpoint : etcd.endpoints) {
+  etcd_members_ = etcd.endpoints;
+  try {
+    Etcd client(etcd_options(etcd));
+    etcd_members_ = (co_await follow_members(client, etcd)).value.endpoints();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): each member's trouble is noted below.
+  }
+  for (const Address& endpoint : etcd_members_) {
     co_await attempt("etcd", "See `journalctl -u varve-etcd` on the machine of " + endpoint + ".",
                      [](Doctor& doctor, EtcdOptions options, Address member) -> Task<> {
                        options.endpoints = {member};
@@ -119,6 +126,22 @@ Task<> Doctor::check_etcd(const EtcdConfig& etcd) {
                        co_await client.get("quorum");
                        doctor.note({kOk, "etcd", member + " answers, with a quorum"});
                      }(*this, etcd_options(etcd), endpoint));
+  }
+}
+
+void Doctor::check_etcd_spread(const ClusterReport& report) {
+  if (etcd_members_.empty()) return;
+  std::vector<RackedHost> nodes;
+  nodes.reserve(report.nodes.size());
+  for (const NodeReport& node : report.nodes) nodes.push_back({host_of(node.info.address), node.info.zone});
+  std::vector<std::string> hosts(etcd_members_.size());
+  std::ranges::transform(etcd_members_, hosts.begin(), [](const Address& member) { return host_of(member); });
+  if (const auto crowded = describe_crowded_rack(hosts, nodes)) {
+    note({kWarning, "etcd", *crowded,
+          "Spread the members over three racks, with `varve etcd add` and `remove`."});
+  } else if (hosts.size() < std::max<size_t>(3, choose_etcd_hosts(nodes).size())) {
+    note({kWarning, "etcd", fmt::format("it has only {} members, for {} nodes", hosts.size(), nodes.size()),
+          "Use `varve etcd add`: three members outlast one failure, and five outlast two."});
   }
 }
 

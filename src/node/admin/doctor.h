@@ -23,6 +23,7 @@ class Doctor {
   void check_clock();
   void check_disk(const NodeConfig& node);
   Task<> check_etcd(const EtcdConfig& etcd);
+  void check_etcd_spread(const ClusterReport& report);  // After check_etcd().
   Task<> check_bucket(Bucket bucket, bool may_be_new);
   void check_cluster(const ClusterReport& report);
 
@@ -36,6 +37,7 @@ class Doctor {
   void check_expiry(const std::string& subject, const std::string& holder, Timestamp expires);
 
   std::vector<Finding> findings_;
+  std::vector<Address> etcd_members_;
 };
 
 }  // namespace varve

@@ -1,71 +1,15 @@
 #include "node/etcd/member.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
-#include "base/io/descriptor.h"
 #include "base/io/local_disk.h"
-#include "base/runtime/event_loop.h"
-#include "clients/net/address_book.h"
-#include "clients/net/rpc.h"
 #include "config/text.h"
-#include "node/etcd/start_rule.h"
-#include "node/etcd/witness.h"
+#include "node/etcd/conference.h"
 
 namespace varve {
 namespace {
 
 namespace fs = std::filesystem;
-using State = EtcdPeerView::State;
-
-// Members that wait to start tell each other about their disks, on the ports that etcd will use for Raft.
-struct CompareDisksRequest {
-  static constexpr std::string_view kMethod = "etcd.compare_disks";
-  using Reply = RaftLogEnd;
-  Address from;
-  RaftLogEnd log;
-};
-
-std::string url_of(const Address& address) { return "https://" + address; }
-
-Task<bool> accepts_connections(Address address) {
-  using boost::asio::ip::tcp;
-  const IpAddresses numbers = co_await look_up(host_of(address));
-  if (numbers.empty()) co_return false;
-  const Promise<bool> connected;
-  const auto timer = runtime().at(now() + 1s, [connected] { connected.set(false); });
-  tcp::socket socket(EventLoop::current().context());
-  socket.async_connect({numbers.front(), static_cast<uint16_t>(std::stoi(port_of(address)))},
-                       [connected](auto error) { connected.set(!error); });
-  co_return co_await connected.get();
-}
-
-// A failover waits for an election, which takes one to two timeouts. But none succeeds while a vote, with its
-// sync, takes longer than that. The fastest of several syncs counts, so that a busy moment does not.
-std::chrono::milliseconds choose_election_timeout(const fs::path& data_dir) {
-  constexpr Duration kShortest = 250ms;
-  constexpr Duration kLongest = 10s;
-  constexpr int kSyncsInTimeout = 3;
-  constexpr int kTries = 5;
-  Descriptor probe(data_dir / "sync-probe", O_WRONLY | O_CREAT);
-  fs::remove(probe.path());
-  Duration timeout = kLongest;
-  for (int tries = 0; tries < kTries && timeout > kShortest; ++tries) {
-    probe.write_from(as_view("probe"), 0);
-    const Instant began = now();
-    probe.sync();
-    timeout = std::clamp(kSyncsInTimeout * (now() - began), kShortest, timeout);
-  }
-  const auto chosen = std::chrono::ceil<std::chrono::milliseconds>(timeout);
-  if (timeout > kShortest) {
-    spdlog::warn("this disk is slow to sync, so elections get {} ms until this member is restarted",
-                 chosen.count());
-  }
-  return chosen;
-}
 
 // The list of members may be stale, or a change that an earlier try proposed may commit late. Then the member
 // to remove is gone, or the one to add is there.
@@ -73,224 +17,169 @@ bool may_pass(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound || code == ErrorCode::kExists;
 }
 
+// etcd derives its ids from the members' addresses and this. Without it, a disk from before etcd was begun
+// anew would pass for a member's. It is on the disk, so that a restart while founding does not change it.
+std::string load_founding_token(const fs::path& file) {
+  if (!exists(file)) write_private_file(file, fmt::format("{:016x}", runtime().random()));
+  return read_text_file(file);
+}
+
+// Erasing an absent key changes nothing, but takes an entry in the log.
+Task<std::optional<EtcdMove>> pass_barrier(Etcd& others) {
+  while (true) {
+    try {
+      co_await others.commit({.changes = {{"etcd/barrier", std::nullopt}}});
+      co_return std::nullopt;
+    } catch (const Error& error) {
+      spdlog::debug("the other members have no quorum: {}", error.what());
+    }
+    co_await sleep_for(100ms);
+  }
+}
+
 class Preparation {
  public:
-  explicit Preparation(const EtcdConfig& config)
-      : config_(config),
-        self_(std::ranges::find(config.peers, config.member) - config.peers.begin()),
-        members_(config.peers.size()) {
-    heard_from(self_, read_raft_log_end(config.data_dir));
-  }
+  Preparation(const EtcdConfig& config, CommandLine program)
+      : config_(config), program_(std::move(program)) {}
 
-  // Returns the flags that say how to join.
-  Task<std::vector<std::string>> join() {
-    spdlog::info("waiting for a majority of etcd's members: {}", fmt::join(config_.peers, ", "));
-    Scope tasks;
-    tasks.spawn(confer());
-    EtcdOptions options = etcd_options(config_);
-    if (options.endpoints.size() > 1) options.endpoints.erase(options.endpoints.begin() + self_);
-    options.patience = 2s;
-    Etcd others(options);
-    while (true) {
+  Task<CommandLine> run() {
+    spdlog::info("waiting for a majority of etcd's members: {}", fmt::join(list_.endpoints(), ", "));
+    for (;; co_await sleep_for(200ms)) {
       try {
-        const auto move = co_await race(await_move(), await_quorum(others));
-        if (move) co_return co_await start_on_disk(*move);
-        // From here on the disk may be disowned, so it must no longer count in the others' choice.
-        tasks.cancel();
-        co_return co_await rejoin(others);
+        if (auto command = co_await attempt()) {
+          command->push_back("--listen-client-urls=" + url_of(listen_address(own_entry().endpoint)));
+          co_return *std::move(command);
+        }
       } catch (const Error& error) {
         if (!may_pass(error.code())) throw;
-        spdlog::warn("cannot rejoin etcd yet: {}", error.what());
-        if (tasks.size() == 0) tasks.spawn(confer());
+        if (std::exchange(complaint_, error.what()) != error.what())
+          spdlog::warn("cannot join etcd yet: {}", error.what());
       }
-      co_await sleep_for(200ms);
     }
   }
 
-  std::vector<std::string> command(std::vector<std::string> how_to_join) const {
-    const fs::path tls = config_.data_dir / "tls";
-    fs::create_directories(tls);
-    write_private_file(tls / "ca.pem", config_.credentials.authority);
-    write_private_file(tls / "member.pem", config_.credentials.certificate + config_.credentials.key);
-    const Address& endpoint = config_.endpoints[self_];
-    std::vector<std::string> words = {
-        "etcd", "--name=" + config_.member, "--data-dir=" + config_.data_dir.string(),
-        "--listen-client-urls=" + url_of(listen_address(endpoint)),
-        "--advertise-client-urls=" + url_of(endpoint),
-        "--listen-peer-urls=" + url_of(listen_address(config_.member)),
-        "--initial-advertise-peer-urls=" + url_of(config_.member), "--pre-vote", "--heartbeat-interval=50",
-        fmt::format("--election-timeout={}", election_timeout_.count()),
-        // Old revisions fill the quota, and by count they would be dropped only every five minutes.
-        "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s",
-        "--quota-backend-bytes=8000000000", "--snapshot-count=10000", "--logger=zap",
-        fmt::format("--max-request-bytes={}", kMaxTransactionBytes), Etcd::watch_progress_flag(),
-        // At "warn" it logs a line for every request through its gateway.
-        "--log-level=error",
-        // The strict check refuses a rejoin for five seconds after any member has connected.
-        "--strict-reconfig-check=false"};
-    for (const std::string side : {"--", "--peer-"}) {
-      words.insert(words.end(),
-                   {side + "client-cert-auth", side + "trusted-ca-file=" + (tls / "ca.pem").string(),
-                    side + "cert-file=" + (tls / "member.pem").string(),
-                    side + "key-file=" + (tls / "member.pem").string()});
-    }
+ private:
+  const ListedMember& own_entry() const {
+    const ListedMember* own = list_.find(config_.member);
+    if (own != nullptr && own->state != ListedMember::State::kLeaving) return *own;
+    throw Error(ErrorCode::kUsage, "{} is no member of etcd: disable this service, or run `varve etcd add`",
+                config_.member);
+  }
+
+  CommandLine command(const CommandLine& how_to_join = {"--initial-cluster-state=existing"}) const {
+    CommandLine words = program_;
+    words.push_back("--advertise-client-urls=" + url_of(own_entry().endpoint));
     words.insert(words.end(), how_to_join.begin(), how_to_join.end());
     return words;
   }
 
- private:
-  void see(size_t member, EtcdPeerView view) {
-    const EtcdPeerView& before = members_[member];
-    const bool has_come_back = view.state == State::kWaiting && before.state != State::kWaiting &&
-                               !has_waited_.insert(member).second;
-    view.failed_starts = before.failed_starts + (has_come_back ? 1 : 0);
-    view.answers = before.answers && view.state == State::kRunning;
-    if (view != before && !keeps_failing(before)) changed_at_ = now();
-    members_[member] = view;
-  }
-
-  void heard_from(size_t member, RaftLogEnd log) {
-    last_said_[member] = log;
-    see(member, {State::kWaiting, log, log.empty()});
-  }
-
-  Task<> look_at(size_t member, RpcClient& rpc, Etcd& etcd) {
-    const bool running = co_await accepts_connections(config_.endpoints[member]);
-    // One that has just started on its disk may not answer yet, and has what it last said.
-    RaftLogEnd log = running ? last_said_[member] : RaftLogEnd{};
-    if (running) see(member, {State::kRunning, log, members_[member].seen_empty});
-    bool answers = false;
-    try {
-      if (running) {
-        log.index = std::max(log.index, co_await etcd.committed_index_of(member));
-        last_said_[member] = log;
-        answers = true;
-      } else {
-        const CompareDisksRequest request{config_.member, members_[self_].log};
-        co_return heard_from(member, co_await rpc.call(config_.peers[member], request, 2s));
+  Task<std::optional<CommandLine>> attempt() {
+    const RaftDisk disk = read_raft_disk(config_.data_dir);
+    EtcdOptions options = etcd_options(config_);
+    options.endpoints = list_.endpoints();
+    options.patience = 2s;
+    Etcd others(options);
+    {
+      Conference conference(config_, {config_.member, disk.log, list_, load_founding_token(token_file_)});
+      const auto await_move = [&]() -> Task<std::optional<EtcdMove>> {
+        co_return co_await conference.await_move();
+      };
+      const std::optional<EtcdMove> move = co_await race(await_move(), pass_barrier(others));
+      if (move) co_await sleep_for(150ms);  // So that our last answers reach the others.
+      if (move == EtcdMove::kFound) co_return found(conference.founding_token());
+      if (move == EtcdMove::kResume) {
+        spdlog::info("etcd has no quorum, and this disk is among the freshest: starting on it");
+        co_return command();
       }
-    } catch (const Error& error) {
-      spdlog::debug("{}: {}", config_.peers[member], error.what());
+      list_ = conference.newest_list();
+      if (move) co_return std::nullopt;
     }
-    see(member, {running ? State::kRunning : State::kSilent, log, members_[member].seen_empty});
-    members_[member].answers = answers;
+    // From here on the disk may be disowned, so it no longer counts in the others' choice.
+    co_return co_await come_back(others, disk);
   }
 
-  Task<> confer() {
-    TlsNetwork network(config_.credentials);
-    RpcClient rpc(network);
-    Etcd etcd(etcd_options(config_));
-    RpcServer server;
-    server.handle<EtcdSeenRequest>({Role::kNode},
-                                   [this](Identity node, EtcdSeenRequest request) -> Task<Done> {
-                                     seen_by_nodes_[node.name] = request.committed_index;
-                                     co_return Done{};
-                                   });
-    server.handle<CompareDisksRequest>(
-        {Role::kNode}, [this](Identity, CompareDisksRequest request) -> Task<RaftLogEnd> {
-          const size_t member = std::ranges::find(config_.peers, request.from) - config_.peers.begin();
-          if (member < members_.size()) heard_from(member, request.log);
-          co_return members_[self_].log;
-        });
-    server.start(network.listen(listen_address(config_.member)));
-    co_await parallel_for(members_.size(), members_.size(), [&](size_t member) -> Task<> {
-      if (member != self_)
-        co_await repeat("looking at etcd", 50ms, [&] { return look_at(member, rpc, etcd); });
-    });
-    co_await sleep_until(Instant::max());
-  }
-
-  static void explain(EtcdMove wait) {
-    if (wait == EtcdMove::kWaitForNodes) {
-      spdlog::info(
-          "a member is missing or frozen: waiting for it, even on an empty disk, or for two nodes to confirm "
-          "that no "
-          "change is lost without "
-          "it");
-    } else {
-      spdlog::warn(
-          "the nodes have seen changes that only the missing member has: start it. If its disk is gone, "
-          "restart "
-          "any other member that runs, and if that does not help, start etcd empty and run `varve adopt`");
-    }
-  }
-
-  Task<std::optional<EtcdMove>> await_move() {
-    for (EtcdMove said = EtcdMove::kWait;;) {
-      std::vector<uint64_t> seen;
-      for (const auto& [node, index] : seen_by_nodes_) seen.push_back(index);
-      const EtcdMove move = choose_etcd_move(members_, self_, now() - changed_at_, seen);
-      if (move == EtcdMove::kFound || move == EtcdMove::kResume) co_return move;
-      if (move != EtcdMove::kWait && std::exchange(said, move) != move) explain(move);
-      co_await sleep_for(20ms);
-    }
-  }
-
-  static Task<std::optional<EtcdMove>> await_quorum(Etcd& others) {
-    while (true) {
-      try {
-        co_await others.get("quorum");
-        co_return std::nullopt;
-      } catch (const Error& error) {
-        spdlog::debug("the other members have no quorum: {}", error.what());
-      }
-      co_await sleep_for(100ms);
-    }
-  }
-
-  Task<std::vector<std::string>> start_on_disk(EtcdMove move) {
-    co_await sleep_for(150ms);  // So that our last answers reach the others.
-    if (move == EtcdMove::kResume) {
-      spdlog::info("etcd has no quorum, and this disk is among the freshest: starting on it");
-      co_return std::vector<std::string>{"--initial-cluster-state=existing"};
-    }
+  CommandLine found(const std::string& token) {
     spdlog::info("every member's disk is empty: founding a new etcd cluster");
     fs::remove_all(config_.data_dir / "member");
     std::vector<std::string> founders;
-    for (const Address& peer : config_.peers) founders.push_back(peer + "=" + url_of(peer));
-    co_return std::vector{fmt::format("--initial-cluster={}", fmt::join(founders, ","))};
+    for (const ListedMember& voter : list_.voters())
+      founders.push_back(voter.peer + "=" + url_of(voter.peer));
+    return command(
+        {fmt::format("--initial-cluster={}", fmt::join(founders, ",")), "--initial-cluster-token=" + token});
   }
 
-  Task<std::vector<std::string>> rejoin(Etcd& others) {
-    spdlog::info("the other members have a quorum: rejoining as a new member");
-    const std::string own_url = url_of(config_.member);
-    for (const EtcdMember& member : co_await others.members()) {
-      if (std::ranges::count(member.peer_urls, own_url) > 0) co_await others.remove_member(member.id);
+  Task<CommandLine> come_back(Etcd& others, RaftDisk disk) {
+    Versioned<MemberList> listed = co_await follow_members(others, config_);
+    list_ = listed.value;
+    if (own_entry().state == ListedMember::State::kInvited) co_await accept_invitation(others, listed);
+    EtcdReturn move = EtcdReturn::kWait;
+    for (const Instant began = now(); move == EtcdReturn::kWait;) {
+      move = choose_etcd_return(co_await look(others, disk), now() - began);
+      if (move == EtcdReturn::kWait) co_await sleep_for(100ms);
     }
+    if (move == EtcdReturn::kKeepIdentity) {
+      spdlog::info("the other members hold all that this one may have forgotten: starting on its disk");
+      const fs::path log = config_.data_dir / "trial.log";
+      if (co_await try_etcd(command(), log)) co_return command();
+      spdlog::warn("this disk is old or damaged: see {}", log.string());
+    }
+    co_return co_await join_as_new(others);
+  }
+
+  Task<ReturnFacts> look(Etcd& others, const RaftDisk& disk) {
+    ReturnFacts facts{.log = disk.log};
+    for (const EtcdMember& member : co_await others.members()) {
+      if (member.id == disk.member_id && member.peer_urls == std::vector{url_of(config_.member)})
+        facts.is_member = true;
+    }
+    facts.term = others.term();
+    for (const Address& silent : co_await others.silent_members()) {
+      if (co_await knock_at(silent) != PortState::kClosed) facts.may_have_rival = true;
+    }
+    co_return facts;
+  }
+
+  // A member counts towards the majority from the moment that it is added, so the others must make one alone.
+  Task<> accept_invitation(Etcd& others, Versioned<MemberList>& listed) {
+    const size_t voters = list_.voters().size();
+    const std::vector<Address> silent = co_await others.silent_members();
+    if (voters - silent.size() < majority_of(voters + 1)) {
+      throw Error(ErrorCode::kUnavailable, "first start or remove the member at {}", fmt::join(silent, ", "));
+    }
+    listed.value.set_state(config_.member, ListedMember::State::kVoting);
+    co_await store_members(others, listed);
+    list_ = listed.value;
+  }
+
+  Task<CommandLine> join_as_new(Etcd& others) {
+    spdlog::info("the other members have a quorum: joining as a new member");
+    co_await remove_from_raft(others, config_.member);
     std::vector<std::string> members;
-    for (const EtcdMember& member : co_await others.add_member(own_url)) {
+    for (const EtcdMember& member : co_await others.add_member(url_of(config_.member))) {
       for (const std::string& url : member.peer_urls)
         members.push_back(url.substr(url_of("").size()) + "=" + url);
     }
     fs::remove_all(config_.data_dir / "member");
-    co_return std::vector<std::string>{"--initial-cluster-state=existing",
-                                       fmt::format("--initial-cluster={}", fmt::join(members, ","))};
+    co_return command(
+        {"--initial-cluster-state=existing", fmt::format("--initial-cluster={}", fmt::join(members, ","))});
   }
 
   const EtcdConfig& config_;
-  std::chrono::milliseconds election_timeout_ = choose_election_timeout(config_.data_dir);
-  size_t self_;
-  std::vector<EtcdPeerView> members_;
-  std::map<size_t, RaftLogEnd> last_said_;
-  std::set<size_t> has_waited_;
-  std::map<std::string, uint64_t> seen_by_nodes_;
-  Instant changed_at_ = now();
+  CommandLine program_;
+  fs::path token_file_ = config_.data_dir / "founding-token";
+  MemberList list_ = remembered_members(config_);
+  std::string complaint_;
 };
 
 }  // namespace
 
-EtcdOptions etcd_options(const EtcdConfig& config) {
-  return {config.endpoints, config.credentials.authority, config.credentials.certificate,
-          config.credentials.key};
-}
-
-Task<std::vector<std::string>> prepare_etcd_member(EtcdConfig config) {
+Task<CommandLine> prepare_etcd_member(EtcdConfig config) {
   const LocalDisk lock(config.data_dir);
-  Preparation preparation(config);
   // A second copy of a running member would take its place in the cluster, and delete its files.
   TlsNetwork(config.credentials).listen(listen_address(config.member));
   fs::permissions(config.data_dir, fs::perms::owner_all);
-  co_return preparation.command(co_await preparation.join());
+  Preparation preparation(config, co_await prepare_etcd_program(config));
+  co_return co_await preparation.run();
 }
 
 }  // namespace varve

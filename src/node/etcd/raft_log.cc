@@ -11,6 +11,8 @@ namespace varve {
 namespace {
 
 // etcd's walpb.Record is {1: type, 3: data}. An entry is {2: term, 3: index}; a snapshot {1: index, 2: term}.
+// The metadata is {1: member}.
+constexpr uint64_t kMetadataRecord = 1;
 constexpr uint64_t kEntryRecord = 2;
 constexpr uint64_t kSnapshotRecord = 5;
 
@@ -18,16 +20,17 @@ uint64_t number_in(protozero::pbf_reader message, uint32_t field) {
   return message.next(field, protozero::pbf_wire_type::varint) ? message.get_uint64() : 0;
 }
 
-void apply(protozero::pbf_reader record, RaftLogEnd& end) {
+void apply(protozero::pbf_reader record, RaftDisk& disk) {
   const uint64_t type = number_in(record, 1);
   if (!record.next(3, protozero::pbf_wire_type::length_delimited)) return;
   const protozero::pbf_reader data = record.get_message();
-  if (type == kEntryRecord) end = {number_in(data, 2), number_in(data, 3)};
-  if (type == kSnapshotRecord) end = std::max(end, {number_in(data, 2), number_in(data, 1)});
+  if (type == kMetadataRecord) disk.member_id = number_in(data, 1);
+  if (type == kEntryRecord) disk.log = {number_in(data, 2), number_in(data, 3)};
+  if (type == kSnapshotRecord) disk.log = std::max(disk.log, {number_in(data, 2), number_in(data, 1)});
 }
 
 // Each record follows its length, whose top byte says how much padding comes after it.
-void read_segment(const std::filesystem::path& segment, RaftLogEnd& end) {
+void read_segment(const std::filesystem::path& segment, RaftDisk& disk) {
   std::ifstream file(segment, std::ios::binary);
   boost::endian::little_uint64_buf_t frame{};
   while (file.read(reinterpret_cast<char*>(&frame), sizeof frame)) {
@@ -36,7 +39,7 @@ void read_segment(const std::filesystem::path& segment, RaftLogEnd& end) {
     std::string record(length + (frame.value() >> 56 & 7), '\0');
     if (!file.read(record.data(), std::ssize(record))) return;
     try {
-      apply({record.data(), length}, end);
+      apply({record.data(), length}, disk);
     } catch (const protozero::exception&) {
       return;
     }
@@ -45,15 +48,15 @@ void read_segment(const std::filesystem::path& segment, RaftLogEnd& end) {
 
 }  // namespace
 
-RaftLogEnd read_raft_log_end(const std::filesystem::path& data_dir) {
+RaftDisk read_raft_disk(const std::filesystem::path& data_dir) {
   std::set<std::filesystem::path> segments;
   std::error_code missing;
   for (const auto& entry : std::filesystem::directory_iterator(data_dir / "member" / "wal", missing)) {
     if (entry.path().extension() == ".wal") segments.insert(entry.path());
   }
-  RaftLogEnd end;
-  for (const auto& segment : segments) read_segment(segment, end);
-  return end;
+  RaftDisk disk;
+  for (const auto& segment : segments) read_segment(segment, disk);
+  return disk;
 }
 
 }  // namespace varve

@@ -15,7 +15,12 @@ struct RaftLogEnd {
   bool empty() const { return index == 0; }
 };
 
+struct RaftDisk {
+  uint64_t member_id = 0;
+  RaftLogEnd log;
+};
+
 // Reads a stopped etcd member's write-ahead log, up to the first thing that does not parse.
-RaftLogEnd read_raft_log_end(const std::filesystem::path& data_dir);
+RaftDisk read_raft_disk(const std::filesystem::path& data_dir);
 
 }  // namespace varve

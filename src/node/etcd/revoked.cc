@@ -8,7 +8,6 @@
 #include "clients/net/openssl.h"
 #include "config/text.h"
 #include "node/access/credential_list.h"
-#include "node/etcd/member.h"
 
 namespace varve {
 namespace {
@@ -70,15 +69,17 @@ void write_list(const EtcdConfig& config, const Serials& serials) {
 
 }  // namespace
 
-std::vector<std::string> prepare_revocation_list(const EtcdConfig& config) {
+void prepare_revocation_list(const EtcdConfig& config) {
   fs::create_directories(list_file(config).parent_path());
   if (!read_list(config)) write_list(config, {});
+}
+
+std::vector<std::string> revocation_flags(const EtcdConfig& config) {
   // The port for Raft takes the same certificates, and serves clients too.
   return {"--client-crl-file=" + list_file(config).string(), "--peer-crl-file=" + list_file(config).string()};
 }
 
-Task<> keep_revocation_list(const EtcdConfig& config) {
-  Etcd etcd(etcd_options(config));
+Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd) {
   Mirror<Credential> known(etcd, credential_key(""));
   for (Serials revoked;; co_await known.changed().wait_for(kLookEvery)) {
     std::optional<Serials> listed = read_list(config);

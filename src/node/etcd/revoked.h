@@ -4,14 +4,17 @@
 #pragma once
 
 #include "base/runtime/task.h"
+#include "clients/etcd/kv.h"
 #include "config/config.h"
 
 namespace varve {
 
-// Makes sure that the file can be read, since etcd otherwise refuses everyone. Returns etcd's flags for it.
-std::vector<std::string> prepare_revocation_list(const EtcdConfig& config);
+// Makes sure that the file can be read, since etcd otherwise refuses everyone.
+void prepare_revocation_list(const EtcdConfig& config);
+
+std::vector<std::string> revocation_flags(const EtcdConfig& config);
 
 // Runs for ever, beside the member.
-Task<> keep_revocation_list(const EtcdConfig& config);
+Task<> keep_revocation_list(const EtcdConfig& config, Kv& etcd);
 
 }  // namespace varve

@@ -31,6 +31,14 @@ uint64_t reach_without_frozen(std::vector<EtcdPeerView> members) {
 
 }  // namespace
 
+// A disk from before the leader's term may have forgotten that term, and its vote in it. A rival that is
+// still leader or candidate of such a term could use that. With three members the barrier leaves no rival.
+EtcdReturn choose_etcd_return(const ReturnFacts& facts, Duration waited) {
+  if (facts.log.empty() || !facts.is_member || facts.log.term > facts.term) return EtcdReturn::kJoinAsNew;
+  if (facts.log.term == facts.term || !facts.may_have_rival) return EtcdReturn::kKeepIdentity;
+  return waited < kWaitForSilent ? EtcdReturn::kWait : EtcdReturn::kJoinAsNew;
+}
+
 bool keeps_failing(const EtcdPeerView& member) { return member.failed_starts >= 2; }
 
 EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Duration unchanged_for,

@@ -1,11 +1,14 @@
 // When an etcd member may start on what its disk holds.
 //
-// A member cannot tell its own disk from an old copy, and Raft is unsafe with a member that forgets. So while
-// the others have a quorum, a starting member always rejoins as a new one, and this rule is not asked.
-// Without a quorum, some must use their disks. The rule picks a bare majority, with the freshest logs first:
-// a leader then needs the vote of the freshest, and so has every committed entry that any of them has.
-// While a member is silent or frozen, those may all be out of date, so the nodes must bear them out
-// (witness.h).
+// A member cannot tell its own disk from an old copy, and Raft is unsafe with a member that forgets. So it
+// first has the others commit an entry without it: the barrier. A majority that it is no part of then holds
+// all that it ever acknowledged, and it is merely a member that lags. choose_etcd_return() goes on from
+// there.
+//
+// Without a quorum there is no barrier, and some must use their disks. choose_etcd_move() picks a bare
+// majority, with the freshest logs first: a leader then needs the vote of the freshest, and so has every
+// committed entry that any of them has. While a member is silent or frozen, those may all be out of date, so
+// the nodes must bear them out (witness.h). models/etcd_start.pml checks both.
 #pragma once
 
 #include <vector>
@@ -14,6 +17,18 @@
 #include "node/etcd/raft_log.h"
 
 namespace varve {
+
+// What a member finds after the barrier.
+struct ReturnFacts {
+  RaftLogEnd log;
+  bool is_member = false;       // The id on its disk is the one that etcd lists at its address.
+  uint64_t term = 0;            // Of the barrier, or later.
+  bool may_have_rival = false;  // Another member is neither stopped nor seen to follow the leader.
+};
+
+enum class EtcdReturn : uint8_t { kWait, kKeepIdentity, kJoinAsNew };
+
+EtcdReturn choose_etcd_return(const ReturnFacts& facts, Duration waited);
 
 struct EtcdPeerView {
   enum class State : uint8_t { kSilent, kWaiting, kRunning };

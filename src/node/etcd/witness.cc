@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/etcd/member_list.h"
+
 namespace varve {
 namespace {
 
@@ -24,7 +26,7 @@ WitnessedEtcd::WitnessedEtcd(const EtcdOptions& options, Disk& disk, Network& to
     : Etcd(options),
       disk_(disk),
       network_(to_members),
-      member_count_(options.endpoints.size()),
+      configured_(options.endpoints),
       disk_patience_(disk_patience) {
   tasks_.spawn(run());
   tasks_.spawn(repeat("counting etcd's members", kEvery,
@@ -49,6 +51,9 @@ Task<> WitnessedEtcd::wait_for_note() {
 
 Task<> WitnessedEtcd::run() {
   seen_ = co_await load_seen(disk_);
+  std::vector<Address> known = configured_;  // Either may be the newer.
+  known.insert(known.end(), seen_.endpoints.begin(), seen_.endpoints.end());
+  use_endpoints(known);
   while (true) {
     is_wanted_ = false;
     ++looks_;
@@ -78,12 +83,17 @@ Task<> WitnessedEtcd::save(SeenOfEtcd found) {
   saving_since_.reset();
 }
 
-// The index may fall, as when etcd has been started empty. A member is off the list while it rejoins.
+// The index may fall, as when etcd has been started empty. A member is off the list while it is replaced.
 Task<std::optional<SeenOfEtcd>> WitnessedEtcd::look() {
   SeenOfEtcd seen = seen_;
   try {
-    seen.committed_index = co_await committed_index();
-    if (seen.peers.size() >= member_count_) co_return seen;
+    const auto list = co_await load<MemberList>(*this, MemberList::kKey);
+    seen.committed_index = co_await committed_index_of(chosen_member());
+    seen.endpoints = list.value.endpoints();
+    use_endpoints(list.exists() ? seen.endpoints : configured_);
+    if (list.exists() || !seen_.endpoints.empty()) seen.peers.clear();
+    for (const ListedMember& voter : list.value.voters()) seen.peers.insert(voter.peer);
+    if (list.exists() || seen.peers.size() >= configured_.size()) co_return seen;
     for (const EtcdMember& member : co_await members()) {
       for (const std::string& url : member.peer_urls) seen.peers.insert(url.substr(url.rfind('/') + 1));
     }

@@ -22,11 +22,13 @@ struct SeenOfEtcd {
   static constexpr auto kFile = "etcd.seen";
   uint64_t committed_index = 0;
   std::set<Address> peers;
+  std::vector<Address> endpoints;  // Empty while the config's hold: see member_list.h.
   bool operator==(const SeenOfEtcd&) const = default;
 };
 
-// A node's client of etcd. It notes how far etcd has come once a second. While a member is missing, one old
-// disk is enough to hide a commit from the other two, so then a commit also waits for its note.
+// A node's client of etcd. It follows changes of the members, and notes how far etcd has come once a second.
+// While a member is missing, one old disk is enough to hide a commit from the other two, so then a commit
+// also waits for its note.
 class WitnessedEtcd : public Etcd {
  public:
   // A disk that takes longer than `disk_patience` for a note holds up no commit.
@@ -45,7 +47,7 @@ class WitnessedEtcd : public Etcd {
 
   Disk& disk_;
   Network& network_;
-  size_t member_count_;
+  std::vector<Address> configured_;
   Duration disk_patience_;
   SeenOfEtcd seen_;
   bool lacks_member_ = false;

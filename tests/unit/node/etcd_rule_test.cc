@@ -27,6 +27,32 @@ std::string moves(const Members& members, Duration unchanged_for = 0s,
   return letters;
 }
 
+TEST(EtcdRule, AfterTheBarrierAMemberKeepsItsIdentityUnlessItsDiskIsEmptyOrForeign) {
+  using enum EtcdReturn;
+  EXPECT_EQ(choose_etcd_return({.log = {3, 50}, .is_member = true, .term = 3}, 0s), kKeepIdentity);
+  EXPECT_EQ(choose_etcd_return({.log = {2, 10}, .is_member = true, .term = 3}, 0s), kKeepIdentity);
+  EXPECT_EQ(choose_etcd_return({.log = {}, .is_member = true, .term = 3}, 0s), kJoinAsNew);
+  EXPECT_EQ(choose_etcd_return({.log = {3, 50}, .is_member = false, .term = 3}, 0s), kJoinAsNew);
+  EXPECT_EQ(choose_etcd_return({.log = {4, 50}, .is_member = true, .term = 3}, 0s), kJoinAsNew);
+}
+
+TEST(EtcdRule, ADiskFromBeforeTheLeadersTermNeverVotesBesideAPossibleRival) {
+  using enum EtcdReturn;
+  ReturnFacts facts{.log = {2, 10}, .is_member = true, .term = 3, .may_have_rival = true};
+  EXPECT_EQ(choose_etcd_return(facts, 1s), kWait);
+  EXPECT_EQ(choose_etcd_return(facts, 6s), kJoinAsNew);
+  facts.log = {3, 11};
+  EXPECT_EQ(choose_etcd_return(facts, 0s), kKeepIdentity);
+}
+
+TEST(EtcdRule, OfFiveMembersTheThreeFreshestStart) {
+  const EtcdPeerView old = waiting(2, 10);
+  const EtcdPeerView fresh = waiting(3, 51);
+  EXPECT_EQ(moves({old, old, old, fresh, kSilent}, 6s), "RRWR-");
+  EXPECT_EQ(moves({old, old, kSilent, fresh, kSilent}, 6s, {52, 9}), "SS-S-");
+  EXPECT_EQ(moves({old, kSilent, kSilent, fresh, kSilent}, 1h), "W--W-");
+}
+
 TEST(EtcdRule, OnlyThreeEmptyDisksFoundACluster) {
   EXPECT_EQ(moves({kEmpty, kEmpty, kEmpty}), "FFF");
   EXPECT_EQ(moves({kEmpty, kEmpty, kSilent}, 1h), "WW-");

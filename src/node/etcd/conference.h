@@ -1,0 +1,61 @@
+// Members that wait to start tell each other about their disks, on the ports that etcd will use for Raft.
+// The nodes tell them there how far they have seen etcd come.
+#pragma once
+
+#include <set>
+
+#include "clients/net/rpc.h"
+#include "clients/net/tls_network.h"
+#include "node/etcd/member_list.h"
+#include "node/etcd/start_rule.h"
+
+namespace varve {
+
+enum class PortState : uint8_t { kOpen, kClosed, kSilent };
+
+Task<PortState> knock_at(Address address);
+
+// What a waiting member says of itself.
+struct MemberDisk {
+  Address peer;
+  RaftLogEnd log;
+  MemberList list;
+  std::string founding_token;
+};
+
+class Conference {
+ public:
+  Conference(const EtcdConfig& config, MemberDisk own);
+
+  // Returns kFound or kResume once choose_etcd_move() does. Returns kWait if another member has a newer list:
+  // confer again with that.
+  Task<EtcdMove> await_move();
+
+  const MemberList& newest_list() const { return own_.list; }
+
+  // That of the first member, on which all founders agree.
+  const std::string& founding_token() const { return founding_token_; }
+
+ private:
+  void see(size_t member, EtcdPeerView view);
+  void hear(const MemberDisk& disk);
+  size_t index_of(const Address& peer) const;
+  Task<> look_at(size_t member);
+
+  MemberDisk own_;
+  uint64_t list_version_ = own_.list.version;
+  std::vector<ListedMember> voters_ = own_.list.voters();
+  std::vector<EtcdPeerView> members_{voters_.size()};
+  std::map<size_t, RaftLogEnd> last_said_;
+  std::set<size_t> has_waited_;
+  std::map<std::string, uint64_t> seen_by_nodes_;
+  std::string founding_token_;
+  Instant changed_at_ = now();
+  TlsNetwork network_;
+  RpcClient rpc_{network_};
+  Etcd etcd_;
+  RpcServer server_;
+  Scope tasks_;
+};
+
+}  // namespace varve
