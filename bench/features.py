@@ -293,7 +293,7 @@ def measure(size: Size, options: argparse.Namespace) -> dict[str, float]:
         estate.build()
         estate.time_everything()
         with scratch_lab(options.scratch, kit=lab.kit) as successor:
-            watch.once("adopt", partial(successor.varve, "adopt", "--yes", timeout=PATIENCE))
+            watch.once("adopt", partial(successor.varve, "adopt", "--yes", "--fence", timeout=PATIENCE))
     return watch.seconds
 
 

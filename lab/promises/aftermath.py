@@ -211,7 +211,7 @@ class Aftermath:
             self.lab.wait(group, "shipped")
         with Lab(self.lab.dir / "successor", kit=self.lab.kit) as successor:
             with self.lab.load(*hosts, rate="500kB/s", seed=self.rng.randrange(1 << 30)) as load:
-                successor.varve("adopt", "--yes")
+                successor.varve("adopt", "--yes", "--fence")
                 time.sleep(1)
                 load.stop()
             with ThreadPoolExecutor(len(groups)) as pool:

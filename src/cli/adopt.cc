@@ -16,6 +16,9 @@ constexpr const char* kLaterIsHidden =
 
 struct Options {
   bool yes = false;
+  // Takes the bucket from a cluster that is alive, and saves the 7 s of asking. Off, since a rehearsal would
+  // stop production for good. Set it to replace a site that still runs: see journal/roll-call.md.
+  bool fence = false;
   // Lets an adoption go on although a group has lost history. Off, since objects that are only away would be
   // given up for good. Name a group once you know that they will not return. The gain is no figure: see
   // journal/bugs/adopt-drops-group-whose-catalogues-are-away.md.
@@ -77,7 +80,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   for (const std::string& group : options.accepted_losses) check_name("group", group);
   AdoptRequest request{.dry_run = true,
                        .as_of = as_of,
-                       .accepted_losses = {options.accepted_losses.begin(), options.accepted_losses.end()}};
+                       .accepted_losses = {options.accepted_losses.begin(), options.accepted_losses.end()},
+                       .spares_live_owner = !options.fence};
   AdoptReport report;
   if (!options.yes) {
     report = co_await await_job(invocation.cluster(), request, kPatience, show_steps());
@@ -106,6 +110,7 @@ const Registration kAdopt([](CLI::App& varve) {
   auto [command, options] = add_command(
       varve, "adopt", "Take over a lost cluster's bucket and history, or start over on an emptied one", run);
   command.add_flag("-y,--yes", options.yes, "Do not ask");
+  command.add_flag("--fence", options.fence, "Even if the bucket's owner is alive: it will never ship again");
   command
       .add_option("--accept-loss", options.accepted_losses,
                   "Give up what this group has lost, or may lose; may be repeated")

@@ -9,6 +9,7 @@
 #include "cli/stored_groups.h"
 #include "node/admin/admin_service.h"
 #include "node/admin/report_json.h"
+#include "node/collect/burial.h"
 
 namespace varve::cli {
 namespace {
@@ -130,6 +131,14 @@ Task<> remove(Invocation& invocation, const Options& options) {
     for (const auto& [id, volume] : group.state().volumes) request.hosts[volume.name] = volume.host;
   }
   co_await invocation.cluster().call_any(request, kPatience);
+  try {
+    co_await invocation.cluster().call_any(BuryGroupRequest{options.group}, kPatience);
+  } catch (const Error& error) {
+    throw Error(error.code(),
+                "{} is deleted, but would come back if the bucket were adopted now: run `varve gc` once the "
+                "store takes uploads: {}",
+                options.group, error.what());
+  }
   invocation.print({{"name", options.group}, {"deleted", true}}, fmt::format("Deleted {}.", options.group));
 }
 

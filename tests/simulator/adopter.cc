@@ -16,6 +16,9 @@ Task<> Adopter::run() {
   ++estate_.tally.faults;
   spdlog::info("FAULT: another cluster adopts the bucket");
   estate_.excuses.is_adopted = true;
+  // An operator tries without --fence first. If the owner's nodes are down just then, that is enough.
+  if (world.chance(0.5))
+    co_await estate_.attempt(await_job(admin_, AdoptRequest{.spares_live_owner = true}, 15s));
   const auto adopt = [&] { return await_job(admin_, AdoptRequest{}, 15s); };
   if (world.chance(0.3)) {
     co_await estate_.attempt(with_timeout(spread(world, 10ms, 4s), "adopting", adopt()));

@@ -192,7 +192,7 @@ def test_a_cluster_whose_bucket_has_been_adopted(lab, surfaces, make_lab):
     lab.protect("g/v")
     lab.wait("g", "shipped")
     successor, began = make_lab(kit=lab.kit), time.time()
-    successor.varve("adopt", "--yes")
+    successor.varve("adopt", "--yes", "--fence")
     surfaces.show("fenced", "fenced", began)
 
 

@@ -9,6 +9,7 @@
 #include "node/collect/hollow.h"
 #include "node/collect/inheritance.h"
 #include "node/collect/mark.h"
+#include "node/collect/roll_call.h"
 #include "node/collect/roots.h"
 #include "node/collect/start_over.h"
 #include "node/collect/versions.h"
@@ -180,6 +181,16 @@ Task<AdoptReport> adopt_bucket(const Collector::Parts& parts, AdoptRequest reque
   Inheritance preview = co_await find_inheritance(parts, source);
   if (as_of && !is_ours) co_await add_lost_objects(preview, source, parts.options.read_memory, doing);
   preview.require_only_losses_of(request.accepted_losses);
+  if (!is_ours && request.spares_live_owner) {
+    doing = "asking whether the bucket's owner is alive";
+    if (co_await is_owner_alive(bucket.store, owner.value.cluster, last.era)) {
+      throw Error(
+          ErrorCode::kFailed,
+          "the cluster that owns this bucket is alive, so nothing was changed. To rehearse, use `varve "
+          "restore --from-store KIT`. To take the bucket from it, so that it never ships again, add "
+          "--fence");
+    }
+  }
   if (request.dry_run) co_return describe(preview.catalogues, preview.losses);
 
   if (!is_ours) {

@@ -87,6 +87,14 @@ Task<Roots> Collection::first_roots(uint32_t era) {
   co_await ask_open_objects();
   Roots roots = co_await current_roots();
   if (settings_.kind != kWithoutUploads) report_.pins = roots.pinned.size();
+  // `group delete` buries a group itself. Its name stays on the roster until its history has been dropped.
+  const Roster roster = (co_await load<Roster>(parts_.kv, std::string(kRosterKey))).value;
+  for (const Catalogue& catalogue : roots.catalogues) {
+    const std::string& name = catalogue.group.name;
+    if (catalogue.deleted && std::ranges::binary_search(roster.names, name) &&
+        std::ranges::count(report_.deleted_groups, name) == 0)
+      report_.deleted_groups.push_back(name);
+  }
   if (settings_.kind != kDryRun) co_return roots;
   for (Catalogue& catalogue : roots.catalogues) {
     if (thinned.contains(catalogue.group.id)) catalogue.timeline = thinned.at(catalogue.group.id);

@@ -9,7 +9,9 @@
 #include "node/admin/store_watch.h"
 #include "node/admin/trend.h"
 #include "node/catalogue/catalogue_service.h"
+#include "node/collect/burial.h"
 #include "node/collect/damage.h"
+#include "node/collect/roll_call.h"
 #include "node/history/drills.h"
 #include "node/history/recent_uploads.h"
 #include "node/history/service.h"
@@ -64,12 +66,13 @@ class WiredNode : public Node {
                    parts.refresh),
         collector_(Collector::start(
             {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, link_, rpc_, server_, parts.collect})),
-
+        roll_call_(kv_, *directory_, parts.bucket.store),
         credentials_(kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); }),
         audit_(name_, kv_, parts.journal_disk, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
     logs_->watch_store(store_watch_);
+    serve_burials(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
     history_.on_damage = std::bind_front(&DamageFollower::follow_up, &damage_);
     // A recovered cluster has its revocations back by the time that it has its history.
@@ -118,6 +121,7 @@ class WiredNode : public Node {
   BookmarkSchedule schedule_;
   Refresher refresher_;
   std::unique_ptr<Collector> collector_;
+  RollCallAnswerer roll_call_;
   CredentialList credentials_;
   AuditLog audit_;
   Trend trend_;

@@ -1,0 +1,48 @@
+// What a cluster that adopts a bucket learns of its owner.
+#include "unit/ship/rig.h"
+
+namespace varve::rig {
+namespace {
+
+Task<AdoptReport> adopt_if_dead(Site& site) {
+  return await_job(site.admin, AdoptRequest{.spares_live_owner = true}, kPatience);
+}
+
+void power_off(Site& site) {
+  for (const auto& [name, machine] : site.machines) site.kill(name);
+}
+
+TEST(RollCall, AnIdleOwnerKeepsItsBucketAlsoWhileItsEtcdIsDown) {
+  for (const bool lacks_etcd : {false, true}) {
+    simulate([&](Site& old, sim::SimStore& store, sim::World& world) -> Task<> {
+      co_await old.create("g");
+      co_await old.fill("g", 1);
+      co_await sleep_for(10min);
+      old.kv.faults().down = lacks_etcd;
+      Site site(world, store);
+      EXPECT_EQ(co_await failure_of(adopt_if_dead(site)), ErrorCode::kFailed);
+      old.kv.faults().down = false;
+      co_await old.expect_exact(co_await old.fill("g", 2));
+
+      power_off(old);
+      EXPECT_EQ((co_await adopt_if_dead(site)).groups.size(), 1U);
+    });
+  }
+}
+
+TEST(RollCall, AClusterThatHasBeenFencedDoesNotAnswerForItsSuccessor) {
+  simulate([&](Site& first, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await first.create("g");
+    co_await first.fill("g", 1);
+    first.kv.faults().down = true;  // So it does not learn of it.
+    Site second(world, store);
+    co_await await_job(second.admin, AdoptRequest{}, kPatience);
+    Site third(world, store);
+    EXPECT_EQ(co_await failure_of(adopt_if_dead(third)), ErrorCode::kFailed);
+    power_off(second);
+    EXPECT_EQ((co_await adopt_if_dead(third)).groups.size(), 1U);
+  });
+}
+
+}  // namespace
+}  // namespace varve::rig
