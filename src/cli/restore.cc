@@ -60,7 +60,7 @@ Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options
   ImageTarget target;
   for (const auto& [id, volume] : volumes) target.add(id, paths.at(volume.name), volume.size);
   const uint64_t bytes = co_await copy(moment, volumes, target, scratch, options);
-  co_await target.complete();
+  co_await target.sync();
   co_return bytes;
 }
 

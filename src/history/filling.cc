@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/io/identity.h"
-#include "base/io/restore_mark.h"
 #include "base/runtime/offload.h"
 #include "base/util/units.h"
 #include "history/outage.h"
@@ -154,10 +153,8 @@ VolumeId Filling::id_of(const std::string& volume) const {
 std::unique_ptr<Overlay> Filling::make_overlay(const VolumeShape& volume) {
   if (!paths_.contains(volume.name)) return nullptr;
   const fs::path& path = paths_.at(volume.name);
-  const bool was_marked = is_as_restored(Descriptor(path, O_RDONLY));
   auto overlay = std::make_unique<Overlay>(path, volume.size, folder_ / log_name(volume.name));
   const bool is_copied = gaps_between(overlay->held(0, volume.size), {0, volume.size}).empty();
-  if (was_marked && is_copied) overlay->keep_marked();  // Opening has renewed its time.
   if (!plan_.has_ended || !is_copied) unfinished_.insert(volume.name);
   overlay->before_change = std::bind_front(&Filling::note_change, this, volume.name);
   for (const auto& [id, shape] : moment_.volumes()) {
@@ -242,15 +239,6 @@ Task<> Filling::stamp_targets() {
   }
 }
 
-// A target that an earlier run has finished, and that has lost its mark, has been handed over. It may have
-// been left behind since, whatever a client writes to it now.
-Task<> Filling::mark_targets() {
-  for (const std::string& volume : unfinished_) {
-    Overlay& overlay = *overlays_.at(id_of(volume));
-    co_await offload(Pool::kBlocking, [&] { overlay.keep_marked(); });
-  }
-}
-
 Task<> Filling::note_end() {
   for (const auto& [id, overlay] : overlays_) {
     const VolumeShape& volume = moment_.volumes().at(id);
@@ -313,7 +301,6 @@ Task<std::optional<Error>> Filling::run(std::function<void(uint64_t done, uint64
     try {
       co_await stamp_targets();
       co_await fill_overlays(moment_, overlays_, *extents, progress);
-      co_await mark_targets();
       if (!plan_.has_ended) co_await note_end();
       co_await source.look_once_more();
       break;

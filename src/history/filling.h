@@ -52,7 +52,6 @@ class Filling {
   Task<FilledTarget> telling_samples(std::string volume);
   Task<bool> has_the_moment(std::string volume, PageSums& sums);
   Task<> stamp_targets();
-  Task<> mark_targets();
   Task<> note_end();
   Task<> save_plan();
   Task<> pin();

@@ -7,7 +7,6 @@
 
 #include "base/io/identity.h"
 #include "base/io/in_use.h"
-#include "base/io/restore_mark.h"
 #include "base/runtime/offload.h"
 #include "base/util/sealed.h"
 #include "base/util/units.h"
@@ -97,13 +96,6 @@ Task<> ImageTarget::sync() {
   });
 }
 
-Task<> ImageTarget::complete() {
-  co_await sync();
-  co_await offload(Pool::kBlocking, [this] {
-    for (const auto& [volume, image] : images_) mark_as_restored(image->path());
-  });
-}
-
 FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)
     : folder_(std::move(folder)), saved_{group, time, std::move(volumes)} {
   are_new_files_ = true;
@@ -178,7 +170,7 @@ std::optional<Begun> FolderTarget::find_begun(const fs::path& folder) {
 }
 
 Task<> FolderTarget::finish() {
-  co_await complete();
+  co_await sync();
   for (const auto& [id, volume] : saved_.volumes)
     saved_.finished[id] = fingerprint(staged(partial_name(volume)));
   saved_.done = {.pack = {UINT64_MAX, UINT32_MAX}};

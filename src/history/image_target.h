@@ -22,12 +22,9 @@ class ImageTarget : public RestoreTarget {
   Task<Extents> lacking(Extents written) override;
   Task<> reached(Piece done) override;
 
-  // After the last write: syncs the images, and marks them as restored.
-  Task<> complete();
-
- protected:
   Task<> sync();
 
+ protected:
   bool are_new_files_ = false;
   bool is_blank_ = false;  // They began as holes, and no earlier restore has written to them.
 

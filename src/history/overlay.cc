@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
-#include "base/io/restore_mark.h"
 #include "base/runtime/offload.h"
 
 namespace varve {
@@ -113,20 +112,12 @@ Task<> Overlay::change(Range range, Bytes content, UsePart make) {
     co_await offload(Pool::kBlocking, [&] {
       if (sums_) sums_->permit(sums);
       const std::lock_guard lock(writing_);
-      if (is_kept_marked_) extend_restore_mark(path());
       for_each_part(range, make);
-      if (is_kept_marked_) mark_as_restored(path());
       claim(range);
       if (const std::lock_guard listing(ranges_); sums_) unsettled_.push_back(std::move(sums));
     });
   }
   co_await flush();
-}
-
-void Overlay::keep_marked() {
-  const std::lock_guard lock(writing_);
-  is_kept_marked_ = true;
-  mark_as_restored(path());
 }
 
 // The data first, so that the log never names a range that lacks it. The sums last, since the copy overwrites

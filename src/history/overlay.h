@@ -42,9 +42,6 @@ class Overlay {
   // If set, it is awaited before each change begins. Zeroing has no content.
   std::function<Task<>(Range range, Bytes content)> before_change;
 
-  // Marks the image as restored, and does so again with each later change. It blocks.
-  void keep_marked();
-
   // The moment has been copied, so the image holds everything.
   Task<> finish_filling();
 
@@ -73,10 +70,9 @@ class Overlay {
   Semaphore flushing_{1};
   std::atomic<bool> has_sync_failed_ = false;
   uint64_t flushes_begun_ = 0;
-  uint64_t last_flush_ended_ = 0;  // Its number among those that have begun.
-  std::mutex writing_;             // Keeps a fill from landing on a change.
-  bool is_kept_marked_ = false;    // Guarded by that, as are the next two.
-  RangeSet stamped_;
+  uint64_t last_flush_ended_ = 0;                  // Its number among those that have begun.
+  std::mutex writing_;                             // Keeps a fill from landing on a change.
+  RangeSet stamped_;                               // Guarded by that, as is the next.
   std::vector<std::pair<Range, Bytes>> withheld_;  // What the copy has for those ranges.
   mutable std::mutex ranges_;
   RangeSet changed_;

@@ -6,7 +6,7 @@ import random
 import re
 import struct
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import nbd
@@ -170,8 +170,6 @@ def test_an_image_that_is_put_on_a_device_after_a_kill_is_kept(shared_lab, clean
         fill = lab.serve(f"{group}@good", "--fill", f"v={device}", "--state", folder / "fill", "--yes")
         wait_until(lambda: "filled:" in fill.log.read_text(), "the fill")
         fill.kill()
-    with suppress(OSError):  # As a reboot would.
-        os.removexattr(device, "trusted.varve.restored")
     host.start()
     assert latest(lab, group) == good == device.read_bytes()
     assert len(lab.group(group)["gaps"]) == 1

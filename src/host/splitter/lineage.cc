@@ -78,7 +78,7 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
     co_await require_latest(view, is_served, patience);
   if (is_claimed || !is_present) begin_anew(view);
   if (!is_present || has_moved() || note_.lineage == 0) draw(view);
-  note_.claim = claim_sum();
+  if (named_point()) note_.claim = claim_sum();
   if (!replica_.host.machine.empty()) note_.machine = replica_.host.machine;
 }
 

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "base/io/restore_mark.h"
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
 
@@ -102,27 +101,6 @@ TEST_F(OverlayLog, AStampStaysUntilTheCopyEndsAndCoversNoChange) {
     co_await overlay.finish_filling();
     EXPECT_EQ(content(), std::string("abxdefyh\0\0\0\0", 12));
   });
-}
-
-TEST_F(OverlayLog, AMarkOutlastsAKillInAChangeButNoLaterWrite) {
-  const auto is_marked = [&] { return is_as_restored(Descriptor(image, O_RDONLY)); };
-  const auto now = fs::file_time_type::clock::now;
-  fs::last_write_time(image, now() - 1h);
-  mark_as_restored(image);
-  if (!is_marked()) GTEST_SKIP() << "this file system has no attributes";
-
-  const auto before = now();
-  extend_restore_mark(image);
-  const auto after = now();
-  EXPECT_TRUE(is_marked());
-  bool was_covered = false;  // The test may have been held up between those two times.
-  for (auto changed = before; changed <= after; changed += 100ms) {
-    fs::last_write_time(image, changed);
-    was_covered = was_covered || is_marked();
-  }
-  EXPECT_TRUE(was_covered);
-  fs::last_write_time(image, after + 1s);
-  EXPECT_FALSE(is_marked());
 }
 
 TEST_F(OverlayLog, ScratchForTheLargestVolumeNeedsNoLargeFile) {

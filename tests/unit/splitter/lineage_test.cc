@@ -191,6 +191,9 @@ TEST(Lineage, AClaimIsCheckedAndThenMayStayOnTheCommandLine) {
         co_await second.scribble(20);
         second.kill();
         const size_t gaps = (co_await estate.state()).gaps.size();
+        const auto claims = std::exchange(second.options.claims, {});
+        co_await work_and_stop(second);
+        second.options.claims = claims;  // As when a splitter serves on after its successor has failed.
         co_await work_and_stop(second);
         EXPECT_EQ((co_await estate.state()).gaps.size(), gaps);
       };
