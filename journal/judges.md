@@ -153,4 +153,9 @@ We undid fixes one at a time, and ran only the seeds that draw their faults.
 ## A gap after a short stall, before the first point
 
 Seed 7803 at `dbb4b5b4` fails with a gap "that no fault accounts for". Two volumes of a `gap` group went on alone during their first copies, which records no gap. Their sibling then went on alone after 200 ms, as it may while its group has no point to protect.
-The judge knows only stalls of a whole `--max-stall`. We read this from the seed's log, and take the judge to be wrong. It has not been changed, so a sweep can meet this again.
+The judge knows only stalls of a whole `--max-stall`. We read this from the seed's log, and take the judge to be wrong. A gap that begins before the group's first point may now have any earlier stall of that group as its cause. Later gaps are judged as before.
+
+## A host that wrote alone and went back
+
+This excuse stays, as a limit. The host of a `gap` group is cut off, writes alone, and goes back with all its disks to before that. Afterwards every disk, journal and key is what it would be had the host been silent and written nothing.
+No design can record a gap in one history and not in the other, and the writes are nowhere. Both are restored as unproven, which the judge requires.

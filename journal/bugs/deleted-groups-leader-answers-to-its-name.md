@@ -24,4 +24,9 @@ Holders that lack etcd and that the deleting node cannot reach either, all of th
 
 `Sessions.HoldersWithoutEtcdDoNotAnswerForADeletedGroup`. There is one new call between nodes, and a deletion waits up to 2 s for a silent holder.
 
-`KnownIssue.DeletedGroupsLeaderAnswersToItsName` shows what is left, and is expected to fail.
+## Sealing first
+
+The first option was right after all. Its objection has a way out: a node that is removed need not answer. So a deletion seals the log first, is refused if no holder answers, and expects the placement that it sealed.
+A state "being deleted" was the other design. A refusal would then have left a group half gone, and its writes would still have been dropped.
+
+The tests are `Sessions.AGroupIsNotDeletedWhileItMayStillSaveWrites` and `Sessions.AGroupWhoseNodesAreDeadIsDeletedOnceTheyAreRemoved`.

@@ -46,3 +46,10 @@ that no leader has answered says in its warnings that a gap may be unknown.
 
 One write to etcd for each change of the gaps, in a new field of `served/ID`. One message to each node then, and every 5 s while the store is down. Each node keeps one state for each group that has had a gap.
 Without a leader, a look for gaps may wait 1.5 s for etcd or for a silent node.
+
+## With one note
+
+Leaders no longer tell every node: see [etcd's note](../etcds-note.md). A reader without a leader has the note and any running copy. With neither it gets the moment with the warning, so through the cluster such a moment is never called exact.
+
+It is a limit for a reader with only the recovery kit. The bucket is byte for byte what it would be had no gap been found, and a gap can be found at any later time for a moment at which a splitter was stopped.
+The moment has every saved write, and lacks only what another program wrote.

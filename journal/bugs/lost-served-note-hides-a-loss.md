@@ -1,6 +1,6 @@
 # One lost note in the store hid that a served moment was lost
 
-**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed in part.
+**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ So a store that lacks both objects of a note, or is empty just when it is asked,
 `WithoutEtcd.OneHarmedNoteHidesNoLossAndMakesNoGap`. `WithoutEtcd.NotesHaveNoHolesAndNoneIsWrittenWithTwoContents` now takes a note and its copy for one, so it also requires that they agree.
 
 One more object of about 100 bytes for each note, under a new key. Notes without a copy are still read. A few more GETs after a restart of all copies.
+
+## Without notes in the store
+
+They are gone. A moment that [etcd has not noted](../etcds-note.md) is restored as unproven, so no moment that was called exact can change. The test is `WithoutEtcd.AMomentThatEveryDiskMayForgetIsNeverCalledExact`.

@@ -61,3 +61,22 @@ The tester of the core left two more notes. Neither is mended:
 `GoneBack.*`. The simulated world cannot copy a process, so they move the other copy and etcd forward instead. The testers' three cases under QEMU pass too. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` shows the first case that is left.
 
 Two more reads of etcd in each change of epoch, and a new field in a span. Hosts now wait for the other copy, as they do after an old disk. A barred node cannot take that epoch's second copy, so with no third node the group is degraded until that epoch is shipped.
+
+## With a hash chain
+
+[The chain](../hash-chain.md) has replaced the comparison of times and the bar.
+
+| Case above | Now | Test in `GoneBack` |
+| --- | --- | --- |
+| Not noted by etcd | A failover hears every copy that is up | `TheOtherCopysRecordsAreKeptThoughEtcdHadNotNotedThem` |
+| Caught up within a round trip | The answer names its hash | `ACopyTakesNoRecordThatFollowsAnotherLog` |
+| Replaced or restarted unnoticed | It lacks the span's last record, so it gives none | `ALeaderThatWasReplacedUnnoticedGivesNoneOfItsOwnRecords` |
+| Every copy at once | etcd's note differs, and a gap opens | `EveryCopyAtOnceIsAGap` |
+
+Three narrower cases are left. Each needs a second fault.
+
+| Case | What happens | What would close it |
+| --- | --- | --- |
+| Every other copy is silent at the failover, and etcd had not noted the last writes | They are dropped. Only their splitter opens a gap, once it is heard. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` | Nothing tells it then from a leader that died before those writes. Doubt after each such failover would hold moments back whenever a host is down. The silent copy's journal could open a gap when it returns |
+| A copy forgets a seal, and the deposed leader has not heard of its successor | The two acknowledge writes in a dead epoch until either reaches etcd. None is shipped or called exact, and the splitter opens a gap | A lease from etcd for each write, which would stop writes whenever etcd is down |
+| Every copy goes back, makes records, and restarts before it has reached etcd or the noted position | The gap begins after those records | Beginning every such gap at the last release, also after plain old disks |

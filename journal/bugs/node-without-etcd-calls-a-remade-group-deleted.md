@@ -31,3 +31,9 @@ They answer from memory, and an id is never used again, so one node's word is fi
 ## Cost
 
 One more call to each node when a command first gets a catalogue without etcd, and 1 s if one of them is silent.
+
+## Why the rest is a limit
+
+Take two histories. In one, etcd went down and nothing else happened. In the other, the nodes that answer were first cut off, the group was deleted and made again elsewhere, and the store has heard of neither.
+Every party that the reader can reach has the same bytes in both. So a rule that refuses the second refuses every restore by name while etcd is down. Never using a name again would not help, as the old group would still answer to it.
+What is given is the old group's own history. Its unshipped moments are [unproven](../etcds-note.md), and it saves no more writes, since [a deletion seals it first](deleted-groups-leader-answers-to-its-name.md).

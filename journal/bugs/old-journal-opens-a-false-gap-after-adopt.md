@@ -27,6 +27,12 @@ The old streams are then earlier epochs that no span names, and the node drops t
 
 ## Cost
 
-A new field of the placement, and larger numbers in `group show`. A log that an earlier release adopted keeps its low counts, so there an old disk must still be emptied. So must one whose log had over a million epochs in its era.
+A new field of the placement, and larger numbers in `group show`.
 
-`KnownIssue.OldJournalOpensAFalseGapAfterAdopt` shows what is left, and is expected to fail.
+## A log that an earlier release adopted
+
+It keeps its low counts. Raising them at the upgrade was the plan, but nothing says which logs were adopted, and the first seal would come before it.
+Instead a stream counts as a successor only if it could be one. It must have positions beyond the open epoch's first, which an adoption has jumped by 2³², and it must have [hashes](../hash-chain.md) if the open epoch has.
+So only the first epoch change after the upgrade can still be misled, and only by a journal that had a jump of its own that was never shipped.
+
+The test is `Recovery.NorDoesItInALogThatAnEarlierReleaseAdopted`. It used to adopt an empty state, which no adoption of a log with records does, and now adopts the last one.

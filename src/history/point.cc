@@ -305,7 +305,6 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   // What is shipped and settled needs no leader, but one that answers may know of a gap that is not shipped.
   if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
     co_await source.ask_leader_for_gaps(kWaitForLeader);
-    co_await source.wait_until_checked(*time);
     co_await check_no_gap_is_known(source, *time);
     check_clock(source.group(), point, *time, source.newest_state());
     co_await check_against(source, *catalogue, *time, catalogue->state, false);
@@ -325,7 +324,6 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
     time = co_await last_point_until(source, *catalogue, *time, state);
   }
   co_await check_against(source, *catalogue, *time, state, false);
-  co_await source.wait_until_checked(*time);
   co_await check_no_gap_is_known(source, *time);
   co_return *time;
 }
@@ -411,6 +409,13 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
                     "more. The last "
                     "proven moment before it is {}",
                     source.group(), format_time(time), format_time(stretch->from)));
+  }
+  if (source.lacks_note(time)) {
+    caveats.is_unproven = true;
+    caveats.warnings.push_back(fmt::format(
+        "{}@{} is unproven: it has every write that the journals hold, but etcd does not answer, so "
+        "nothing shows that they have lost none. Restore it again once etcd is back to be sure",
+        source.group(), format_time(time)));
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {
     caveats.warnings.push_back(

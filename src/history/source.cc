@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/units.h"
 #include "protocol/deleted_groups.h"
-#include "protocol/noted_refusals.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -155,29 +154,19 @@ void Source::use(Catalogue catalogue) {
   catalogue_ = std::make_shared<Catalogue>(std::move(catalogue));
 }
 
-void Source::note(GroupState& state) {
-  if (!only_.empty()) state.judge_only(only_);
-  if (!live_ || live_->position < state.position) live_ = state;
+void Source::note(const NewRefusals& refusals) {
+  if (!catalogue_ || refusals.as_of <= newest_state().position) return;
+  GroupState state = newest_state();
+  state.position = refusals.as_of;
+  for (const Outage& gap : refusals.gaps) insert_stretch(state.gaps, gap);
+  if (refusals.withheld) state.withheld = *refusals.withheld;
+  live_ = std::move(state);
 }
 
 void Source::note(LogStatus& status) {
-  unchecked_ = status.unchecked;
   has_heard_leader_ = true;
-  note(status.state);
-}
-
-Task<> Source::wait_until_checked(Timestamp moment) {
-  for (const Instant deadline = now() + kPatience; find_outage(unchecked_, moment) != nullptr;) {
-    if (now() >= deadline) {
-      throw Error(
-          ErrorCode::kUnavailable,
-          "every node of {} was down at that moment, and its leader cannot ask the store whether they "
-          "have lost writes: mend the store, or name {}",
-          group_, format_time(find_outage(unchecked_, moment)->from));
-    }
-    co_await sleep_for(kAnswerLasts);
-    co_await ask_leader_for_gaps(kLastLookPatience);
-  }
+  if (!only_.empty()) status.state.judge_only(only_);
+  if (!live_ || live_->position <= status.state.position) live_ = status.state;
 }
 
 Task<bool> Source::ask_leader_for_gaps(Duration patience) {
@@ -193,11 +182,11 @@ Task<bool> Source::ask_leader_for_gaps(Duration patience) {
   // Any one node may have been cut off when a gap was found.
   const std::vector<Address> nodes = cluster_->nodes();
   co_await parallel_for(nodes.size() + 1, nodes.size() + 1, [&](size_t index) -> Task<> {
-    Task<std::optional<GroupState>> asking =
-        index < nodes.size() ? cluster_->rpc().call(nodes[index], RecallRequest{id_}, patience / 2)
-                             : cluster_->call_any(NotedRefusalsRequest{id_, patience / 2}, patience);
+    Task<NewRefusals> asking = index < nodes.size()
+                                   ? cluster_->rpc().call(nodes[index], NewRefusalsRequest{id_}, patience / 2)
+                                   : cluster_->call_any(NewRefusalsRequest{id_, patience / 2}, patience);
     try {
-      if (auto noted = co_await std::move(asking)) note(*noted);
+      note(co_await std::move(asking));
     } catch (const Error& error) {
       if (index == nodes.size() && error.code() != ErrorCode::kUnavailable) throw;
     }
@@ -249,6 +238,8 @@ Task<> Source::look_once_more() {
 
 Task<LogStatus> Source::status() {
   LogStatus status = co_await ask_status({.to_read = true});
+  has_missed_note_ = has_missed_note_ || !status.is_noted;
+  if (status.is_noted) noted_until_ = std::max(noted_until_, status.state.time);
   note(status);
   co_return status;
 }

@@ -6,6 +6,7 @@
 #include "history/archive.h"
 #include "protocol/catalogue_messages.h"
 #include "protocol/cluster_client.h"
+#include "protocol/noted_refusals.h"
 
 namespace varve {
 
@@ -62,8 +63,10 @@ class Source {
   // No leader has answered any look for gaps, so whoever knows of the newest may not have answered either.
   bool may_lack_gaps() const { return has_missed_leader_ && !has_heard_leader_; }
 
-  // Waits while the leader's last answer has `moment` as unchecked. Throws kUnavailable if that takes long.
-  Task<> wait_until_checked(Timestamp moment);
+  // The moment is not shipped, and etcd could not note it. A recovery may yet lose its writes unnoticed.
+  bool lacks_note(Timestamp moment) const {
+    return has_missed_note_ && moment > std::max(noted_until_, catalogue_->state.time);
+  }
 
   // The moment that `latest` last stood for through the cluster, even if it was no point.
   Timestamp present() const { return present_; }
@@ -83,7 +86,7 @@ class Source {
   Task<Catalogue> ask_and_hold();
   Task<> renew_pin();
   void use(Catalogue catalogue);
-  void note(GroupState& state);
+  void note(const NewRefusals& refusals);
   void note(LogStatus& status);
 
   Archive& archive_;
@@ -97,7 +100,8 @@ class Source {
   std::optional<GroupState> live_;
   bool has_heard_leader_ = false;
   bool has_missed_leader_ = false;
-  std::vector<Outage> unchecked_;
+  bool has_missed_note_ = false;
+  Timestamp noted_until_;
   Timestamp present_;
   Instant next_look_;
   Semaphore looking_{1};

@@ -61,6 +61,8 @@ Task<> for_each_unshipped(Source& source, GroupState shipped, Mark until,
       if (copies) copy->add(records);
       Changes changes;
       for (auto record = records.begin(); record != records.end() && !arrived(); ++record) {
+        if (!record->may_follow(state.mark()))
+          throw Error(ErrorCode::kUnavailable, "the leader of {} has gone back in time", source.group());
         const bool jumps = record->position != state.position + 1;
         const Piece piece{kJournalPack, record->position.value, static_cast<uint32_t>(record->length),
                           static_cast<uint32_t>(record->checksum)};

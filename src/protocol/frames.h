@@ -32,6 +32,7 @@ struct WritesFrame {
   Position
       began;  // Of the session. Positions are never used twice, so it tells a lost one from a fenced one.
   WriteId acknowledged;  // If the log lacks this one it has lost saved writes, and the answer is kInGap.
+  Timestamp wall_time;   // The host's, when it sends.
 };
 
 // From a leader: records with consecutive positions, or none. The refusal is kFenced if the epoch is sealed
@@ -50,7 +51,6 @@ struct SyncedFrame {
   double fullness = 0;  // These two are its journal's Pressure.
   double group_limit = 0;
   uint64_t hash = 0;  // Of its record at `through`.
-  Timestamp wall_time;
 };
 
 // It ends the channel.

@@ -44,7 +44,7 @@ struct LogStatus {
   Position released;
   uint64_t backlog_bytes = 0;
   std::optional<double> write_limit;  // Bytes a second, while its hosts are being slowed.
-  std::vector<Outage> unchecked;      // Times at which every copy was down. They may yet become gaps.
+  bool is_noted = false;  // If asked `to_read`: no recovery can end the log before `state` without a gap.
 };
 
 // Commits a tick first, which proves that the leader is current and puts `state.time` after the call began.
@@ -54,7 +54,7 @@ struct LogStatusRequest {
   using Reply = LogStatus;
   GroupId group;
   bool quick = false;
-  bool to_read = false;  // A point will be served from the answer, so no recovery may end the log before it.
+  bool to_read = false;  // A point will be served from the answer, so it has etcd note the log if it can.
   std::optional<VolumeId> only;  // Leave the other volumes out of the state.
   bool confirmed = false;  // With `quick`: it first makes sure, without a commit, that it has no successor.
 };

@@ -253,7 +253,11 @@ void Auditor::check_outages() const {
   estate_.tally.gaps += final_.gaps.size();
   for (const Outage& gap : final_.gaps_and_withheld()) {
     const Window when{gap.from, gap.to.value_or(Timestamp::max())};
-    require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when),
+    // A stall in a first copy records no gap. But its siblings then go on alone sooner, and theirs do.
+    const bool protects_nothing = gap.from < final_.first_point;
+    const Window causes{protects_nothing ? Timestamp::min() : when.from, when.to};
+    require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when) ||
+                Excuses::meets(estate_.excuses.lapses, group_.name, causes),
             "{} has a gap {} that no fault accounts for", group_.name, describe({when}));
   }
   // What a blackout took from history can be found before its host has, but must end up inside a gap.

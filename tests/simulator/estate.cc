@@ -34,6 +34,32 @@ void NodeMachine::power_cut() {
   index_disk.power_cut();
 }
 
+// The faults that the double had are over, and its wall clock is set as on waking. Where clocks are not among
+// the faults, so is its steady one.
+void NodeMachine::live_as(NodeMachine& past) {
+  for (SimDisk* each : {&past.disk, &past.index_disk}) {
+    each->fail_reads(false);
+    each->fail_syncs(false);
+    each->set_space(UINT64_MAX);
+    each->set_sync_time(50us, estate_.plan.latency);
+  }
+  past.process.shift_wall_clock(process.wall_time() - past.process.wall_time());
+  if (!estate_.plan.wild_clocks) past.process.hold_steady_clock_back(past.process.now() - process.now());
+  past.process.resume();
+  past.start();
+  process.enter([&] {
+    life_.spawn([this, &past]() -> Task<> {
+      const Defer ended([&] {
+        past.power_cut();
+        disk.put_back(past.disk.take_copy());
+        index_disk.put_back(past.index_disk.take_copy());
+      });
+      Signal never;
+      co_await never.wait();
+    });
+  });
+}
+
 Task<> NodeMachine::live() {
   const Defer ended([this] { estate_.excuses.stopped_nodes.insert(name()); });
   const auto network = estate_.network.attach({Role::kNode, name()});

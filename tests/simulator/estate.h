@@ -36,8 +36,6 @@ class Machine {
   virtual Task<> live() = 0;
 
   Estate& estate_;
-
- private:
   Scope life_;
 };
 
@@ -46,6 +44,9 @@ class NodeMachine : public Machine {
   NodeMachine(Estate& estate, std::string name, SimKv& kv) : Machine(estate, std::move(name)), kv_(kv) {}
   ~NodeMachine() override { kill(); }
   void power_cut() override;
+
+  // Until it is next killed, `past` stands for it: see snapshot.h.
+  void live_as(NodeMachine& past);
 
   SimDisk index_disk{world()};
 
@@ -81,6 +82,10 @@ struct Estate {
   SimStore store{world};
   Excuses excuses;
   std::deque<NodeMachine> nodes;
+
+  Estate* past = nullptr;  // These three are for snapshot.h.
+  std::optional<uint64_t> snapshot_trace;
+  Signal snapshot_taken;
 
   uint64_t bytes_written = 0;
   Signal trouble_ahead;  // Applications write then, so that a fault meets writes in flight.

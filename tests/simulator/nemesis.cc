@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/admin/messages.h"
+#include "simulator/snapshot.h"
 #include "simulator/stale_disks.h"
 
 namespace varve::sim {
@@ -42,8 +43,8 @@ Task<> Nemesis::run() {
     kinds.insert(kinds.end(), world_.chance(0.6) ? weight : 0, &Nemesis::turn_bucket_back);
     copying.spawn(keep_old_buckets());
   }
-  const bool wipes_two =
-      plan.harm == Harm::kCovered && plan.groups[0].policy.copies == 3 && world_.chance(0.5);
+  const bool wipes_two = plan.harm == Harm::kCovered && plan.groups[0].policy.copies == 3 &&
+                         !plan.snapshots && world_.chance(0.5);
   if (wipes_two) {
     co_await wipe_two_at_once();
   } else if (plan.harm != Harm::kNone) {
@@ -65,10 +66,12 @@ Task<> Nemesis::run() {
     co_await sleep_for(world_.chance(0.3) ? spread(world_, 100us, 100ms) : world_.between({}, longest_calm));
     estate_.trouble_ahead.notify();
     co_await sleep_for(world_.between({}, 6 * plan.latency));
+    if (plan.snapshots && world_.chance(0.05)) take_snapshot(estate_);
     ++estate_.tally.faults;
     faults.spawn((this->*pick(world_, kinds))());
   }
   co_await faults.join();
+  if (plan.snapshots) co_await go_back_with_memory();
   if (plan.harm == Harm::kBeyond && !plan.wild_clocks && world_.chance(0.3)) co_await forget_last_moments();
   estate_.store.faults().bytes_per_second = 400e6;
   estate_.store.faults().stragglers = 0;

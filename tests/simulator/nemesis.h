@@ -53,6 +53,7 @@ class Nemesis {
   Task<> wipe_host_state();
   Task<> wipe_two_at_once();
   Task<> forget_last_moments();
+  Task<> go_back_with_memory();
 
   // Stops the machines, calls `meanwhile` on each, and starts them again one by one. Skips any that another
   // fault has.

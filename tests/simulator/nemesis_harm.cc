@@ -3,6 +3,7 @@
 
 #include "node/admin/messages.h"
 #include "simulator/nemesis.h"
+#include "simulator/snapshot.h"
 
 namespace varve::sim {
 
@@ -104,6 +105,45 @@ Task<> Nemesis::wipe_two_at_once() {
     note_harm(node);
     node.disk.wipe();
   });
+}
+
+// The other faults are over: a copy that goes back while the others are silent may lose what etcd has not
+// noted.
+Task<> Nemesis::go_back_with_memory() {
+  ++estate_.tally.faults;
+  co_await sleep_for(5s);
+  const auto stir = [&] {
+    estate_.trouble_ahead.notify();
+    return sleep_for(world_.between({}, 10 * estate_.plan.latency));
+  };
+  co_await stir();
+  take_snapshot(estate_);
+  if (world_.chance(0.2)) co_await move_log();
+  std::vector<NodeMachine*> machines = {&victim()};
+  const bool is_all = estate_.plan.harm == Harm::kBeyond && world_.chance(0.5);
+  if (is_all) {
+    machines.clear();
+    for (NodeMachine& node : estate_.nodes) machines.push_back(&node);
+  }
+  KvFaults& etcd = estate_.kv.faults();
+  etcd.down = !is_all && world_.chance(0.5);
+  estate_.excuses.etcd_upset = true;
+  spdlog::info("FAULT: a snapshot is about to be put back{}", etcd.down ? ", and etcd is down" : "");
+  co_await stir();
+  co_await sleep_for(spread(world_, 1ms, 3s));
+  co_await stir();
+  go_back_to_snapshot(estate_, machines);
+  for (const Machine* node : machines) {
+    note_harm(*node);
+    estate_.excuses.stopped_nodes.insert(node->name());
+  }
+  co_await stir();
+  co_await sleep_for(spread(world_, 1ms, 3s));
+  if (world_.chance(0.3)) co_await take_down({machines.front()}, true);
+  etcd.down = false;
+  spdlog::info("FAULT ENDS: etcd works");
+  co_await sleep_for(3s);
+  for (const Machine* node : machines) note_harm(*node);
 }
 
 // The whole site loses power, and no node's disk had really synced its last writes. What the applications

@@ -9,6 +9,7 @@
 #include "simulator/adopter.h"
 #include "simulator/auditor.h"
 #include "simulator/nemesis.h"
+#include "simulator/snapshot.h"
 
 namespace varve::sim {
 namespace {
@@ -239,6 +240,26 @@ void watch_the_store(Estate& estate) {
   });
 }
 
+// A run that has stopped at its snapshot.
+struct Past {
+  explicit Past(uint64_t seed) : estate(seed) {
+    const auto level = spdlog::get_level();
+    spdlog::set_level(spdlog::level::off);
+    restart_nonces();
+    watch_the_store(estate);
+    estate.world.run([&]() -> Task<> {
+      running.spawn(deliver(run.all(), ended));
+      co_await race(estate.snapshot_taken.wait_for(1h), ended.get());
+    });
+    spdlog::set_level(level);
+  }
+
+  Estate estate;
+  Run run{estate};
+  Promise<> ended;
+  Scope running;
+};
+
 }  // namespace
 
 Tally run_seed(uint64_t seed) {
@@ -249,6 +270,10 @@ Tally run_seed(uint64_t seed) {
   const Instant began = estate.world.now();
   Run run(estate);
   try {
+    // NOLINTNEXTLINE(cppcoreguidelines-owning-memory): its tasks wait on this estate, so it ends with the
+    // process.
+    if (estate.plan.snapshots) estate.past = &(new Past(seed))->estate;
+    restart_nonces();
     estate.world.run([&] { return run.all(); }, 1h);
   } catch (const Error& error) {
     require(false, "{}", error.what());

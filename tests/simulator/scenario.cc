@@ -56,6 +56,7 @@ Scenario Scenario::draw(World& world) {
     }
   }
   plan.hosts = std::min(plan.hosts, plan.volumes.size());
+  plan.snapshots = !plan.overload && world.chance(0.25);
   return plan;
 }
 
@@ -70,6 +71,7 @@ std::string Scenario::describe() const {
   if (cloning) text += ", a clone";
   if (adoption) text += ", an adoption";
   if (absences) text += ", absent objects";
+  if (snapshots) text += ", memory snapshots";
   if (compressed) text += ", compressed data";
   for (const VolumePlan& volume : volumes) {
     const GroupInfo& group = groups[volume.group];

@@ -48,6 +48,8 @@ struct Scenario {
   bool absences = false;    // Objects are away for a while, or the bucket goes back.
   bool compressed = false;  // Files are compressed or copied with edits, beside small caches and collections.
 
+  bool snapshots = false;  // After the storm, nodes go back to a snapshot with their memory.
+
   std::string describe() const;
 };
 

@@ -94,6 +94,7 @@ struct SimKv::Server {
   uint64_t commits = 0;
   Signal changed;
   Scope in_flight;
+  std::shared_ptr<Server> successor;
 };
 
 class SimKv::Watch : public KvWatch {
@@ -138,50 +139,55 @@ class SimKv::Client : public Kv {
       : server_(std::move(server)), machine_(std::move(machine)) {}
 
   Task<std::optional<KvEntry>> get(std::string key) override {
-    co_await server_->begin_read(machine_);
+    const auto server = current();
+    co_await server->begin_read(machine_);
     std::optional<KvEntry> entry;
-    if (server_->state.entries.contains(key)) entry = server_->state.entries.at(key);
-    co_await server_->travel(machine_);
+    if (server->state.entries.contains(key)) entry = server->state.entries.at(key);
+    co_await server->travel(machine_);
     co_return entry;
   }
 
   Task<KvListing> list(std::string prefix) override {
-    co_await server_->begin_read(machine_);
-    KvListing listing{.revision = server_->state.revision};
-    const auto& entries = server_->state.entries;
+    const auto server = current();
+    co_await server->begin_read(machine_);
+    KvListing listing{.revision = server->state.revision};
+    const auto& entries = server->state.entries;
     for (auto it = entries.lower_bound(prefix); it != entries.end() && it->first.starts_with(prefix); ++it) {
       listing.entries.push_back(it->second);
     }
-    co_await server_->travel(machine_);
+    co_await server->travel(machine_);
     co_return listing;
   }
 
   Task<std::optional<Revision>> commit(KvTransaction transaction) override {
+    const auto server = current();
     check_limits(transaction);
-    World& world = server_->world;
-    if (!server_->reaches(machine_)) co_await server_->travel(machine_);
-    if (world.chance(server_->faults.errors)) {
+    World& world = server->world;
+    if (!server->reaches(machine_)) co_await server->travel(machine_);
+    if (world.chance(server->faults.errors)) {
       if (world.chance(0.5)) {
-        server_->submit(std::move(transaction),
-                        world.chance(0.5) ? 0s : world.between({}, server_->faults.late));
+        server->submit(std::move(transaction),
+                       world.chance(0.5) ? 0s : world.between({}, server->faults.late));
       }
-      co_await sleep_for(2 * server_->latency());
+      co_await sleep_for(2 * server->latency());
       throw Error(ErrorCode::kUnavailable, "etcd: the request timed out");
     }
-    const auto revision = co_await server_->submit(std::move(transaction), server_->latency()).get();
-    co_await server_->travel(machine_);
-    if (server_->faults.answers_to_lose > 0) {
-      --server_->faults.answers_to_lose;
+    const auto revision = co_await server->submit(std::move(transaction), server->latency()).get();
+    co_await server->travel(machine_);
+    if (server->faults.answers_to_lose > 0) {
+      --server->faults.answers_to_lose;
       throw Error(ErrorCode::kUnavailable, "etcd lost its leader");
     }
     co_return revision;
   }
 
   std::unique_ptr<KvWatch> watch(std::string prefix, Revision after) override {
-    return std::make_unique<Watch>(server_, machine_, std::move(prefix), after);
+    return std::make_unique<Watch>(current(), machine_, std::move(prefix), after);
   }
 
  private:
+  std::shared_ptr<Server> current() const { return server_->successor ? server_->successor : server_; }
+
   std::shared_ptr<Server> server_;
   std::string machine_;
 };
@@ -199,6 +205,12 @@ void SimKv::heal() { server_->cuts.clear(); }
 const SimKv::Snapshot& SimKv::snapshot() const { return server_->state; }
 uint64_t SimKv::reads() const { return server_->reads; }
 uint64_t SimKv::commits() const { return server_->commits; }
+
+void SimKv::lead_to(SimKv& other) {
+  server_->successor = other.server_;
+  server_->faults.down = true;
+  server_->process.resume();
+}
 
 void SimKv::roll_back(Snapshot to) {
   server_->state = std::move(to);

@@ -43,6 +43,9 @@ class SimKv {
   const Snapshot& snapshot() const;
   void roll_back(Snapshot to);
 
+  // Its clients' calls that are under way fail, and their later ones go to `other`.
+  void lead_to(SimKv& other);
+
   uint64_t reads() const;
   uint64_t commits() const;
 

@@ -85,6 +85,7 @@ struct SimNetwork::Fabric {
   std::vector<std::weak_ptr<Pipe>> pipes;
   Signal healed;
   std::function<void(std::string_view)> tap;
+  std::shared_ptr<Fabric> successor;
 
   Duration latency() { return world.between(least, most); }
   bool is_cut(const std::string& from, const std::string& to) const { return cuts.contains({from, to}); }
@@ -168,6 +169,12 @@ class SimNetwork::Port : public Listener {
 
   const Identity& owner() const { return owner_; }
 
+  void move_to(std::shared_ptr<Fabric> other) {
+    fabric_->ports.erase(address_);
+    fabric_ = std::move(other);
+    invariant(fabric_->ports.emplace(address_, this).second, "the address is free");
+  }
+
   std::unique_ptr<Connection> admit(const Identity& caller) {
     const auto up = fabric_->add_pipe(caller.name, owner_.name);
     const auto down = fabric_->add_pipe(owner_.name, caller.name);
@@ -199,7 +206,7 @@ class SimNetwork::Interface : public Network {
   Task<std::unique_ptr<Connection>> connect(Address address, Promise<> reached) override {
     const std::string machine = address.substr(0, address.rfind(':'));
     co_await sleep_for(2 * fabric_->latency());
-    while (fabric_->is_cut(who_.name, machine) || fabric_->is_cut(machine, who_.name)) {
+    while (current()->is_cut(who_.name, machine) || fabric_->is_cut(machine, who_.name)) {
       co_await fabric_->healed.wait();
     }
     const auto port = fabric_->ports.find(address);
@@ -211,10 +218,15 @@ class SimNetwork::Interface : public Network {
 
   std::unique_ptr<Listener> listen(Address address) override {
     invariant(address.starts_with(who_.name + ":"), "a simulated address is MACHINE:PORT");
-    return std::make_unique<Port>(fabric_, std::move(address), who_);
+    return std::make_unique<Port>(current(), std::move(address), who_);
   }
 
  private:
+  const std::shared_ptr<Fabric>& current() {
+    if (auto successor = fabric_->successor) fabric_ = std::move(successor);
+    return fabric_;
+  }
+
   std::shared_ptr<Fabric> fabric_;
   Identity who_;
 };
@@ -253,6 +265,15 @@ void SimNetwork::reset_connections(const std::string& machine) {
 }
 
 void SimNetwork::tap(std::function<void(std::string_view)> listener) { fabric_->tap = std::move(listener); }
+
+void SimNetwork::lead_to(SimNetwork& other, const std::string& machine) {
+  reset_connections(machine);
+  fabric_->successor = other.fabric_;
+  for (const auto& [address, port] : std::map(fabric_->ports)) {
+    if (port->owner().name == machine) port->move_to(other.fabric_);
+  }
+  heal();
+}
 
 void SimNetwork::set_latency(Duration least, Duration most) {
   fabric_->least = least;

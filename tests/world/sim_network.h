@@ -31,6 +31,9 @@ class SimNetwork {
   // Resets every connection of that machine, as a firewall might.
   void reset_connections(const std::string& machine);
 
+  // The machine's connections are reset, and it is on `other` from now on.
+  void lead_to(SimNetwork& other, const std::string& machine);
+
   void set_latency(Duration least, Duration most);
 
   // `listener` sees every message as it is sent.

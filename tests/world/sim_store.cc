@@ -118,6 +118,7 @@ struct SimStore::Server {
     if (world.chance(faults.duplicates)) submit(key, content, place, delay + world.between({}, faults.late));
     co_await submit(key, content, place, delay).get();
     co_await sleep_for(latency() / 2);
+    if (successor) throw Error(ErrorCode::kUnavailable, "the connection to the store was reset");
   }
 
   World& world;
@@ -131,6 +132,7 @@ struct SimStore::Server {
   Wire uplink{world, faults.bytes_per_second};
   Wire downlink{world, faults.bytes_per_second};
   Scope in_flight;
+  std::shared_ptr<Server> successor;
 };
 
 class SimStore::Client : public ObjectStore {
@@ -139,9 +141,9 @@ class SimStore::Client : public ObjectStore {
       : server_(std::move(server)), machine_(std::move(machine)) {}
 
   Task<> put(std::string key, Chain content, Urgency /*urgency*/) override {
-    ++server_->counters.puts;
-    server_->counters.uploaded_bytes += size_of(content);
-    co_await server_->change(machine_, std::move(key), flatten(content));
+    ++server().counters.puts;
+    server().counters.uploaded_bytes += size_of(content);
+    co_await server().change(machine_, std::move(key), flatten(content));
   }
 
   Task<std::optional<Bytes>> get(std::string key, Urgency /*urgency*/) override {
@@ -155,17 +157,17 @@ class SimStore::Client : public ObjectStore {
   }
 
   Task<> remove(std::vector<std::string> keys) override {
-    server_->counters.removes += keys.size();
+    server().counters.removes += keys.size();
     co_await parallel_for(keys.size(), 1000,
-                          [&](size_t i) { return server_->change(machine_, keys[i], {}); });
+                          [&](size_t i) { return server().change(machine_, keys[i], {}); });
   }
 
   Task<std::vector<ListedObject>> list(std::string prefix) override {
-    ++server_->counters.lists;
-    co_await server_->begin_read(machine_);
-    std::map<std::string, Bytes> known = server_->objects;
-    for (auto change = server_->unlisted.rbegin(); change != server_->unlisted.rend(); ++change) {
-      if (change->when + server_->faults.list_delay <= now()) break;
+    ++server().counters.lists;
+    co_await server().begin_read(machine_);
+    std::map<std::string, Bytes> known = server().objects;
+    for (auto change = server().unlisted.rbegin(); change != server().unlisted.rend(); ++change) {
+      if (change->when + server().faults.list_delay <= now()) break;
       if (change->before) {
         known[change->key] = *change->before;
       } else {
@@ -176,30 +178,32 @@ class SimStore::Client : public ObjectStore {
     for (const auto& [key, content] : known) {
       if (key.starts_with(prefix)) listing.push_back({key, content.size()});
     }
-    co_await sleep_for(server_->latency() / 2);
+    co_await sleep_for(server().latency() / 2);
     co_return listing;
   }
 
  private:
   // Without an offset, the object's last bytes.
   Task<std::optional<Bytes>> read(std::string key, std::optional<uint64_t> offset, uint64_t length) {
-    ++server_->counters.gets;
-    co_await server_->begin_read(machine_);
+    ++server().counters.gets;
+    co_await server().begin_read(machine_);
     std::optional<Bytes> part;
-    if (const auto found = server_->objects.find(key); found != server_->objects.end()) {
-      if (server_->faults.archived.contains(key))
+    if (const auto found = server().objects.find(key); found != server().objects.end()) {
+      if (server().faults.archived.contains(key))
         throw ObjectRefused(Error(ErrorCode::kDenied, "{} is in an archive class", key));
       const uint64_t size = found->second.size();
       const uint64_t start = offset ? std::min(*offset, size) : size - std::min(length, size);
       part = found->second.slice(start, std::min(length, size - start));
     }
     uint64_t left = part ? part->size() : 0;
-    server_->counters.downloaded_bytes += left;
-    for (const uint64_t turn = server_->faults.interleave; left > turn; left -= turn)
-      co_await server_->downlink.pass(server_->downlink.queue(turn));
-    co_await server_->downlink.pass(server_->downlink.queue(left), server_->latency() / 2);
+    server().counters.downloaded_bytes += left;
+    for (const uint64_t turn = server().faults.interleave; left > turn; left -= turn)
+      co_await server().downlink.pass(server().downlink.queue(turn));
+    co_await server().downlink.pass(server().downlink.queue(left), server().latency() / 2);
     co_return part;
   }
+
+  Server& server() const { return server_->successor ? *server_->successor : *server_; }
 
   std::shared_ptr<Server> server_;
   std::string machine_;
@@ -218,6 +222,11 @@ void SimStore::heal() { server_->cuts.clear(); }
 std::map<std::string, Bytes>& SimStore::objects() { return server_->objects; }
 StoreCounters& SimStore::counters() { return server_->counters; }
 void SimStore::observe(Observer observer) { server_->observer = std::move(observer); }
+
+void SimStore::lead_to(SimStore& other) {
+  server_->successor = other.server_;
+  server_->process.resume();
+}
 
 uint64_t SimStore::stored_bytes() const {
   uint64_t total = 0;

@@ -56,6 +56,9 @@ class SimStore {
   // Flips one bit: in the byte at `offset`, or else in a random one.
   void damage(const std::string& key, std::optional<uint64_t> offset = {});
 
+  // Its clients' changes that are under way fail, and their later calls go to `other`.
+  void lead_to(SimStore& other);
+
   StoreCounters& counters();
 
   // Called as each put (with its content) or remove (without) lands, before it takes effect.

@@ -69,6 +69,22 @@ World::EventKey World::schedule(Instant when, Runtime::Callback callback) {
   return key;
 }
 
+void World::take_in(World& past) {
+  past_ = &past;
+  past_lag_ = now_ - past.now_;
+  for (Process& process : past.processes_) process.pause();
+}
+
+void World::step() {
+  const bool is_pasts_turn = past_ != nullptr && !past_->events_.empty() &&
+                             past_->events_.begin()->first.first + past_lag_ < events_.begin()->first.first;
+  auto& events = is_pasts_turn ? past_->events_ : events_;
+  auto event = events.extract(events.begin());
+  now_ = event.key().first + (is_pasts_turn ? past_lag_ : Duration{});
+  if (past_ != nullptr) past_->now_ = now_ - past_lag_;
+  event.mapped()();
+}
+
 void World::run(const std::function<Task<>()>& main, Duration limit) {
   bool ended = false;
   std::exception_ptr failure;
@@ -83,11 +99,7 @@ void World::run(const std::function<Task<>()>& main, Duration limit) {
       ended = true;
     });
   });
-  while (!ended) {
-    auto event = events_.extract(events_.begin());
-    now_ = event.key().first;
-    event.mapped()();
-  }
+  while (!ended) step();
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -64,6 +64,10 @@ class World {
   // that takes more than `limit` of simulated time. May be called again.
   void run(const std::function<Task<>()>& main, Duration limit = 24h);
 
+  // From now on the events of `past` happen too, and its clocks go on from where they stopped. Its processes
+  // are paused.
+  void take_in(World& past);
+
   Instant now() const { return now_; }
   Timestamp true_time() const;
 
@@ -78,6 +82,10 @@ class World {
 
   EventKey schedule(Instant when, Runtime::Callback callback);
 
+  void step();
+
+  World* past_ = nullptr;
+  Duration past_lag_{};
   std::mt19937_64 random_;
   Instant now_{1h};
   uint64_t scheduled_ = 0;

@@ -12,6 +12,8 @@
 
 namespace varve {
 
+class LogNotes;
+
 struct LogContext {
   NodeName self;
   Kv& kv;
@@ -26,6 +28,7 @@ struct LogContext {
   ClusterClock clock{self, directory, rpc, bucket ? &bucket->store : nullptr};
   Semaphore repair_turn{1};
   StoreAccess* store = nullptr;
+  LogNotes* notes = nullptr;
 
   // Sends a request of peer_messages.h to a node, which may be this one.
   template <class Request>

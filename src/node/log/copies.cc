@@ -1,5 +1,7 @@
 #include "node/log/copies.h"
 
+#include <spdlog/spdlog.h>
+
 namespace varve {
 namespace {
 
@@ -21,11 +23,9 @@ void verify(std::span<const Record> records) {
   }
 }
 
-// Whether a record cannot be of the same log as these. Times rise along a log, and a resend keeps its time.
-bool contradicts(const Record& record, const GroupState& committed, std::span<const Record> tail) {
-  if (record.position < committed.position) return record.time >= committed.time;
-  const uint64_t ahead = record.position - committed.position;
-  return ahead <= tail.size() && record.time != (ahead == 0 ? committed.time : tail[ahead - 1].time);
+bool follow_from(LogMark end, std::span<const Record> records) {
+  return std::ranges::all_of(
+      records, [&](const Record& record) { return record.may_follow(std::exchange(end, record.mark())); });
 }
 
 }  // namespace
@@ -54,7 +54,9 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
 
 Copies::Live& Copies::open_epoch(const AppendFrame& head) {
   const auto found = live_.find({head.group, head.epoch});
-  if (found == live_.end()) throw Error(ErrorCode::kNotFound, "this node is no longer in the epoch");
+  if (found != live_.end() && head.committed > found->second.synced) go_back(found->first);
+  if (found == live_.end() || found->second.has_gone_back)
+    throw Error(ErrorCode::kNotFound, "this node is no longer in the epoch");
   Live& live = found->second;
   if (live.sealed) throw Error(ErrorCode::kFenced, "the epoch is sealed");
   if (journal_.failed()) throw Error(ErrorCode::kFailed, "this node's journal has failed");
@@ -68,15 +70,14 @@ void Copies::receive(WireLink& link, const WireFrame& frame, std::span<Record> r
   Live& live = open_epoch(head);
   live.leader.update(link, frame);
   verify(records);
-  for (const Record& record : records) {
-    if (!contradicts(record, live.committed, live.tail.all())) continue;
-    live.sealed = true;  // Its leader has gone back, and what it sends next would not follow from these.
-    throw Error(ErrorCode::kExists, "this node has another record {}", record.position);
-  }
   if (live.arriving.add(records, live.end()) || records.empty()) answer(live);
   try {
     if (live.arriving.bytes() > kMaxBytesAhead)
       throw Error(ErrorCode::kUnavailable, "earlier records have not arrived");
+    if (!follow_from({live.end(), live.hash_at(live.end())}, live.arriving.ready())) {
+      live.sealed = true;
+      throw Error(ErrorCode::kExists, "this node has another record {}", live.end());
+    }
     extend(head, live, live.arriving.ready());
   } catch (const Error& error) {
     live.arriving = {};
@@ -103,26 +104,36 @@ void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record>
   intake_.add_stored(bytes);
   live.rate = head.rate;
   live.heard = now();
-  live.heard_by_wall = runtime().wall_time();
 }
 
-void Copies::follow(StreamId stream, std::function<void(Position)> on_synced) {
+void Copies::follow(StreamId stream, std::function<void(LogMark)> on_synced) {
   if (const auto live = live_.find(stream); live != live_.end())
     live->second.own_leader = std::move(on_synced);
 }
 
 void Copies::note_synced(StreamId stream, Position through) {
   const auto found = live_.find(stream);
-  if (found == live_.end()) return;
+  if (found == live_.end() || through > found->second.end()) return;
   Live& live = found->second;
   live.synced = through;
-  live.own_leader ? live.own_leader(through) : answer(live);
+  live.own_leader ? live.own_leader({through, live.hash_at(through)}) : answer(live);
 }
 
 void Copies::answer(const Live& live) {
   const Pressure own = pressure();
-  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced),
-                                 runtime().wall_time()});
+  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced)});
+}
+
+void Copies::go_back(StreamId stream) {
+  const auto live = live_.find(stream);
+  if (live == live_.end() || std::exchange(live->second.has_gone_back, true)) return;
+  live->second.sealed = true;
+  spdlog::error("this node has gone back in time: it has forgotten records of group {:x}", stream.group);
+}
+
+bool Copies::has_gone_back(StreamId stream) const {
+  const auto live = live_.find(stream);
+  return live != live_.end() && live->second.has_gone_back;
 }
 
 Task<SealReply> Copies::handle(SealRequest request) {
@@ -130,16 +141,46 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto live = live_.find(request.stream); live != live_.end()) {
     live->second.sealed = true;
     const auto tail = live->second.tail.all();
-    reply.live = {live->second.committed, {tail.begin(), tail.end()}, live->second.heard_by_wall};
+    reply.has_gone_back = live->second.has_gone_back;
+    if (!reply.has_gone_back) reply.live = {live->second.committed, {tail.begin(), tail.end()}};
   }
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;
   }
-  reply.has_later_records = std::ranges::any_of(streams_of(request.stream.group), [&](StreamId stream) {
-    return epoch_count(stream.epoch) > epoch_count(request.stream.epoch) &&
-           !is_only_opened(journal_.streams().at(stream));
-  });
+  reply.has_later_records = co_await has_later_records(request);
   co_return reply;
+}
+
+// A log that a release up to 0.2.0 adopted counts its epochs from 1 again, so a higher count may be from
+// before the adoption. A true successor has later positions, and has hashes if this epoch has.
+Task<bool> Copies::has_later_records(SealRequest request) {
+  for (const StreamId stream : streams_of(request.stream.group)) {
+    const auto extent = journal_.streams().find(stream);
+    if (epoch_count(stream.epoch) <= epoch_count(request.stream.epoch) ||
+        extent == journal_.streams().end() || is_only_opened(extent->second) ||
+        extent->second.last <= request.opened)
+      continue;
+    try {
+      if (!request.has_hashes || (co_await journal_.read(stream, extent->second.last, 1)).front().hash != 0)
+        co_return true;
+    } catch (const Error&) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+// Throws as Journal::read() unless the stream has that very record.
+Task<> Copies::require(StreamId stream, LogMark mark) {
+  if (mark.hash == 0) co_return;
+  if (const auto found = live_.find(stream); found != live_.end()) {
+    const Live& live = found->second;
+    if (live.committed.position <= mark.position && mark.position <= live.synced &&
+        live.hash_at(mark.position) == mark.hash)
+      co_return;
+  }
+  if ((co_await journal_.read(stream, mark.position, 1)).front().mark() != mark)
+    throw Error(ErrorCode::kNotFound, "this node has another record {}", mark.position);
 }
 
 Task<bool> Copies::handle(IsOpenRequest request) {
@@ -162,7 +203,8 @@ Task<bool> Copies::handle(KeepRoomRequest request) {
 }
 
 Task<std::vector<Record>> Copies::handle(FetchRequest request) {
-  return journal_.read(request.stream, request.from, std::min(request.max_bytes, kMaxWriteSize));
+  co_await require(request.stream, request.end);
+  co_return co_await journal_.read(request.stream, request.from, std::min(request.max_bytes, kMaxWriteSize));
 }
 
 Task<uint64_t> Copies::handle(StoreRequest request) {
@@ -173,7 +215,14 @@ Task<uint64_t> Copies::handle(StoreRequest request) {
 }
 
 Task<bool> Copies::handle(HoldsRequest request) {
-  co_return !journal_.failed() && journal_.holds(request.stream, request.first, request.last);
+  if (journal_.failed() || !journal_.holds(request.stream, request.first, request.end.position))
+    co_return false;
+  try {
+    co_await require(request.stream, request.end);
+  } catch (const Error&) {
+    co_return false;
+  }
+  co_return true;
 }
 
 Task<Done> Copies::handle(TrimRequest request) {
@@ -288,7 +337,9 @@ Task<> Copies::persist(StreamId stream, std::vector<Record> records, Journal::Ro
 }
 
 Task<> Copies::persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room) {
-  if (records.empty() || journal_.holds(stream, records.front().position, records.back().position)) co_return;
+  if (records.empty() ||
+      co_await handle(HoldsRequest{stream, records.front().position, records.back().mark()}))
+    co_return;
   intake_.add_stored(footprint_of(records));
   co_await journal_.fill_in(stream, std::move(records), room);
 }

@@ -28,7 +28,7 @@ class Copies {
 
   // The same for this node's own leader, whose records come in order, and who hears through `on_synced`.
   void append(const AppendFrame& head, std::span<const Record> records);
-  void follow(StreamId stream, std::function<void(Position)> on_synced);
+  void follow(StreamId stream, std::function<void(LogMark)> on_synced);
 
   Task<OpenReply> handle(OpenRequest request);
   Task<SealReply> handle(SealRequest request);
@@ -38,6 +38,10 @@ class Copies {
   Task<uint64_t> handle(StoreRequest request);
   Task<bool> handle(HoldsRequest request);
   Task<Done> handle(TrimRequest request);
+
+  // This process has gone back to a snapshot within that epoch, so its copy no longer counts as live.
+  void go_back(StreamId stream);
+  bool has_gone_back(StreamId stream) const;
 
   // Drops what the placement shows to be of no more use. It must have been read from etcd, not from a mirror.
   void tidy(GroupId group, const Placement& placement, const GroupState& released);
@@ -78,15 +82,15 @@ class Copies {
     Fifo<Record> tail;  // The journal has been given all of these.
     Position synced;
     bool sealed = false;
+    bool has_gone_back = false;
     double rate = 0;
     Instant heard;
-    Timestamp heard_by_wall;
     Instant trimmed;
     uint64_t room = 0;  // Kept for its next large record.
     Instant room_until;
     Resequencer<&Record::position> arriving;
     ReturnPath leader;
-    std::function<void(Position)> own_leader;
+    std::function<void(LogMark)> own_leader;
 
     Position end() const { return committed.position + tail.size(); }
     uint64_t hash_at(Position position) const {
@@ -103,6 +107,8 @@ class Copies {
   void trim(const TrimRequest& request);
   bool has_room(uint64_t bytes, double limit) const;
   void need_room(std::span<const Record> records, double limit) const;
+  Task<> require(StreamId stream, LogMark mark);
+  Task<bool> has_later_records(SealRequest request);
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/log/choose_nodes.h"
+#include "node/log/log_notes.h"
 #include "protocol/timeouts.h"
 
 namespace varve {
@@ -80,15 +81,19 @@ std::vector<LogSpan> close_spans(const Placement& old, const LogTail& tail,
   // The next snapshot says all that a lone one does. Kept, they would use up the room that opens epochs.
   if (!is_out_of_room || tail.committed.position != old.open.first || !tail.records.empty()) {
     spans.push_back(old.open);
-    spans.back().last = tail.committed.position;
+    spans.back().last = Position{UINT64_MAX};
   }
-  for (LogSpan& span : spans) span.last = std::min(span.last, tail.committed.position);
+  const auto end_at = [&](LogMark end) {
+    for (LogSpan& span : spans) {
+      if (span.last > end.position) std::tie(span.last, span.hash) = std::tie(end.position, end.hash);
+    }
+  };
+  end_at(tail.committed.mark());
   if (!tail.records.empty()) {
-    spans.push_back({old.open.epoch, tail.records.front().position, tail.records.back().position, holders});
+    spans.push_back(
+        {old.open.epoch, tail.records.front().position, tail.end().position, holders, {}, tail.end().hash});
   }
-  if (loss) {
-    for (LogSpan& span : spans) span.last = std::min(span.last, loss->first - 1);
-  }
+  if (loss) end_at({loss->first - 1, loss->hash});
   std::erase_if(spans, [&](const LogSpan& span) { return span.last < span.first || span.last <= unwanted; });
   return spans;
 }
@@ -125,7 +130,7 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
 struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
-  Position committed;  // At least.
+  Versioned<LogNote> note;
 };
 
 // In this order, the spans cover everything after the released record.
@@ -133,14 +138,10 @@ Task<Recorded> load_log(Kv& kv, const GroupInfo& group, Epoch open) {
   Recorded log{.placement = co_await load<Placement>(kv, placement_key(group.id))};
   if (!log.placement.exists() || log.placement.value.deleted || log.placement.value.open.epoch != open)
     throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", group.name);
-  Served served;
-  Reached reached;
-  co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
     if (part == 0) log.released = co_await load<GroupState>(kv, released_key(group.id));
-    if (part == 1) served = (co_await load<Served>(kv, served_key(group.id))).value;
-    if (part == 2) reached = (co_await load<Reached>(kv, reached_key(log.placement.value.leader()))).value;
+    if (part == 1) log.note = co_await load_note(kv, group.id, log.placement.value);
   });
-  log.committed = std::max({log.released.value.position, served.news, reached[group.id]});
   co_return log;
 }
 
@@ -164,7 +165,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   StepTimes times;
   co_await with_timeout(1s, "reading another node's clock", context.clock.wait_until_checked());
   Recorded log = co_await load_log(context.kv, group, change.from);
-  const auto& [old, released, committed] = log;
+  const auto& [old, released, note] = log;
   times.note("read");
   const std::vector<NodeName> old_copies = old.value.open.nodes();
   const std::vector<NodeName> copies = co_await choose_copies(context, group, old.value.open, change);
@@ -174,15 +175,10 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (change.loss && change.loss->first <= released.value.position) change.loss.reset();
   times.note("choose");
 
-  LogEnd end;
-  std::optional<LogTail> own = change.stop_leading ? change.stop_leading() : std::nullopt;
-  const bool went_back = change.stop_leading && (!own || own->committed.position < committed);
-  if (own && !went_back) {
-    end.tail = std::move(*own);
-  } else {
-    Foreknowledge known{committed, went_back, std::move(change.testimonies)};
-    end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
-  }
+  Foreknowledge known{.note = note, .testimonies = std::move(change.testimonies)};
+  if (change.stop_leading) known.own = change.stop_leading();
+  const std::optional<LogMark> own_end = known.own ? std::optional(known.own->end()) : std::nullopt;
+  LogEnd end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
   times.note("seal");
 
   NewEpoch next;
@@ -205,40 +201,36 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   });
   times.note("copy");
 
+  next.state.apply(snapshot);
+
   // The old leader may release records meanwhile. That changes nothing in the end of a live copy, so the tail
   // is not copied again.
   for (int tries = 1;; ++tries) {
     next.placement = old.value;
     next.placement.open = open;
     next.placement.abandoned.clear();
-    if (end.from_disks && context.bucket) {
-      const GroupState kept = state_at_end(end.tail);
-      Restart restart{kept.position, snapshot.position, {kept.time, snapshot.time}, {change.from}};
-      for (const LogSpan& span : old.value.closed) {
-        if (span.last > kept.position) restart.epochs.insert(span.epoch);
-      }
-      next.placement.unchecked.push_back(std::move(restart));
-    }
+    next.placement.opened = make_note(open.epoch, next.state, released.value);
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);
-    for (LogSpan& span : next.placement.closed) {
-      if (end.barred && span.epoch == change.from) span.bar(*end.barred);
-    }
     next.released = released.value;
-    const KvTransaction swap{
+    KvTransaction swap{
         .expect = {{placement_key(group.id), old.revision}, {released_key(group.id), released.revision}},
         .changes = {{placement_key(group.id), encode(next.placement)}}};
+    if (end.rests_on) swap.expect.emplace_back(notes_key(old.value.leader()), end.rests_on->revision);
     if (co_await swap_placement(context.kv, group.id, swap, open.epoch)) break;
+    const std::pair before(old.revision, released.revision);
     log = co_await load_log(context.kv, group, change.from);
-    if (tries == kTriesToSwap || end.from_disks || change.loss ||
+    if (end.rests_on && std::exchange(*end.rests_on, note).value != note.value)
+      throw Error(ErrorCode::kUnavailable, "the last leader has noted more meanwhile");
+    if (tries == kTriesToSwap ||
+        ((end.from_disks || change.loss) && before != std::pair(old.revision, released.revision)) ||
         old.value.attachments != next.placement.attachments ||
         old.value.tries_called_off != next.placement.tries_called_off) {
       throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
     }
   }
   times.note("swap");
-  next.state.apply(snapshot);
-  next.continues = change.stop_leading && !went_back && !change.loss;
+  next.continues = own_end == end.tail.end() && !end.from_disks && !change.loss;
   spdlog::info("{}: epoch {} on {} (ms to {})", group.name, epoch_count(open.epoch), fmt::join(copies, ", "),
                times.text());
   if (change.loss || end.cut_short)

@@ -14,6 +14,7 @@ namespace varve {
 struct LostTail {
   Position first;
   Timestamp after;
+  uint64_t hash = 0;  // Of that one.
 };
 
 struct EpochChange {
@@ -27,9 +28,8 @@ struct EpochChange {
   std::optional<LostTail> loss;
   Testimonies testimonies;
 
-  // Set by a node that leads `from`: it stops committing, which stands in for the seal. It returns nothing
-  // if it knows that it has gone back (log_end.h).
-  std::function<std::optional<LogTail>()> stop_leading;
+  // Set by a node that leads `from`: it stops committing.
+  std::function<LogTail()> stop_leading;
 };
 
 struct NewEpoch {

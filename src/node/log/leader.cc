@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/log_notes.h"
 #include "node/log/read_span.h"
 
 namespace varve {
@@ -77,11 +78,9 @@ void Leader::note_progress() {
   if (watcher_) watcher_();
 }
 
-std::optional<LogTail> Leader::stop() {
-  had_gone_back_ = has_gone_back();
+LogTail Leader::stop() {
   if (replicator_) stopped_tail_.assign(replicator_->uncommitted().begin(), replicator_->uncommitted().end());
   replicator_.reset();
-  if (had_gone_back_) return std::nullopt;
   return LogTail{committed_, stopped_tail_};
 }
 
@@ -212,11 +211,6 @@ Task<> Leader::confirm_leading() {
     throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", group_.name);
 }
 
-Task<> Leader::skip_to(Timestamp time) {
-  co_await wait_for_room(now() + kTickPatience);
-  if (head_.time < time) sequence(make_record(RecordKind::kTick), time);
-}
-
 Task<> Leader::amend(std::function<bool(GroupState&)> edit) {
   co_await wait_for_room(now() + kTickPatience);
   const Timestamp time = read_clock();
@@ -280,6 +274,7 @@ Task<> Leader::note_loss(Position first) {
     // first.
     if (records.empty()) co_return;
     loss.after = records.front().time;
+    loss.hash = records.front().hash;
   }
   if (!loss_ || first < loss_->first) loss_ = loss;
 }
@@ -312,7 +307,8 @@ Task<> Leader::update_placement(std::function<bool(Placement&)> edit, KvTransact
 Task<> Leader::release(GroupState shipped) {
   require_leading();
   if (shipped.position <= released_.position) co_return;
-  invariant(shipped.position <= committed_.position, "only committed records are shipped");
+  if (shipped.position > committed_.position)
+    throw Error(ErrorCode::kUnavailable, "the store has more of {} than this node", group_.name);
   std::set<NodeName> holders;
   for (const LogSpan& span : committed_spans()) {
     for (const Holder& holder : span.holders) holders.insert(holder.node);
@@ -369,34 +365,10 @@ bool Leader::holds_old_segments() const {
 }
 
 Task<> Leader::note_served(Timestamp time) {
-  const auto turn = co_await serving_turn_.acquire();
-  const std::string key = served_key(group_.id);
-  while (served_until_ < time) {
-    const auto stored = co_await load<Served>(context_.kv, key);
-    Served served{std::max(stored.value.news, committed_.last_news),
-                  std::max(stored.value.time, committed_.time), stored.value.refusals};
-    if (served.refusals && served.refusals->position <= released_.position) served.refusals.reset();
-    if (co_await replace(context_.kv, key, stored.revision, served)) served_until_ = served.time;
-  }
-}
-
-bool Leader::has_unnoted_refusals() const {
-  return has_refusals_since(noted_ && noted_->position > released_.position ? *noted_ : released_);
-}
-
-bool Leader::has_refusals_since(const GroupState& known) const {
-  return known.last_news < committed_.last_news &&
-         (known.gaps != committed_.gaps || known.withheld != committed_.withheld ||
-          known.mistimed != committed_.mistimed);
-}
-
-Task<> Leader::note_refusals() {
-  const auto turn = co_await serving_turn_.acquire();
-  const std::string key = served_key(group_.id);
-  auto [served, revision] = co_await load<Served>(context_.kv, key);
-  require_leading();
-  if (!served.refusals || served.refusals->position < committed_.position) served.refusals = committed_;
-  if (co_await replace(context_.kv, key, revision, served)) noted_ = std::move(served.refusals);
+  if (time <= served_until_) co_return;
+  const Timestamp covered = std::min(time, committed_.time);
+  co_await context_.notes->cover(*this, covered);
+  served_until_ = std::max(served_until_, covered);
 }
 
 Task<> Leader::send_trim(NodeName node) {

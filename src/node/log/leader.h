@@ -51,16 +51,6 @@ class Leader : public GroupLog {
   // disk.
   Task<> confirm_leading();
 
-  // No later record has an earlier time.
-  Task<> skip_to(Timestamp time);
-
-  // Whether its gaps, or its withheld or mistimed stretches, have changed since that state.
-  bool has_refusals_since(const GroupState& known) const;
-
-  // Whether it knows of some that neither the store nor etcd has yet, and notes them in etcd.
-  bool has_unnoted_refusals() const;
-  Task<> note_refusals();
-
   // Changes the placement in etcd, if this node still leads. `edit` returns whether there is a change.
   Task<> update_placement(std::function<bool(Placement&)> edit, KvTransaction also = {});
 
@@ -86,8 +76,7 @@ class Leader : public GroupLog {
   const std::optional<LostTail>& loss() const { return loss_; }
   bool can_commit() const;
   void look_at_journals();
-  bool has_gone_back() const { return replicator_ ? replicator_->has_gone_back() : had_gone_back_; }
-  std::optional<LogTail> stop();  // Nothing if it has gone back.
+  LogTail stop();
   void resume(const NewEpoch& next);
   void depose();
 
@@ -117,11 +106,8 @@ class Leader : public GroupLog {
   std::map<NodeName, double> laps_at_release_;  // Of the open epoch's journals.
   Instant released_at_ = now();
   std::optional<Instant> passed_at_;  // The first release of another log that was seen well after that.
-  std::optional<GroupState> noted_;   // By note_refusals().
   Timestamp served_until_;
-  Semaphore serving_turn_{1};
   bool deposed_ = false;
-  bool had_gone_back_ = false;  // When it stopped.
   bool is_out_of_room_ = false;
   Epoch whole_in_;
   std::optional<LostTail> loss_;

@@ -1,15 +1,15 @@
 // Seals a log's open epoch, and decides where it ends.
 //
 //   Who answers the seal                              The end                  Doubt
-//   a copy that has not restarted                     that copy's              none
+//   a copy that has not restarted                     the furthest             none
 //   all copies, restarted; two or more believable     the furthest             slight
 //   all copies, restarted, wiped or removed           the furthest             strong
 //   this node, restarted, and every splitter agrees   the furthest             none
 //   anything else                                     not known yet: wait
 //
-// A machine can go back to a snapshot with its memory. So a copy that lacks what etcd knows to be committed
-// counts as restarted, on an old disk. If it led the epoch, it may since have used the same positions for
-// other records, and counts as wiped.
+// A machine can go back to a snapshot with its memory, and a leader then puts other records at the same
+// positions. So a copy that is short of etcd's note counts as restarted, and one whose hashes differ from
+// that note's, or from a follower's, counts as wiped.
 #pragma once
 
 #include "node/log/context.h"
@@ -24,7 +24,9 @@ struct LogEnd {
   size_t believable = 0;   // Restarted copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
   Timestamp served_until;  // No later record may have a time before it.
-  std::optional<NodeName> barred;  // The epoch's leader, if it has gone back.
+
+  // What the end was compared with, if the epoch's leader may yet note more.
+  std::optional<Versioned<LogNote>> rests_on;
 };
 
 // What splitters have told this process, by host and volume. Only a volume's own host is believed.
@@ -32,8 +34,8 @@ using Testimonies = std::map<std::string, std::map<VolumeId, Testimony>>;
 
 // What is known of the open epoch before it is sealed.
 struct Foreknowledge {
-  Position committed;  // At least.
-  bool leader_went_back = false;
+  Versioned<LogNote> note;
+  std::optional<LogTail> own;  // If this node has led it until now.
   Testimonies testimonies;
 };
 

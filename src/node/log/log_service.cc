@@ -6,19 +6,18 @@
 #include "node/log/balancer.h"
 #include "node/log/choose_nodes.h"
 #include "node/log/frame_server.h"
+#include "node/log/log_notes.h"
 #include "node/log/read_span.h"
-#include "node/log/refusals.h"
-#include "node/log/witness.h"
 #include "protocol/deleted_groups.h"
 #include "protocol/node_need.h"
-#include "protocol/noted_refusals.h"
 
 namespace varve {
 namespace {
 
 constexpr Duration kTidyInterval = 5s;
 constexpr Duration kEndLogTimeout = 2s;
-constexpr size_t kTriesToCallOff = 3;  // Fewer may be rivals that are under way.
+constexpr Duration kNotePatience = 2s;  // It outlasts an election in etcd.
+constexpr size_t kTriesToCallOff = 3;   // Fewer may be rivals that are under way.
 constexpr size_t kNodesToSuggest = 4;
 constexpr size_t kScanStep = 8 * kMiB;
 constexpr Duration kLongestScan = 100ms;
@@ -35,8 +34,6 @@ class RunningLogService : public LogService {
     parts.server.handle_links(std::bind_front(&FrameServer::serve, &frames_));
     tasks_.spawn(repeat("freeing the journal", kTidyInterval, [this] { return tidy(); }));
     tasks_.spawn(keep_balanced(context_, supervisor_));
-    tasks_.spawn(keep_noting_progress(context_, supervisor_));
-    tasks_.spawn(keep_noting_refusals(supervisor_));
   }
 
   std::vector<std::shared_ptr<GroupLog>> all() const override {
@@ -81,8 +78,10 @@ class RunningLogService : public LogService {
   Task<> delete_group(GroupInfo group, std::map<std::string, std::string> hosts) override {
     const auto listed = co_await load<GroupInfo>(context_.kv, group_key(group.name));
     if (listed.value.id != group.id) throw Error(ErrorCode::kNotFound, "there is no group {}", group.name);
-    const Placement last = (co_await load<Placement>(context_.kv, placement_key(group.id))).value;
+    const auto last = co_await load<Placement>(context_.kv, placement_key(group.id));
+    co_await end_log(group, last.value.open);
     KvTransaction removal;
+    removal.expect.emplace_back(placement_key(group.id), last.revision);
     removal.expect.emplace_back(group_key(group.name), listed.revision);
     removal.changes.push_back({group_key(group.name)});
     removal.changes.push_back({released_key(group.id)});
@@ -93,7 +92,6 @@ class RunningLogService : public LogService {
     if (!co_await context_.kv.commit(std::move(removal))) {
       throw Error(ErrorCode::kUnavailable, "{} changed while it was being deleted: try again", group.name);
     }
-    co_await end_log(group.id, last.open);
   }
 
  private:
@@ -104,17 +102,26 @@ class RunningLogService : public LogService {
     double led_rate = 0;
   };
 
-  // A holder that is cut from etcd would go on answering to the name, which a new group may take.
-  Task<> end_log(GroupId group, LogSpan open) {
+  // Holders that are cut from etcd would go on saving writes, which are dropped. One seal prevents that.
+  Task<> end_log(GroupInfo group, LogSpan open) {
     const std::vector<NodeName> holders = open.nodes();
+    size_t silent = 0;
+    size_t removed = 0;
     co_await parallel_for(holders.size(), holders.size() + 1, [&](size_t index) -> Task<> {
       try {
-        const EndLogRequest request{{group, open.epoch}};
+        const EndLogRequest request{{group.id, open.epoch}};
         co_await context_.call(holders[index], request, kEndLogTimeout, Lane::kControl);
-      } catch (const Error& error) {
-        spdlog::debug("{} is left to hear of a deletion from etcd: {}", holders[index], error.what());
+        co_return;
+      } catch (const Error&) {
+        ++silent;
       }
+      if (co_await context_.was_removed(holders[index])) ++removed;
     });
+    if (open.epoch == Epoch{} || silent < holders.size() || removed == holders.size()) co_return;
+    throw Error(ErrorCode::kUnavailable,
+                "{} is not deleted, since {} do not answer and may still save its writes: bring one back, or "
+                "remove them with `varve node remove`",
+                group.name, fmt::join(holders, " and "));
   }
 
   template <class... Request>
@@ -143,11 +150,6 @@ class RunningLogService : public LogService {
       supervisor_.expect_epoch(stream);
       co_return reply;
     });
-    server.handle<TellRefusalsRequest>({Role::kNode},
-                                       [this](Identity, TellRefusalsRequest news) -> Task<Done> {
-                                         refusals_.hear(std::move(news));
-                                         co_return Done{};
-                                       });
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
@@ -165,13 +167,9 @@ class RunningLogService : public LogService {
         });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
-    server.handle<NotedRefusalsRequest>(kViewersAndUp, [this](const Identity&, NotedRefusalsRequest request) {
-      return refusals_.gather(request);
+    server.handle<NewRefusalsRequest>(kViewersAndUp, [this](const Identity&, NewRefusalsRequest request) {
+      return notes_.handle(request);
     });
-    server.handle<RecallRequest>(kViewersAndUp,
-                                 [this](Identity, RecallRequest request) -> Task<std::optional<GroupState>> {
-                                   co_return refusals_.recall(request.group);
-                                 });
     server.handle<DeletedGroupsRequest>(
         kViewersAndUp, [this](Identity, DeletedGroupsRequest) -> Task<DeletedGroupsRequest::Reply> {
           co_return supervisor_.deleted_groups();
@@ -304,27 +302,20 @@ class RunningLogService : public LogService {
     if (!request.quick) co_await led.leader->tick();
     if (request.confirmed) co_await led.leader->confirm_leading();
     LogStatus status = led.leader->status();
-    status.unchecked = led.witness->unchecked();
     if (request.only)
       std::erase_if(status.state.volumes, [&](const auto& one) { return one.first != *request.only; });
-    if (request.to_read) co_await note_served(led, status.state.time);
+    if (request.to_read) status.is_noted = co_await try_to_note(*led.leader, status.state.time);
     co_return status;
   }
 
-  static Task<> note_served(Supervisor::Led led, Timestamp time) {
+  static Task<bool> try_to_note(Leader& leader, Timestamp time) {
     try {
-      co_return co_await with_timeout(1s, "asking etcd", led.leader->note_served(time));
+      co_await with_timeout(kNotePatience, "asking etcd", leader.note_served(time));
     } catch (const Error& error) {
-      spdlog::debug("{}: {}", led.leader->group().name, error.what());
+      if (error.code() != ErrorCode::kUnavailable) throw;
+      co_return false;
     }
-    try {
-      co_await led.witness->note_served(time);
-    } catch (const Error& error) {
-      throw Error(ErrorCode::kUnavailable,
-                  "neither etcd nor the store can record that an unshipped moment of {} is read ({}): mend "
-                  "either, or name a moment that is shipped",
-                  led.leader->group().name, error.what());
-    }
+    co_return true;
   }
 
   Task<std::vector<Record>> read(Identity /*caller*/, ReadLogRequest request) const {
@@ -375,7 +366,7 @@ class RunningLogService : public LogService {
   LogContext context_;
   Supervisor supervisor_{context_};
   FrameServer frames_{context_.copies, supervisor_};
-  Refusals refusals_{context_, supervisor_};
+  LogNotes notes_{context_, supervisor_};
   Scope tasks_;
 };
 

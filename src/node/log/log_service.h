@@ -21,8 +21,8 @@ class LogService : public LedLogs {
     RpcClient& rpc;
     RpcServer&
         server;  // Gets the handlers of protocol/log_messages.h. Stop it before destroying the service.
-    uint64_t record_memory = 0;    // See recent_records.h.
-    std::optional<Bucket> bucket;  // Without it, nothing is served while etcd is down.
+    uint64_t record_memory = 0;  // See recent_records.h.
+    std::optional<Bucket> bucket;
   };
 
   static std::unique_ptr<LogService> start(Parts parts);

@@ -28,15 +28,25 @@ struct OpenRequest {
 struct LogTail {
   GroupState committed;
   std::vector<Record> records;  // Those after `committed`. Any of them may have been acknowledged.
-  Timestamp heard;  // The copy's wall clock when its last record arrived. Zero for a leader's own tail.
+
+  LogMark end() const { return records.empty() ? committed.mark() : records.back().mark(); }
+  void commit_through(Position position) {
+    auto record = records.begin();
+    for (; record != records.end() && record->position <= position; ++record) committed.apply(*record);
+    records.erase(records.begin(), record);
+  }
 };
 
+inline Position last_committed_before(const Record& record) {
+  return record.position - record.uncommitted - 1;
+}
+
 struct SealReply {
-  std::optional<LogTail>
-      live;  // Set if the node has not restarted in this epoch. Only then is its word final.
+  std::optional<LogTail> live;  // Set if the node has neither restarted nor gone back in this epoch.
   std::optional<StreamExtent> extent;
   uint64_t journal = 0;
   bool has_later_records = false;  // Of a later epoch, which was chosen: the placement has gone back in time.
+  bool has_gone_back = false;      // To a snapshot with its memory.
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.
@@ -44,6 +54,8 @@ struct SealRequest {
   static constexpr std::string_view kMethod = "copy.seal";
   using Reply = SealReply;
   StreamId stream;
+  Position opened;
+  bool has_hashes = false;
 };
 
 // Whether the node still takes appends in this epoch.
@@ -67,6 +79,7 @@ struct FetchRequest {
   StreamId stream;
   Position from;
   uint64_t max_bytes = 0;
+  LogMark end;  // Of the span. A node that lacks it gives nothing.
 };
 
 // Another copy of committed records, or a replacement for damaged ones.
@@ -82,7 +95,7 @@ struct HoldsRequest {
   using Reply = bool;
   StreamId stream;
   Position first;
-  Position last;
+  LogMark end;
 };
 
 // Sent once etcd has recorded the release.
@@ -93,7 +106,7 @@ struct TrimRequest {
   Position through;
 };
 
-// Sent once etcd has recorded the group's deletion.
+// Sent before the group is deleted.
 struct EndLogRequest {
   static constexpr std::string_view kMethod = "log.end";
   using Reply = Done;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "clients/etcd/table.h"
+#include "protocol/noted_refusals.h"
 #include "stored/format/group_state.h"
 
 namespace varve {
@@ -20,12 +21,10 @@ struct LogSpan {
   Position first;
   Position last;  // Not known while the span is open.
   std::vector<Holder> holders;
-  NodeName barred;  // Its journal may have other records at these positions, so it can take no copy.
+  NodeName barred;    // It takes no copy. Only releases up to 0.3.0 set it.
+  uint64_t hash = 0;  // Of the record at `last`. A holder that lacks that one may hold another log.
 
-  void bar(const NodeName& node) {
-    std::erase_if(holders, [&](const Holder& holder) { return holder.node == node; });
-    barred = node;
-  }
+  LogMark end() const { return {last, hash}; }
   bool is_held_by(const NodeName& node) const {
     return std::ranges::find(holders, node, &Holder::node) != holders.end();
   }
@@ -36,12 +35,23 @@ struct LogSpan {
   }
 };
 
-// A recovery from disks. No record lies between its two positions, or in its stretch of time.
+// No longer written or used, but stored placements have it.
 struct Restart {
   Position last;
   Position resumed;
   Outage when;
-  std::set<Epoch> epochs;  // Those that may have had records after `last`.
+  std::set<Epoch> epochs;
+};
+
+// How far a log is committed, as etcd knows it: see log_notes.h.
+struct LogNote {
+  Epoch epoch;
+  LogMark last;
+  LogMark news;    // The last record that it takes a gap to lose.
+  Timestamp time;  // Of `last`. It is never used again.
+  NewRefusals refusals;
+
+  bool operator==(const LogNote&) const = default;
 };
 
 struct Placement {
@@ -52,10 +62,11 @@ struct Placement {
   bool deleted = false;         // The key stays, so that a node drops records only on a positive word.
   std::map<VolumeId, Attach> announced;           // Those attachments, until they are released.
   std::map<std::string, std::string> last_hosts;  // Of a deleted group, by volume, as far as they were known.
-  std::set<Position> abandoned;    // Unreadable records that an operator has given up, until the next epoch.
-  uint64_t tries_called_off = 0;   // No epoch is chosen that was prepared before this last rose.
-  std::vector<Restart> unchecked;  // In order. See store_witness.h.
-  uint32_t era = 0;                // Of the bucket, if the log was adopted.
+  std::set<Position> abandoned;   // Unreadable records that an operator has given up, until the next epoch.
+  uint64_t tries_called_off = 0;  // No epoch is chosen that was prepared before this last rose.
+  std::vector<Restart> unused_restarts;
+  uint32_t era = 0;  // Of the bucket, if the log was adopted.
+  LogNote opened;    // At the open epoch's snapshot, unless a release up to 0.3.0 opened that.
 
   const NodeName& leader() const { return open.holders.front().node; }
 };
@@ -84,24 +95,18 @@ inline std::string placement_key(GroupId group) { return std::string(kPlacementP
 // The GroupState at the last released record. It changes often, so it has its own key that nobody watches.
 inline std::string released_key(GroupId group) { return "released/" + id_text(group); }
 
-// How far readers have been given the log. A write in that may never have been acknowledged, so no splitter
-// can speak for it, and clocks may go back. Yet the same point must always give the same bytes.
+// A LogNote for each log that the node leads.
+inline std::string notes_key(const NodeName& node) { return "notes/" + node; }
+
+// What releases up to 0.3.0 wrote instead.
 struct Served {
   Position news;
   Timestamp time;
-  std::optional<GroupState> refusals;  // At the last gap or step of the clock that was not shipped at once.
+  std::optional<GroupState> unused_refusals;
 };
-
-// In etcd. For what was given while etcd was down, see store_witness.h.
-constexpr std::string_view kServedPrefix = "served/";
-inline std::string served_key(GroupId group) { return std::string(kServedPrefix) + id_text(group); }
-
-// The time of the last record in the store. It joins the transaction that commits it, which comes before the
-// release.
-inline std::string shipped_key(GroupId group) { return "shipped/" + id_text(group); }
-
-// The last committed news of each log that a node leads, as of a moment ago. See witness.h.
 using Reached = std::map<GroupId, Position>;
 inline std::string reached_key(const NodeName& node) { return "reached/" + node; }
+inline std::string served_key(GroupId group) { return "served/" + id_text(group); }
+inline std::string shipped_key(GroupId group) { return "shipped/" + id_text(group); }
 
 }  // namespace varve

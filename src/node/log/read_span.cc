@@ -34,7 +34,8 @@ Task<Fetched> fetch(LogContext& context, GroupId group, LogSpan span, Position f
   for (const NodeName& node : nodes) {
     std::vector<Record> records;
     try {
-      records = co_await context.ask(node, FetchRequest{stream, from, max_bytes}, kFetchTimeout, Lane::kBulk);
+      records = co_await context.ask(node, FetchRequest{stream, from, max_bytes, span.end()}, kFetchTimeout,
+                                     Lane::kBulk);
       if (node != context.self && !std::ranges::all_of(records, &Record::is_intact)) {
         throw Error(ErrorCode::kUnavailable, "records arrived damaged");
       }

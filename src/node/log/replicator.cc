@@ -1,7 +1,5 @@
 #include "node/log/replicator.h"
 
-#include <spdlog/spdlog.h>
-
 #include "protocol/timeouts.h"
 
 namespace varve {
@@ -26,7 +24,7 @@ Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
   for (const auto& [node, life] : lives)
     copies_.emplace(node == context.self ? copies_.end() : copies_.begin(), *this, node, life, opened);
   if (Copy& own = copies_.back(); own.node == context.self)
-    context.copies.follow(stream, [this, &own](Position through) { note_synced(own, through); });
+    context.copies.follow(stream, [this, &own](LogMark mark) { note_synced(own, mark); });
   sending_.request();
   tasks_.spawn(repeat("looking after copies", kIdleNotice, [this]() -> Task<> {
     for (Copy& copy : copies_) look_after(copy);
@@ -52,9 +50,9 @@ Replicator::Copy::Copy(Replicator& of, NodeName on, uint64_t in_life, Position o
 }
 
 void Replicator::Copy::on_answer(const FrameBody& answer) {
-  const auto& [through, fullness, group_limit, hash, wall_time] = std::get<SyncedFrame>(answer);
+  const auto& [through, fullness, group_limit, hash] = std::get<SyncedFrame>(answer);
   owner.context_.peers.note_pressure(node, {fullness, group_limit});
-  owner.note_synced(*this, through);
+  owner.note_synced(*this, {through, hash});
 }
 
 void Replicator::append(Record record) {
@@ -108,12 +106,13 @@ void Replicator::look_after(Copy& copy) {
 }
 
 void Replicator::note_failure(Copy& copy, const Error& error) {
-  if (error.code() == ErrorCode::kExists) note_gone_back(copy);
+  if (error.code() == ErrorCode::kExists) context_.copies.go_back(stream_);
   if (error.code() == ErrorCode::kFenced && !sealed_at_) sealed_at_ = now();
   copy.gone = copy.gone || error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kFailed;
   copy.failures = std::min(copy.failures + 1, 10);
   copy.sent = copy.synced;
   copy.in_flight = 0;
+  copy.needs_news = true;  // Its answer shows whether either end has gone back.
   copy.waiting_since.reset();
   copy.retry = runtime().at(now() + (kRetryPause * copy.failures), [this, &copy] {
     copy.retry.reset();
@@ -122,15 +121,12 @@ void Replicator::note_failure(Copy& copy, const Error& error) {
   copy.channel.reset();
 }
 
-void Replicator::note_gone_back(const Copy& witness) {
-  if (std::exchange(has_gone_back_, true)) return;
-  spdlog::error("this node has gone back in time: {} has records that it has forgotten", witness.node);
-  if (!sealed_at_) sealed_at_ = now();
-}
-
-void Replicator::note_synced(Copy& copy, Position through) {
-  if (through > end()) note_gone_back(copy);
-  if (has_gone_back_) return;
+// A copy has only what this process sent it. So a record that this one lacks shows that it has gone back.
+void Replicator::note_synced(Copy& copy, LogMark mark) {
+  const Position through = mark.position;
+  if (through > end() || (through > committed_ && between(committed_, through).back().mark() != mark))
+    context_.copies.go_back(stream_);
+  if (context_.copies.has_gone_back(stream_)) return;
   if (through > copy.synced || through == end()) copy.failures = 0;
   if (through <= copy.synced) return;
   copy.in_flight -= footprint_of(between(copy.synced, std::min(through, copy.sent)));
@@ -163,6 +159,7 @@ void Replicator::advance() {
 
 Replicator::Trouble Replicator::trouble() const {
   Trouble trouble{.sealed_at = sealed_at_};
+  if (context_.copies.has_gone_back(stream_)) trouble.gone.insert(context_.self);
   for (const Copy& copy : copies_) {
     const NodeHealth* health = context_.peers.health(copy.node);
     if (copy.gone || context_.peers.is_down(copy.node) || (health != nullptr && health->disk_failed)) {

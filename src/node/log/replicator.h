@@ -41,9 +41,6 @@ class Replicator {
   Instant progressed() const { return progressed_; }  // The last commit, or the first append after a pause.
   Trouble trouble() const;
 
-  // A copy has records of this epoch that this node has forgotten. The epoch then counts as sealed.
-  bool has_gone_back() const { return has_gone_back_; }
-
  private:
   struct Copy final : Channel::Listener {
     Copy(Replicator& of, NodeName on, uint64_t in_life, Position opened);
@@ -74,8 +71,7 @@ class Replicator {
   void distrust_if_down(Copy& copy);
   void look_after(Copy& copy);
   void note_failure(Copy& copy, const Error& error);
-  void note_synced(Copy& copy, Position through);
-  void note_gone_back(const Copy& witness);
+  void note_synced(Copy& copy, LogMark mark);
   void advance();
 
   LogContext& context_;
@@ -89,7 +85,6 @@ class Replicator {
   std::vector<Record> committing_;
   std::list<Copy> copies_;
   std::optional<Instant> sealed_at_;
-  bool has_gone_back_ = false;
   Deferred sending_{[this] {
     for (Copy& copy : copies_) feed(copy);
   }};

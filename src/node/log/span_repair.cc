@@ -19,7 +19,7 @@ Task<std::vector<NodeName>> sound_holders(LogContext& context, const Leader& lea
   std::vector<NodeName> sound;
   co_await parallel_for(span.holders.size(), span.holders.size(), [&](size_t index) -> Task<> {
     const NodeName& node = span.holders[index].node;
-    const HoldsRequest request{{leader.group().id, span.epoch}, first_unreleased(leader, span), span.last};
+    const HoldsRequest request{{leader.group().id, span.epoch}, first_unreleased(leader, span), span.end()};
     try {
       if (co_await context.ask(node, request, kAskTimeout, Lane::kControl)) sound.push_back(node);
     } catch (const Error&) {  // A silent holder is not sound.

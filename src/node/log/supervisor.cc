@@ -133,7 +133,6 @@ void Supervisor::watch_for_halt(GroupId id, Group& group) {
   if (!group.led.leader || group.led.leader->can_commit()) return group.halted_since.reset();
   if (!group.halted_since) group.halted_since = now();
   if (now() - *group.halted_since >= kHaltIsSuspicious) etcd_pulse_.take();
-  if (group.led.leader->has_gone_back()) return;  // A successor would not know to bar it.
   if (!may_be_replaced(group) || group.finding_successor.size() > 0) return;
   if (auto slot = slots_.take(id, ChangeSlots::Kind::kHearsay))
     group.finding_successor.spawn(ask_for_successor(id, group.led.leader, *std::move(slot)));
@@ -428,11 +427,8 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   stop_leading(group);
   const auto leader = std::make_shared<Leader>(context_, info, *next);
   group.led = {leader, std::make_shared<WriteAdmission>(context_, leader),
-               std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader),
-               std::make_shared<StoreWitness>(context_, leader)};
+               std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader)};
   leaders_[id] = leader;
-  group.repairing.spawn(repeat("checking what was read of " + name, kRepairInterval,
-                               [witness = group.led.witness] { return witness->check_restarts(); }));
   group.repairing.spawn(repeat("restoring the copies of " + name, kRepairInterval,
                                [this, leader] { return repair_spans(context_, *leader); }));
 }

@@ -4,7 +4,6 @@
 #include "node/log/change_slots.h"
 #include "node/log/etcd_pulse.h"
 #include "node/log/relief.h"
-#include "node/log/store_witness.h"
 #include "node/log/volume_reports.h"
 #include "node/log/volume_roster.h"
 #include "node/log/write_admission.h"
@@ -18,7 +17,6 @@ class Supervisor {
     std::shared_ptr<WriteAdmission> admission;
     std::shared_ptr<VolumeRoster> roster;
     std::shared_ptr<VolumeReports> reports;
-    std::shared_ptr<StoreWitness> witness;
   };
 
   explicit Supervisor(LogContext& context);

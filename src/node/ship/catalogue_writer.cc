@@ -171,6 +171,7 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
   const std::string key = catalogue_key(log_.group().name);
   next.sequence = next_sequence(published_.value().sequence, era_);
   const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
+  co_await log_.note_served(next.state.time);
   while (true) {
     const auto group = co_await load_group();
     next.group = group.value;
@@ -189,12 +190,12 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
     CatalogueRecord record{
         log_.term(), next, list.changes, objects, names_dropped(published_->bookmarks, next.bookmarks),
         inherited_};
-    const auto committed = co_await parts_.kv.commit(
-        {.expect = {{key, revision_},
-                    {group_key(next.group.name), group.revision},
-                    {bookmarks_key(next.group.id), list.revision},
-                    parts_.condemned.expectation()},
-         .changes = {{key, encode_record(record)}, {shipped_key(next.group.id), encode(next.state.time)}}});
+    const auto committed =
+        co_await parts_.kv.commit({.expect = {{key, revision_},
+                                              {group_key(next.group.name), group.revision},
+                                              {bookmarks_key(next.group.id), list.revision},
+                                              parts_.condemned.expectation()},
+                                   .changes = {{key, encode_record(record)}}});
     if (committed) {
       revision_ = *committed;
       co_return Decided{std::move(record), list.revision};

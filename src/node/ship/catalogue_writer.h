@@ -30,7 +30,7 @@ class CatalogueWriter {
     Revision bookmarks;
   };
 
-  CatalogueWriter(Parts parts, const GroupLog& log)
+  CatalogueWriter(Parts parts, GroupLog& log)
       : parts_(parts), log_(log), inherited_(log.committed().last_news) {}
 
   // The last commit, from etcd alone. An earlier leader may still add to it, so it is only a
@@ -71,7 +71,7 @@ class CatalogueWriter {
   Task<> take_over(CatalogueRecord record, Series::Survey stored);
 
   Parts parts_;
-  const GroupLog& log_;
+  GroupLog& log_;
   uint32_t era_ = 0;
   Revision revision_;
   std::optional<Catalogue> published_;

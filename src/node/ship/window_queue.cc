@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kReadSize = 4 * kMiB;
 
 void append(Window& window, Record record) {
+  if (!record.may_follow(window.state.mark()))
+    throw Error(ErrorCode::kUnavailable, "record {} is not of the log that the store has", record.position);
   window.state.apply(record);
   if (record.changes_content()) {
     if (!window.first_change) window.first_change = record.time;

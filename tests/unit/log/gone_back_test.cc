@@ -27,26 +27,27 @@ struct GoneBack {
     for (const NodeName node : {"n1", "n2", "n3"}) cluster.etcd.cut(node);
 
     const auto& [id, volume] = *status.state.volumes.begin();
+    uint64_t hash = status.state.hash;
     for (size_t count = 1; count <= kUnseen; ++count) {
       Record& record = unseen.emplace_back(make_write(0, Bytes(std::string(512, static_cast<char>(count)))));
       record.position = status.state.position + count;
       record.time = status.state.time + pause + (count * 1us);
       record.volume = id;
       record.write = volume.last_write + count;
+      record.hash = hash = record.hash_after(hash);
     }
   }
 
   // Afterwards the other copy is off.
-  Task<> happen(bool is_leader, bool is_noted = true) {
+  Task<> happen(bool is_leader, bool is_noted = true, size_t own_records = 1) {
     co_await prepare(is_leader);
     cluster.kill(other);
     const auto journal = co_await Journal::open(cluster.machine(other).disk, 64 * kMiB);
     co_await journal->append(stream, unseen);
-    const Reached reached{{stream.group, unseen.back().position}};
-    if (is_noted) co_await cluster.kv->commit({.changes = {{reached_key(leader), encode(reached)}}});
+    if (is_noted) co_await note_unseen();
     // A leader that has gone back puts other records at those positions.
-    co_await tick();
-    cluster.heal();
+    co_await parallel_for(own_records, own_records, [&](size_t) { return tick(); });
+    if (is_noted) cluster.heal();
   }
 
   // The follower runs on. It hears that the first `committed` of the unseen records are.
@@ -60,6 +61,13 @@ struct GoneBack {
     co_await sleep_for(100ms);
     past.channel.send(AppendFrame{stream.group, stream.epoch, unseen.front().position - 1 + committed}, {});
     co_await sleep_for(100ms);
+  }
+
+  Task<> note_unseen() {
+    const Record& last = unseen.back();
+    const std::map<GroupId, LogNote> notes{
+        {stream.group, {stream.epoch, last.mark(), last.mark(), last.time}}};
+    co_await cluster.kv->commit({.changes = {{notes_key(leader), encode(notes)}}});
   }
 
   Task<> tick() {
@@ -170,11 +178,99 @@ TEST(GoneBack, ALossThatOnlyTheSplitterKnowsOfIsAGapFromItsLastRecord) {
   });
 }
 
-TEST(KnownIssue, NodeRevertedWithItsMemoryCutsTheLogShort) {
-  expect_known_issue("a saved write is lost", [](bool has_trigger) {
+// A leader's own records end before the unseen ones, or after them. It may restart before anyone has noticed.
+TEST(GoneBack, TheOtherCopysRecordsAreKeptThoughEtcdHadNotNotedThem) {
+  for (const auto& [is_leader, own_records, restarts] : std::vector<std::tuple<bool, size_t, bool>>{
+           {false, 1, false}, {true, 0, false}, {true, 2 * kUnseen, false}, {true, 2 * kUnseen, true}}) {
+    SCOPED_TRACE(fmt::format("leader: {}, {} records, restarts: {}", is_leader, own_records, restarts));
     simulate([&](LogCluster& cluster) -> Task<> {
       GoneBack test(cluster);
-      co_await test.happen(false, !has_trigger);
+      co_await test.happen(is_leader, false, own_records);
+      if (restarts) cluster.kill(test.reverted);
+      cluster.heal();
+      for (const NodeName node : {"n1", "n2", "n3"}) {
+        if (is_leader && node != test.other) cluster.etcd.cut(node);
+      }
+      co_await cluster.start(test.other);
+      co_await sleep_for(1s);
+      cluster.heal();
+      if (restarts) co_await cluster.start(test.reverted);
+      co_await test.expect_no_loss();
+    });
+  }
+}
+
+TEST(GoneBack, ACopyTakesNoRecordThatFollowsAnotherLog) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(true);
+    const auto network = cluster.network.attach({Role::kNode, "peer"});
+    Paths paths(*network);
+    const AppendFrame head{test.stream.group, test.stream.epoch};
+    Record other = test.unseen[0];
+    other.offset = 512;
+    other.hash = other.hash_after(
+        (co_await cluster.admin.call_leader("g", LogStatusRequest{.quick = true}, 1s)).state.hash);
+    const FrameBody answer = co_await exchange_frame(paths, test.other + ":1", head, {other}, 1s);
+    EXPECT_EQ(std::get<SyncedFrame>(answer).hash, other.hash);
+    EXPECT_EQ(co_await failure_of(exchange_frame(paths, test.other + ":1", head, {test.unseen[1]}, 1s)),
+              ErrorCode::kExists);
+  });
+}
+
+// The follower takes over unaware. Then the old leader's journal is the only one that the span had.
+TEST(GoneBack, ALeaderThatWasReplacedUnnoticedGivesNoneOfItsOwnRecords) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.happen_to_leader_in_its_epoch(kUnseen, 3s);
+    cluster.network.cut(test.reverted, test.other);
+    co_await parallel_for(2 * kUnseen, 2 * kUnseen, [&](size_t) { return test.tick(); });
+    cluster.kill(test.reverted);
+    cluster.heal();
+    co_await cluster.status();
+    co_await cluster.start(test.reverted);
+    const MoveLogRequest move{.copies = {test.reverted, test.other}};
+    co_await sleep_for(1s);
+    co_await cluster.admin.call_leader("g", move, 5s);
+    co_await test.expect_no_loss();
+    co_await sleep_for(10s);
+    cluster.kill(test.other);
+    co_await test.expect_no_loss();
+  });
+}
+
+// They go on together, to before or beyond what etcd has noted. Then the leader stays, or one or both
+// restart.
+TEST(GoneBack, EveryCopyAtOnceIsAGap) {
+  for (const size_t own_records : {size_t{1}, 2 * kUnseen}) {
+    for (const size_t restarts : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("{} records, {} restarts", own_records, restarts));
+      simulate([&](LogCluster& cluster) -> Task<> {
+        GoneBack test(cluster);
+        co_await test.prepare(true, 3s);
+        co_await test.note_unseen();
+        for (size_t count = 0; count < own_records; ++count) co_await test.tick();
+        const std::vector<NodeName> copies = {test.reverted, test.other};
+        for (size_t copy = 0; copy < restarts; ++copy) cluster.kill(copies[copy]);
+        cluster.heal();
+        co_await sleep_for(2s);
+        for (size_t copy = 0; copy < restarts; ++copy) co_await cluster.start(copies[copy]);
+        const LogStatus status =
+            co_await cluster.admin.call_leader("g", LogStatusRequest{.to_read = true}, 15s);
+        EXPECT_NE(find_outage(status.state.gaps, test.unseen.back().time), nullptr);
+        EXPECT_GT(status.state.position, test.unseen.back().position + 2 * kUnseen);
+      });
+    }
+  }
+}
+
+TEST(KnownIssue, NodeRevertedWithItsMemoryCutsTheLogShort) {
+  expect_known_issue("a saved write is lost", [](bool is_other_copy_silent) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.happen(false, false);
+      cluster.heal();
+      if (is_other_copy_silent) co_await sleep_for(5s);
       co_await cluster.start(test.other);
       co_await test.expect_no_loss();
     });

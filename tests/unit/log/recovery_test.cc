@@ -1,6 +1,5 @@
 // Every copy of the open epoch has restarted, with its own, an old or an empty disk.
 #include "log_cluster.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -319,7 +318,7 @@ void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
       co_await move("n1", "n2");
       co_await move("n3", "n2");
     }
-    const GroupInfo group = (co_await cluster.status()).group;
+    const LogStatus shipped = co_await cluster.status();
     for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
     auto only_nodes = cluster.etcd.snapshot();
     std::erase_if(only_nodes.entries,
@@ -328,7 +327,7 @@ void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
     for (const NodeName node : {"n1", "n2"}) cluster.machine(node).disk.wipe();
     for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
     co_await sleep_for(1s);
-    co_await cluster.machine("n1").running->logs->continue_group(group, {}, era, {});
+    co_await cluster.machine("n1").running->logs->continue_group(shipped.group, shipped.state, era, {});
     co_await cluster.start("n3");
     co_await sleep_for(1s);
     co_await move("n1", "n3");
@@ -346,11 +345,7 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
 }
 
 // Earlier releases gave a placement no era.
-TEST(KnownIssue, OldJournalOpensAFalseGapAfterAdopt) {
-  expect_known_issue("gaps.empty()", [](bool is_of_earlier_release) {
-    fail_over_to_a_disk_from_before_an_adoption(is_of_earlier_release ? 0 : 1);
-  });
-}
+TEST(Recovery, NorDoesItInALogThatAnEarlierReleaseAdopted) { fail_over_to_a_disk_from_before_an_adoption(0); }
 
 TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
   simulate([](LogCluster& cluster) -> Task<> {

@@ -77,7 +77,7 @@ TEST(Rules, ATailThatOnlyOneCopyHadIsOnTwoBeforeItIsAcknowledged) {
     EXPECT_EQ(tail.last, peer.status.state.position + 1);
     EXPECT_EQ(tail.nodes(), next.open.nodes());
     for (const NodeName& node : tail.nodes())
-      EXPECT_TRUE(co_await peer.ask(node, HoldsRequest{peer.stream, tail.first, tail.last})) << node;
+      EXPECT_TRUE(co_await peer.ask(node, HoldsRequest{peer.stream, tail.first, tail.end()})) << node;
   });
 }
 

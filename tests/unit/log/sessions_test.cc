@@ -1,5 +1,4 @@
 #include "log_cluster.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -181,7 +180,15 @@ void delete_group_whose_holders_lack_etcd(bool are_out_of_reach) {
       cluster.etcd.cut(node);
       if (are_out_of_reach) cluster.network.cut(*others.begin(), node);
     }
-    co_await cluster.machine(*others.begin()).running->logs->delete_group(old.group, {});
+    LogService& deleter = *cluster.machine(*others.begin()).running->logs;
+    if (are_out_of_reach) {
+      EXPECT_EQ(co_await failure_of(deleter.delete_group(old.group, {})), ErrorCode::kUnavailable);
+      EXPECT_TRUE(co_await cluster.kv->get(group_key("g"))) << "its writes would be dropped";
+      co_await host.write();
+      cluster.network.heal();
+      co_await sleep_for(1s);
+    }
+    co_await deleter.delete_group(old.group, {});
     const LogStatusRequest quick{.group = old.group.id, .quick = true};
     const auto refusal = co_await failure_of(cluster.admin_rpc.call(old.leader + ":1", quick, 1s));
     EXPECT_TRUE((co_await failure_of(with_timeout(20s, "a write", host.write()))).has_value())
@@ -192,8 +199,21 @@ void delete_group_whose_holders_lack_etcd(bool are_out_of_reach) {
 
 TEST(Sessions, HoldersWithoutEtcdDoNotAnswerForADeletedGroup) { delete_group_whose_holders_lack_etcd(false); }
 
-TEST(KnownIssue, DeletedGroupsLeaderAnswersToItsName) {
-  expect_known_issue("a write was saved", delete_group_whose_holders_lack_etcd);
+TEST(Sessions, AGroupIsNotDeletedWhileItMayStillSaveWrites) { delete_group_whose_holders_lack_etcd(true); }
+
+TEST(Sessions, AGroupWhoseNodesAreDeadIsDeletedOnceTheyAreRemoved) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+    const GroupInfo group = (co_await cluster.status()).group;
+    for (const NodeName node : {"n1", "n2"}) cluster.kill(node);
+    LogService& deleter = *cluster.machine("n3").running->logs;
+    EXPECT_EQ(co_await failure_of(deleter.delete_group(group, {})), ErrorCode::kUnavailable);
+    for (const NodeName node : {"n1", "n2"}) co_await cluster.unlist(node);
+    co_await sleep_for(1s);
+    co_await deleter.delete_group(group, {});
+    EXPECT_FALSE(co_await cluster.kv->get(group_key("g")));
+  });
 }
 
 }  // namespace
