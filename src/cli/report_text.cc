@@ -104,6 +104,12 @@ std::string format_group(const GroupReport& group, const ClusterReport& cluster)
   add_ranges(rows, "Restorable", group.restorable(), is_current && group.stored && group.stored->complete);
   add_ranges(rows, "Gaps", group.gaps(), is_current);
   if (!group.state().suspect.empty()) add_ranges(rows, "Suspect", group.state().suspect, is_current);
+  for (const auto& [id, volume] : group.state().volumes) {
+    for (const Divergence& divergence : volume.divergences) {
+      if (divergence.is_pinned_at(group.state().time))
+        rows.push_back({"Way back", divergence.describe(group.group.name, volume.name)});
+    }
+  }
   if (const auto unproven = group.state().unproven_stretches(); !unproven.empty())
     add_ranges(rows, "Unproven", unproven, is_current);
   if (!is_current) rows.push_back({"Volumes", group.stored ? "as last shipped" : "unknown"});

@@ -76,7 +76,8 @@ bool Application::is_confused() const {
 }
 
 bool Application::may_lapse_at_start() const {
-  return estate_.excuses.may_doubt_a_log() || is_confused() ||
+  // History cannot follow a primary where that cannot be read.
+  return primary.failed_reads > 0 || estate_.excuses.may_doubt_a_log() || is_confused() ||
          estate_.excuses.gap_groups.contains(group.name);
 }
 
@@ -95,6 +96,7 @@ void Application::after_stop() {
     check_that_nothing_was_written();
     truth.allow(checksum(primary.content()), starting_since_);
   }
+  if (!down_since_) primary.failed_reads = 0;
   down_since_ = down_since_.value_or(world_.true_time());
 }
 

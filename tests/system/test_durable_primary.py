@@ -174,6 +174,7 @@ def test_an_image_that_is_put_on_a_device_after_a_kill_is_kept(shared_lab, clean
     assert latest(lab, group) == good == device.read_bytes()
     assert len(lab.group(group)["gaps"]) == 1
 
-    way_back = re.search(r"`varve (rollback \S+)`", host.log.read_text())
+    way_back = re.search(r"`varve (rollback \S+)`", lab.varve("group", "show", group).stdout)
+    assert way_back[0] in host.log.read_text()
     lab.varve(*way_back[1].split())
     assert host.client(f"{group}/v").pread(SIZE, 0) == saved

@@ -89,8 +89,10 @@ Task<std::vector<uint64_t>> SimPrimary::checksums(std::vector<Range> ranges) {
 Task<Bytes> SimPrimary::read(uint64_t offset, size_t length) {
   co_await delay();
   if (failing_reads || !bad_sector.within({offset, length}).empty() ||
-      offset + length > std::max(size(), grown_to))
+      offset + length > std::max(size(), grown_to)) {
+    ++failed_reads;
     throw Error(ErrorCode::kFailed, "the primary cannot be read");
+  }
   bytes_read += length;
   const Bytes bytes = peek({offset, length});
   co_await delay();

@@ -74,6 +74,7 @@ class SimPrimary : public splitter::Primary {
 
   Duration slowest = 300us;
   uint64_t bytes_read = 0;
+  uint64_t failed_reads = 0;
   uint64_t edits_begun = 0;  // By splitters.
 
  private:

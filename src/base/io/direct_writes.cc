@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/io/aligned.h"
+#include "base/io/pages.h"
 #include "base/util/error.h"
 
 namespace varve {
@@ -70,9 +71,7 @@ class Queue {
   aio_context_t context_ = 0;
 };
 
-}  // namespace
-
-void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writes) {
+void write_wave(const Descriptor& file, std::span<const DirectWrite> writes) {
   Chain contents;
   for (const DirectWrite& write : writes) contents.push_back(write.content);
   const Bytes memory = aligned_copy(contents);
@@ -81,10 +80,29 @@ void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writ
     aligned.push_back({write.offset, memory.slice(at, write.content.size())});
     at += write.content.size();
   }
-  for (size_t first = 0; first + 1 < aligned.size(); first += kDepth)
-    Queue().make(file, std::span(aligned).subspan(first, std::min(kDepth, aligned.size() - first)));
+  if (aligned.size() > 1) Queue().make(file, aligned);
   // A lone write needs no queue, and one that has failed gets its error this way.
   for (const DirectWrite& write : aligned) file.write_from(write.content, write.offset);
+}
+
+}  // namespace
+
+// The aligned copy takes one huge page at a time, however large the writes are.
+void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writes) {
+  std::vector<DirectWrite> wave;
+  size_t room = kHugePage;
+  for (const DirectWrite& write : writes) {
+    for (size_t at = 0; at < write.content.size();) {
+      const size_t length = std::min(room, write.content.size() - at);
+      wave.push_back({write.offset + at, write.content.slice(at, length)});
+      at += length;
+      room -= length;
+      if (room > 0 && wave.size() < kDepth) continue;
+      write_wave(file, std::exchange(wave, {}));
+      room = kHugePage;
+    }
+  }
+  if (!wave.empty()) write_wave(file, wave);
 }
 
 }  // namespace varve

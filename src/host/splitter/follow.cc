@@ -42,12 +42,29 @@ class Steps {
   size_t bytes_ = 0;
 };
 
-Task<std::optional<Record>> try_to_read(Primary& primary, Range range) {
-  try {
-    co_return co_await read_as_record(primary, range);
-  } catch (const Error&) {
-    co_return std::nullopt;  // The copy reports it.
+// Returns how many bytes that was, or nothing if some cannot be read. The step that lacks them is not sent.
+Task<std::optional<uint64_t>> send_ranges(Primary& primary, Steps& steps, std::span<const Range> ranges) {
+  RangeSet sent;
+  uint64_t bytes = 0;
+  for (const Range& range : ranges) {
+    co_await steps.make_room(range.length);
+    for (Range rest : sent.gaps_in(range.within({0, primary.size()}))) {
+      bytes += rest.length;
+      while (!rest.empty()) {
+        Record record;
+        try {
+          record = co_await read_as_record(primary, rest);
+        } catch (const Error&) {
+          co_return std::nullopt;  // The copy reports it.
+        }
+        rest = Range::between(rest.offset + record.length, rest.end());
+        co_await steps.add(std::move(record));
+      }
+    }
+    sent.add(range);
   }
+  co_await steps.send();
+  co_return bytes;
 }
 
 }  // namespace
@@ -66,35 +83,18 @@ Task<> follow_primary(Replica& replica, Attachment& log, VolumeView& view, std::
   const bool lacks_resize = size != view.state.size && ledger.note().resizing_to == view.state.size;
   // Until all that a shrink cut off is back, history has zeros there, which the primary never had.
   const bool can_undo_resize = lacks_resize && size <= view.state.size + kMaxWriteSize;
-  if (ledger.dirty().any() || ledger.note().ahead || (size != view.state.size && !can_undo_resize)) {
+  std::optional<uint64_t> bytes;
+  if (!ledger.dirty().any() && !ledger.note().ahead && (size == view.state.size || can_undo_resize)) {
+    Steps steps(log);
+    if (lacks_resize) co_await steps.add(make_resize(size));
+    bytes = co_await send_ranges(replica.primary, steps, ranges);
+    if (log.last_appended() > view.state.last_write) view.state.size = size;
+  }
+  if (!bytes) {
     for (const Range& range : ranges) ledger.mark_dirty(range);
-    co_return;
-  }
-  Steps steps(log);
-  if (lacks_resize) co_await steps.add(make_resize(view.state.size = size));
-  RangeSet sent;
-  uint64_t bytes = 0;
-  for (const Range& range : ranges) {
-    co_await steps.make_room(range.length);
-    for (Range rest : sent.gaps_in(range.within({0, size}))) {
-      while (!rest.empty()) {
-        std::optional<Record> record = co_await try_to_read(replica.primary, rest);
-        const uint64_t length = record ? record->length : rest.length;
-        if (record) {
-          co_await steps.add(std::move(*record));
-        } else {
-          ledger.mark_dirty(rest);
-        }
-        bytes += length;
-        rest = Range::between(rest.offset + length, rest.end());
-      }
-    }
-    sent.add(range);
-  }
-  co_await steps.send();
-  if (bytes > 0) {
+  } else if (*bytes > 0) {
     spdlog::info("{}: history has followed its primary in {} that was being written at the crash",
-                 replica.name.text(), format_size(bytes));
+                 replica.name.text(), format_size(*bytes));
   }
 }
 

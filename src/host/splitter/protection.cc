@@ -171,7 +171,13 @@ Task<> Protection::join() {
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
   opener_.spend();
   replica_.host.establish();
-  if (!replica_.is_reconciled()) co_await follow_primary(replica_, *log_, view, in_doubt);
+  if (!replica_.is_reconciled()) {
+    // Full journals hold the step up as they do any write.
+    Task<> following = follow_primary(replica_, *log_, view, in_doubt);
+    if (may_start_alone())
+      following = with_timeout(patience(), "following the primary", std::move(following));
+    co_await std::move(following);
+  }
   replica_.trust();
   const bool lapsed = admit_differences(view);
   co_await vouch();

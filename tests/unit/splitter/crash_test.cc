@@ -188,6 +188,19 @@ TEST(Crash, AWriteThatThePrimaryFailedIsCopiedThoughTheStateDirectoryFailedToo) 
   });
 }
 
+TEST(Crash, AWriteThatLeftItsSectorUnreadableIsAGapUntilThatIsWritten) {
+  tell([](Story& story) -> Task<> {
+    co_await story.write(kHot);
+    co_await lose_power_during(story, {{kHot, 4 * kKiB}, {kElsewhere, 4 * kKiB}});
+    story.host.primary->bad_sector = {kHot, 512};
+    co_await start_without_writing(story.host);
+    co_await sleep_for(10s);
+    EXPECT_EQ(co_await failure_of(story.estate.restore(co_await Estate::moment())), ErrorCode::kInGap);
+    co_await story.write(kHot, 512);
+    co_await story.host.expect_mirrored();
+  });
+}
+
 TEST(Crash, OfAPrimaryThatHasGrownCostsOnlyTheAddedRoom) {
   tell(
       [](Story& story) -> Task<> {
