@@ -1,13 +1,16 @@
 #include "node/wiring/node.h"
 
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
+#include "base/io/kept_program.h"
 #include "base/io/local_disk.h"
 #include "base/io/paced_disk.h"
 #include "base/util/defer.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
 #include "node/admin/disk_room.h"
+#include "node/admin/upgrade_desk.h"
 #include "node/etcd/member.h"
 #include "node/etcd/witness.h"
 #include "node/web/site.h"
@@ -56,9 +59,19 @@ Task<> serve(Invocation& invocation) {
     spdlog::warn("if {} has been revoked, etcd refuses it: run `varve credentials renew` on its config",
                  self.name);
   });
+  const NodeInfo info{self.name, config.node.address, config.node.zone, false, VARVE_VERSION};
+  const Address listen =
+      config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen;
+  if (has_kept_program(config.node.data_dir) && co_await does_another_node_wait(etcd, network, self.name))
+    run_kept_program(config.node.data_dir);
+  co_await wait_for_upgrade(etcd, network, info, listen, [&] {
+    starting.cancel();
+    sd_notify(0, "READY=1");
+  });
+  forget_kept_program(config.node.data_dir);
   const auto node = co_await Node::start(
-      {.self = {self.name, config.node.address, config.node.zone},
-       .listen = config.node.listen.empty() ? listen_address(config.node.address) : config.node.listen,
+      {.self = info,
+       .listen = listen,
        .network = network,
        .kv = etcd,
        .bucket = bucket,

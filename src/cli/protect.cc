@@ -124,6 +124,10 @@ Task<> run(Invocation& invocation, const Options& options) {
   splitter::Announcer announcer(invocation.cluster(), VARVE_VERSION, names);
   settings.splitter.on_failure = std::bind_front(&splitter::Announcer::note_failure, &announcer);
   settings.splitter.on_start = std::bind_front(&splitter::Announcer::note_start, &announcer);
+  settings.on_standing_by = [&] {  // It ends a reload.
+    invocation.print({{"listen", options.server.listen}, {"exports", Json::array()}, {"stands_by", true}},
+                     "");
+  };
   service::Station station(std::move(settings), invocation.cluster());
   co_await finally(finally(serve(invocation, options, station, announcer), station.stop()),
                    announcer.flush());

@@ -3,15 +3,43 @@
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/group_filter.h"
+#include "cli/releases.h"
 #include "cli/report_text.h"
 #include "node/admin/report_json.h"
 
 namespace varve::cli {
 namespace {
 
+// The releases come from etcd, and the rest must not wait for that.
+constexpr Duration kGraceForReleases = 1s;
+
+// Until the switch, this program can learn nothing else of the cluster.
+Task<> find_releases(Invocation& invocation, std::optional<UpgradeReport>& releases) {
+  try {
+    releases = (co_await ask_for_releases(invocation.cluster())).report;
+  } catch (const Error&) {
+    co_return;
+  }
+  if (releases->is_switched) co_return;
+  invocation.print({{"releases", describe(*releases)}}, format_releases(*releases));
+  throw Error(ErrorCode::kUnavailable, "only the old release's `varve status` can show more");
+}
+
 Task<> run(Invocation& invocation, const GroupFilter& filter) {
-  ClusterReport report =
-      co_await survey(invocation.cluster(), {.with_history = invocation.json(), .patience = kPatience});
+  ClusterClient& cluster = invocation.cluster();
+  std::optional<UpgradeReport> releases;
+  const Promise<> asked;
+  const Promise<ClusterReport> surveyed;
+  const auto survey_cluster = [&]() -> Task<> {
+    co_await deliver(survey(cluster, {.with_history = invocation.json(), .patience = kPatience}), surveyed);
+    co_await sleep_for(kGraceForReleases);
+    asked.set();
+  };
+  Scope asking;
+  asking.spawn(survey_cluster);
+  asking.spawn(deliver(find_releases(invocation, releases), asked));
+  co_await asked.get();
+  ClusterReport report = co_await surveyed.get();
   const size_t groups = report.groups.size();
   filter.apply(report);
   std::erase_if(report.drills, [&](const auto& entry) {
@@ -30,7 +58,10 @@ Task<> run(Invocation& invocation, const GroupFilter& filter) {
       text += fmt::format("\nThe last drill of {} passed, {} ago.", group,
                           format_rough_duration(report.time - drill.ended));
   }
-  invocation.print(describe(report), boost::trim_right_copy(text));
+  Json result = describe(report);
+  result["releases"] = releases ? describe(*releases) : Json();
+  if (releases) text += "\n" + format_releases(*releases);
+  invocation.print(result, boost::trim_right_copy(text));
 }
 
 const Registration kStatus([](CLI::App& varve) {

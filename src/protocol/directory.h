@@ -13,9 +13,10 @@ struct NodeInfo {
   Address address;
   std::string zone;       // Its failure domain. Copies go to different ones where there is a choice.
   bool draining = false;  // It takes no new copies, and hands over those that it has.
+  std::string release;    // Of its last start. Empty up to 0.3.0.
 };
 
-inline std::string node_key(std::string_view name) { return fmt::format("members/{}", name); }
+inline std::string node_key(std::string_view name) { return fmt::format("node-list/{}", name); }
 inline std::string group_key(std::string_view name) { return fmt::format("groups/{}", name); }
 
 // One for each node. Lookups are from memory, so they work while etcd is down.

@@ -20,6 +20,8 @@ FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 NEED_NOT_OPEN = {
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
+    "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these two reads them.
+    "upgrade/VERSION/groups/NAME",
 }
 
 

@@ -1,179 +1,433 @@
-"""The changelog's steps from each earlier release, with its real programs. scripts/upgrade builds them."""
+"""The steps of docs/upgrade.md, from the real programs of the last release. scripts/upgrade builds those."""
 
+import filecmp
+import json
 import os
 import shutil
 import signal
-import time
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from lab.harness.load import AWKWARD
-from lab.harness.programs import VARVE, Background, run, wait_until
+from lab.harness.load import ACKNOWLEDGED, AWKWARD
+from lab.harness.mounts import CAN_MOUNT
+from lab.harness.points import SECOND
+from lab.harness.postgres import PROGRAMS, postgres
+from lab.harness.programs import VARVE, Background, MiB, run, wait_until
 
 # Tries upgrades from real earlier programs. Off, since those must be built first, as scripts/upgrade does.
 # Set it before a release, or after a change of format. The gain is no figure, and it has no journal entry.
-RELEASES = [Path(each) for each in os.environ.get("VARVE_RELEASED_BIN", "").split(":") if each]
-pytestmark = pytest.mark.skipif(not RELEASES, reason="scripts/upgrade runs it")
+RELEASED = os.environ.get("VARVE_RELEASED_BIN", "")
+OLD = Path(RELEASED) / "varve"
+pytestmark = [pytest.mark.skipif(not RELEASED, reason="scripts/upgrade runs it"), pytest.mark.long]
+
+LONGEST_WAIT = 10 * SECOND
+GAP = {"on_overload": "gap", "max_stall": "1s"}
 
 
-@pytest.fixture(params=RELEASES, ids=str)
-def released(request):
-    """The folder of an earlier release's programs."""
-    return request.param
+class Site:
+    """A lab on the old release. Like systemd, it starts a node that has ended, as what is installed."""
+
+    def __init__(self, lab, stack):
+        self.lab, self.stack = lab, stack
+        self.hosts, self.standbys, self.points = {}, {}, []
+        self.installed = {name: OLD for name in lab.names("node")}
+        self.nodes = {}
+        self.desk = "node1"
+        self.down = set()
+        self.ending = threading.Event()
+
+    def add_host(self, name, *volumes, size=4 * MiB, wait=True):
+        config = self.lab.dir / f"{name}.toml"
+        self.lab.varve("enrol", "host", name, "--out", config, config=self.lab.root / "cluster.toml")
+        self.hosts[name] = self.lab.protect(*volumes, size=size, config=config, wait=wait)
+        self.hosts[name].command[0] = str(OLD)
+        return self.hosts[name]
+
+    def config_of(self, node):
+        return self.lab.root / "config" / f"{node}.toml"
+
+    def log_of(self, node):
+        return self.lab.dir / f"{node}.log"
+
+    def supervise(self):
+        while not self.ending.wait(0.5):
+            running = {each["name"] for each in self.lab.processes("node") if each["pid"]}
+            running |= {name for name, node in self.nodes.items() if node.running()}
+            for name in set(self.installed) - running - self.down:
+                self.lab.stopped.add(name)
+                env = self.lab.env_with(self.config_of(name))
+                self.nodes[name] = Background(self.installed[name], "node", log=self.log_of(name), env=env)
+
+    def kill_node(self, name, how=signal.SIGKILL):
+        if name in self.nodes:
+            self.nodes[name].process.send_signal(how)
+        else:
+            self.lab.kill(name, how=how)
+
+    def has_said(self, node, words):
+        return self.log_of(node).exists() and words in self.log_of(node).read_text()
+
+    def new(self, *arguments, **options):
+        return run(VARVE, *arguments, env=self.lab.env_with(self.lab.admin_config), **options)
+
+    def releases(self):
+        return json.loads(self.new("--json", "status", expect=None).stdout)["releases"]
+
+    def left_to_do(self):
+        releases = self.releases()
+        return {
+            each["name"]: each["to_do"] for each in releases["nodes"] + releases["hosts"] if each["to_do"]
+        }
+
+    def upgrade_one_node(self):
+        self.installed[self.desk] = VARVE
+        self.kill_node(self.desk, signal.SIGTERM)
+        wait_until(lambda: self.has_said(self.desk, "waits for `varve upgrade`"), "the node to wait")
+
+    def start_upgrade(self, *arguments):
+        log, env = self.lab.fresh_path("upgrade").with_suffix(".log"), self.lab.env_with(
+            self.lab.admin_config
+        )
+        return self.stack.enter_context(Background(VARVE, "upgrade", *arguments, log=log, env=env))
+
+    def begin(self):
+        """Steps 1 and 2. The command has held the `gap` groups, and found that there is more to do."""
+        self.upgrade_one_node()
+        command = self.start_upgrade()
+        wait_until(lambda: "reload varve-node" in command.log.read_text(), "the command to say what is left")
+        return command
+
+    def reload_node(self, name):
+        self.installed[name] = VARVE
+        pid = self.nodes[name].pid if name in self.nodes else self.lab.process(name)["pid"]
+        run(VARVE, "node", "prepare", pid, env=self.lab.env_with(self.config_of(name)))
+
+    def reload_host(self, name, wait=True):
+        host = self.hosts[name]
+        log = self.lab.fresh_path(f"{name}-new").with_suffix(".log")
+        standby = Background(VARVE, *host.command[1:], "--replace", "--json", log=log, **host.options)
+        self.standbys[name] = self.stack.enter_context(standby)
+        if wait:
+            wait_until(lambda: '"exports":' in log.read_text(), f"the reload of {name}")
+
+    def reload_all(self, but=()):
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(self.reload_node, set(self.installed) - set(but)))
+            list(pool.map(self.reload_host, set(self.hosts) - set(but)))
+
+    def use_new_commands(self):
+        (self.lab.dir.parent / "bin/varve").unlink()
+        (self.lab.dir.parent / "bin/varve").symlink_to(VARVE)
+
+    def finish(self, command):
+        assert command.process.wait(180) == 0, command.log.read_text()
+        self.use_new_commands()
+
+    def mark(self, name, *groups):
+        self.points += [self.lab.bookmark(group, name) for group in groups]
+
+    def assert_nothing_was_lost(self, load, *groups):
+        lab = self.lab
+        self.mark("after", *groups)
+        load.finish()
+        writes = load.writes()
+        longest = (writes["ended"] - writes["sent"]).max()
+        print(f"{len(writes)} writes, of which the longest waited {longest / SECOND:.2f} s")
+        assert set(writes["outcome"]) == {ACKNOWLEDGED} and longest <= LONGEST_WAIT
+        assert self.left_to_do() == {}
+        for log in lab.dir.glob("*-new*.log"):
+            assert not [line for line in log.read_text().splitlines() if "cop" in line or "compar" in line]
+        for group in groups:
+            lab.wait(group, "shipped")
+            shown = lab.group(group)
+            assert shown["gaps"] == [] and shown["state"] == "protected"
+            assert shown["policy"]["on_overload"] == ("gap" if group.startswith("gap") else "slow")
+            for image in (latest := lab.restore(f"{group}@latest")).glob("*.img"):
+                assert filecmp.cmp(image, lab.primary(f"{group}/{image.stem}"), shallow=False)
+            shutil.rmtree(latest)
+        for point in self.points:
+            lab.assert_exact(point, from_store=point.name == "before")
 
 
 @pytest.fixture
-def install(released, folder, monkeypatch):
-    """Chooses the `varve` that the lab starts from now on, as a package would. At first it is the old one."""
+def make_site(make_lab, folder, monkeypatch):
     programs = folder / "bin"
     programs.mkdir()
-    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", shutil.copy(released / "varve-lab", programs))
+    (programs / "varve").symlink_to(OLD)
+    monkeypatch.setattr("lab.harness.estate.VARVE_LAB", shutil.copy(OLD.with_name("varve-lab"), programs))
     for module in ("estate", "cluster"):
         monkeypatch.setattr(f"lab.harness.{module}.VARVE", programs / "varve")
+    with ExitStack() as stack:
 
-    def switch_to(program):
-        (programs / "varve").unlink(missing_ok=True)
-        (programs / "varve").symlink_to(program)
+        def make(**options):
+            site = Site(make_lab(**options), stack)
+            stack.callback(lambda: [node.kill() for node in site.nodes.values()])
+            (supervisor := threading.Thread(target=site.supervise)).start()
+            stack.callback(supervisor.join)
+            stack.callback(site.ending.set)
+            return site
 
-    switch_to(released / "varve")
-    return switch_to
-
-
-def write_for_a_while(lab, host, bookmark):
-    load = lab.load(host, rate="8MB/s", **AWKWARD)
-    time.sleep(1)
-    point = lab.bookmark("g", bookmark)
-    time.sleep(1)
-    load.finish()
-    return point
+        yield make
 
 
-def assert_refused(lab, program):
-    """A command of the other release says why, and so does its splitter, which serves no new volume."""
-    refusal = run(program, "group", "show", "g", env=lab.env_with(lab.admin_config), expect=None)
-    assert refusal.returncode != 0 and "of the protocol" in refusal.stderr
-    state = lab.fresh_path("stranger")
-    primary = state.with_suffix(".img")
-    primary.write_bytes(bytes(4096))
-    command = (
-        program,
-        "protect",
-        "--state",
-        state,
-        f"--listen=unix:{lab.sockets}/stranger",
-        f"g/w={primary}",
-    )
-    with Background(*command, log=state.with_suffix(".log"), env=lab.env_with(lab.host_config)) as splitter:
-        wait_until(lambda: "of the protocol" in splitter.log.read_text(), "the splitter to say why")
+@pytest.fixture
+def site(make_site):
+    """Each of its two groups lies across both hosts."""
+    site = make_site()
+    site.lab.create_group("slow")
+    site.lab.create_group("gap", **GAP)
+    for host in ("a", "b"):
+        site.add_host(host, f"slow/{host}", f"gap/{host}")
+    return site
 
 
-def test_one_planned_stop_opens_no_gap_and_copies_nothing(released, install, make_lab):
-    lab = make_lab()
-    lab.create_group("g")
-    host = lab.protect("g/data", "g/log")
-    points = [write_for_a_while(lab, host, "shipped")]
-    lab.wait("g", "shipped")
-    lab.set_store(errors=1)
-    points.append(write_for_a_while(lab, host, "unshipped"))
-    assert_refused(lab, VARVE)
+def start_load(site, *hosts):
+    load = site.lab.load(*(site.hosts[name] for name in hosts or site.hosts), rate="2MB/s", **AWKWARD)
+    site.mark("before", "slow", "gap")
+    return load
 
-    assert host.stop() == 0
-    assert lab.group("g")["backlog_bytes"] > 1e6
-    host.log.write_text("")
-    lab.kill(*lab.names("node"), how=signal.SIGTERM)
-    install(VARVE)
+
+def test_an_upgrade_under_load_stops_nothing(site):
+    lab, load = site.lab, start_load(site)
+    command = site.begin()
+    assert set(site.left_to_do()) == {"node2", "node3", "a", "b"}
+    site.mark("midst", "slow", "gap")
+    site.reload_all()
+    site.finish(command)
+    assert [host.process.wait(30) for host in site.hosts.values()] == [0, 0]
     for name in lab.names("etcd"):
         lab.kill(name, how=signal.SIGTERM)
         lab.start(name)
-    for name in lab.names("node"):
-        lab.start(name)
-    assert_refused(lab, released / "varve")
-    host.start()
-    host.client("g/data").pwrite(host.client("g/data").pread(512, 0), 0)
-
-    lab.set_store(errors=0)
-    lab.wait("g", "protected")
-    points.append(write_for_a_while(lab, host, "upgraded"))
-    lab.wait("g", "shipped")
-    group = lab.group("g")
-    assert group["gaps"] == [] and len(group["volumes"]) == 2
-    assert "copied" not in host.log.read_text()
-    for point in points:
-        lab.assert_exact(point)
-        lab.assert_exact(point, from_store=True)
+    releases = site.releases()
+    assert {each["release"] for each in releases["nodes"] + releases["hosts"]} == {releases["release"]}
+    site.assert_nothing_was_lost(load, "slow", "gap")
     lab.varve("check", "--read-data")
+    assert not list(lab.dir.rglob("old-program*"))
+    refusal = run(OLD, "group", "show", "slow", env=lab.env_with(lab.admin_config), expect=3)
+    assert "of the protocol" in refusal.stderr
 
 
-def test_a_node_that_is_left_on_the_old_release_ends_and_counts_as_down(released, install, make_lab):
-    lab = make_lab()
-    lab.create_group("g")
-    host = lab.protect("g/data")
-    points = [write_for_a_while(lab, host, "old")]
-    for number in range(40):  # 0.1.0 cannot read so long a list as later releases store it.
-        lab.varve("bookmark", "create", "g", f"b{number}")
-    forgotten = lab.group("g")["leader"]
-    others = [name for name in lab.names("node") if name != forgotten]
-    assert host.stop() == 0
-    lab.kill(*others, how=signal.SIGTERM)
+@pytest.mark.parametrize("missed", ["b", "node3"])
+def test_the_switch_waits_for_what_was_missed_and_can_be_cancelled(site, missed):
+    lab, load = site.lab, start_load(site)
+    site.begin().kill()
+    site.reload_all(but=[missed])
+    wait_until(lambda: set(site.left_to_do()) == {missed}, "the others to be ready")
+    assert "systemctl reload" in site.new("upgrade", "--timeout=1s", expect=3).stderr
+    assert "--yes" in site.new("upgrade", "--without", missed, expect=2).stderr
+    assert "neither" in site.new("upgrade", "--without", "typo", "--yes", expect=2).stderr
+    if missed in site.installed:
+        said = site.new("upgrade", "--without", missed, "--yes", "--timeout=1s", expect=3).stderr
+        assert "logs move" in said
+    assert lab.group("gap")["policy"]["on_overload"] == "slow"
+    site.new("upgrade", "--cancel")
+    assert lab.group("gap")["policy"]["on_overload"] == "gap"
 
-    install(VARVE)
-    lab.stopped.add(forgotten)
-    for name in others:
-        lab.start(name)
-    wait_until(lambda: not next(p["pid"] for p in lab.processes() if p["name"] == forgotten), "it to end")
-    install(released / "varve")
-    assert "was removed" in lab.lab("start", forgotten, expect=1).stderr
-    install(VARVE)
+    site.mark("midst", "slow", "gap")
+    (site.reload_node if missed in site.installed else site.reload_host)(missed)
+    site.finish(site.start_upgrade())
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+def test_the_switch_is_called_off_if_a_host_does_not_hand_over(site):
+    load = start_load(site, "a")
+    command = site.begin()
+    site.reload_all(but=["node3"])
+    site.hosts["b"].pause()
+    site.reload_node("node3")
+    wait_until(lambda: "called off" in command.log.read_text(), "the first attempt to fail")
+    site.hosts["b"].resume()
+    site.mark("midst", "slow", "gap")
+    site.finish(command)
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+STEPS = ("standing by", "holding", "switched")
+VICTIMS = ("command", "waiting node", "other node", "etcd", "new splitter", "old splitter")
+
+# A client loses its connection with the only process that has it, in an upgrade as at any other time.
+ENDS_CLIENTS = {("standing by", "old splitter"), ("switched", "old splitter"), ("switched", "new splitter")}
+
+
+@pytest.mark.parametrize(
+    "step, victim", [(step, each) for step in STEPS for each in VICTIMS if (step, each) not in ENDS_CLIENTS]
+)
+def test_a_kill_at_each_step(site, step, victim):
+    lab, load = site.lab, start_load(site, "a")
+    command = site.begin()
+    site.reload_all(but=["node3"])
+    if step == "holding":
+        site.hosts["b"].pause()
+    if step != "standing by":
+        site.reload_node("node3")
+    if step == "holding":
+        wait_until(lambda: "holds the clients" in site.standbys["a"].log.read_text(), "a to hold", pause=0.01)
+    if step == "switched":
+        wait_until(lambda: "has taken over" in site.hosts["a"].log.read_text(), "the switch", pause=0.01)
+
+    {
+        "command": command.kill,
+        "waiting node": lambda: site.kill_node(site.desk),
+        "other node": lambda: site.kill_node("node2"),
+        "etcd": lambda: lab.kill(lab.etcd_leader()),
+        "new splitter": site.standbys["a"].kill,
+        "old splitter": site.hosts["a"].kill,
+    }[victim]()
+
+    site.hosts["b"].resume()
+    if victim == "new splitter":
+        site.reload_host("a")
+    if step == "standing by":
+        site.reload_node("node3")
+    site.finish(site.start_upgrade() if victim == "command" else command)
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+@pytest.mark.parametrize("state", ["old", "installed", "reloaded"])
+@pytest.mark.parametrize("how", ["stop", "kill"])
+def test_a_host_that_reboots_in_the_midst_opens_no_gap(site, state, how):
+    """With only the package installed it waits for the switch. Otherwise it serves, on the old release."""
+    load, host = start_load(site, "a"), site.hosts["b"]
+    host.client("gap/b").pwrite(bytes(4096), 0)
+    command = site.begin()
+    site.reload_all(but=["node3", "b"])
+    if state == "reloaded":
+        site.reload_host("b")
+        site.standbys["b"].kill()
+    getattr(host, how)()
+    host.command[0] = str(OLD if state == "old" else VARVE)
+    host.start(wait=state != "installed")
+    if state != "installed":
+        host.client("gap/b").pwrite(bytes(4096), 0)
+        wait_until(lambda: "b" in site.left_to_do(), "its old splitter to be noticed")
+        site.reload_host("b")
+    site.reload_node("node3")
+    site.finish(command)
+    wait_until(host.accepts_connections if state == "installed" else lambda: True, "it to serve")
+    host.client("gap/b").pwrite(bytes(4096), 0)
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+def test_a_host_that_is_left_out_after_the_groups_were_held_waits_and_opens_no_gap(site):
+    load, host = start_load(site, "a"), site.hosts["b"]
+    site.begin().kill()
+    host.kill()
+    site.reload_all(but=["b"])
+    site.finish(site.start_upgrade("--without", "b", "--yes"))
+    assert set(site.left_to_do()) == {"b"}
+    host.start(wait=False)
+    wait_until(lambda: "of the protocol" in host.log.read_text(), "the old splitter to say why it waits")
+    assert "alone" not in host.log.read_text()
+    host.kill()
+    host.command[0] = str(VARVE)
     host.start()
-    lab.wait("g", "protected")
-    points.append(write_for_a_while(lab, host, "new"))
-    lab.wait("g", "shipped")
-    assert {node["name"]: node["state"] for node in lab.json("status")["nodes"]}[forgotten] == "down"
-    assert len(lab.json("bookmark", "list", "g", "--from-store", lab.kit)) == 42
+    wait_until(lambda: not site.left_to_do(), "the host to be announced")
+    site.assert_nothing_was_lost(load, "slow", "gap")
 
-    lab.start(forgotten)
-    lab.varve("group", "move", "g", forgotten, others[0])
-    points.append(write_for_a_while(lab, host, "all"))
-    lab.wait("g", "shipped")
-    assert lab.group("g")["gaps"] == []
-    for point in points:
+
+def test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_release(site):
+    lab, host = site.lab, site.hosts["b"]
+    assert host.stop() == 0
+    site.begin().kill()
+    site.reload_all(but=["b"])
+    wait_until(lambda: "start alone" in site.left_to_do().get("b", ""), "the stopped host to be named")
+    site.new("upgrade", "--timeout=1s", expect=3)
+    site.finish(site.start_upgrade("--without", "b", "--yes"))
+
+    host.start()
+    host.client("gap/b").pwrite(b"alone", 0)
+    assert lab.varve("bookmark", "create", "gap", "lacking", expect=None).returncode != 0
+    assert lab.try_restore("gap@-1s", lab.fresh_path("refused")).returncode != 0
+    assert host.stop() == 0
+    host.command[0] = str(VARVE)
+    host.start()
+    lab.wait("gap", "protected")
+    assert (lab.restore("gap@latest") / "b.img").read_bytes().startswith(b"alone")
+
+
+def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_site):
+    site = make_site(nodes=4)
+    lab = site.lab
+    lab.create_group("slow")
+    lab.create_group("gap", **GAP)
+    site.add_host("a", "slow/a", "gap/a")
+    lab.varve("node", "drain", "node4")
+    load = start_load(site)
+    site.down.add("node4")
+    lab.stopped.add("node4")
+    site.begin().kill()
+    site.reload_all(but=["node4"])
+    site.finish(site.start_upgrade("--without", "node4", "--yes"))
+    assert not lab.process("node4")["pid"]
+    run(OLD, "node", env=lab.env_with(site.config_of("node4")), expect=6, timeout=60)
+    assert set(site.left_to_do()) == {"node4"}
+    site.installed["node4"] = VARVE
+    site.down.clear()
+    wait_until(lambda: not site.left_to_do(), "the node to join")
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes(site):
+    lab = site.lab
+    lab.set_store(errors=1)
+    load = start_load(site)
+    site.mark("unshipped", "slow", "gap")
+    load.finish()
+    assert [host.stop() for host in site.hosts.values()] == [0, 0]
+    site.installed = dict.fromkeys(site.installed, VARVE)
+    lab.kill(*site.installed, how=signal.SIGTERM)
+    site.use_new_commands()
+    lab.set_store(errors=0)
+    wait_until(lambda: site.new("status", expect=None).returncode == 0, "the cluster", 120)
+    for host in site.hosts.values():
+        host.command[0] = str(VARVE)
+        host.start()
+    for group in ("slow", "gap"):
+        lab.wait(group, "protected")
+        lab.wait(group, "shipped")
+        assert lab.group(group)["gaps"] == []
+    for point in site.points:
         lab.assert_exact(point, from_store=True)
 
 
-def test_one_node_that_is_upgraded_early_waits_and_leaves_the_cluster_alone(released, install, make_lab):
-    lab = make_lab()
-    lab.create_group("g")
-    host = lab.protect("g/data")
-    early = next(name for name in lab.names("node") if name not in lab.group("g")["journal_nodes"])
-    lab.kill(early, how=signal.SIGTERM)
-    config = lab.root / "config" / f"{early}.toml"
-    with Background(VARVE, "node", log=lab.dir / "early.log", env=lab.env_with(config)) as node:
-        wait_until(lambda: "run an older release" in node.log.read_text(), "the node to say why it waits")
-        point = write_for_a_while(lab, host, "still")
-        lab.wait("g", "shipped")
-    lab.start(early)
-    lab.assert_exact(point, from_store=True)
-
-
-def test_a_stop_that_was_shipped_opens_a_gap_only_for_a_primary_that_was_changed(install, make_lab):
-    lab = make_lab()
-    lab.create_group("kept")
-    lab.create_group("changed")
-    host = lab.protect("kept/v", "changed/v")
-    assert host.stop() == 0
-    lab.wait("kept", "shipped")
-    lab.wait("changed", "shipped")
-    lab.kill(*lab.names("node"), how=signal.SIGTERM)
-    install(VARVE)
-    for name in lab.names("node"):
-        lab.start(name)
-    with lab.primary("changed/v").open("r+b") as file:
-        file.write(b"foreign")
-    time.sleep(1)
-    meanwhile = lab.bookmark("changed", "meanwhile")
-    host.start()
-    lab.wait("kept", "protected")
-    lab.wait("changed", "protected")
-    assert lab.group("kept")["gaps"] == []
-    lab.try_restore(meanwhile, lab.fresh_path("refused"), expect=4)
+def test_an_estate_with_postgresql(make_site):
+    """scripts/upgrade --large makes it 12 nodes and 100 hosts."""
+    nodes, hosts = map(int, os.environ.get("VARVE_UPGRADE_SIZE", "4,6").split(","))
+    if not PROGRAMS or not CAN_MOUNT:
+        pytest.skip("it needs PostgreSQL, root and FUSE")
+    site = make_site(nodes=nodes, journal_size="128MiB")
+    lab = site.lab
+    groups = [f"{'gap' if number % 2 else 'slow'}{number}" for number in range(hosts // 2)]
+    for group in groups:
+        lab.create_group(group, **(GAP if group.startswith("gap") else {}))
+    for number in range(hosts - 1):
+        site.add_host(f"h{number}", f"{groups[number // 2]}/v{number}", size=MiB, wait=False)
+    for group in groups:
+        lab.wait(group, "protected")
+    load = lab.load(*site.hosts.values(), rate="4MB/s", **AWKWARD)
+    lab.create_group("pg")
+    host = site.add_host("db", "pg/data", "pg/wal", size=256 * MiB)
+    with postgres(host.uri("pg/data"), host.uri("pg/wal"), create=True) as database:
+        database.tool("pgbench", "--initialize")
+        database.sql("create extension amcheck")
+        with database.start_tool("pgbench", "--client=2", "--rate=50", "--time=3600") as pgbench:
+            site.mark("before", *groups)
+            command = site.begin()
+            site.reload_all()
+            site.finish(command)
+            committed = int(database.sql("select count(*) from pgbench_history"))
+            point = lab.bookmark("pg", "after")
+            assert pgbench.running() and committed > 0
+    site.assert_nothing_was_lost(load, *groups)
+    assert lab.group("pg")["gaps"] == []
+    with lab.serve(point, "--writable") as server, postgres(
+        server.uri("pg/data"), server.uri("pg/wal")
+    ) as copy:
+        copy.tool("pg_amcheck", "--heapallindexed", "--parent-check")
+        assert int(copy.sql("select count(*) from pgbench_history")) >= committed
+        sums = ("abalance) from pgbench_accounts", "delta) from pgbench_history")
+        assert len({copy.sql(f"select sum({column}") for column in sums}) == 1

@@ -3,14 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
+#include "clients/net/protocol_version.h"
 #include "clients/net/role.h"
 #include "clients/net/wire_link.h"
 
 namespace varve {
 namespace {
-
-// A release that changes any message has a new version. A program speaks only its own.
-constexpr uint8_t kProtocolVersion = 4;
 
 // As a connection's first call, it makes a link of the connection.
 constexpr std::string_view kLinkMethod = "link.open";
@@ -64,9 +62,8 @@ std::pair<Header, Bytes> unframe(const Bytes& message) {
 // Such a node counts as down: it says nothing about the others.
 Error other_version(std::string_view peer, int version) {
   return {ErrorCode::kUnavailable,
-          "{} speaks version {} of the protocol, and this program {}: upgrade the older one, as the "
-          "changelog says",
-          peer, version, kProtocolVersion};
+          "{} speaks version {} of the protocol, and this program {}: see `varve upgrade`", peer, version,
+          kProtocolVersion};
 }
 
 bool asks_for_link(const Bytes& message) {
@@ -89,6 +86,19 @@ Task<std::shared_ptr<WireLink>> open_link(Network& network, Callee to, Promise<>
   if (header.version != kProtocolVersion) throw other_version(to.address, header.version);
   if (header.error) throw Error(*header.error, "{}", body.text());
   co_return connection->into_link();
+}
+
+Task<std::optional<uint8_t>> ask_protocol(Network& network, Address node, Duration patience) {
+  const auto ask = [&]() -> Task<uint8_t> {
+    const auto connection = co_await network.connect(node);
+    connection->send(frame({}, {}));
+    co_return unframe(co_await connection->receive()).first.version;
+  };
+  try {
+    co_return co_await with_timeout(patience, "", ask());
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
 }
 
 // One connection and the calls that wait on it. Once broken it stays so, and the client makes another.
@@ -286,13 +296,12 @@ Task<> RpcServer::answer(std::shared_ptr<Caller> caller, Bytes message) {
     reply.call = request.call;
     if (request.version != kProtocolVersion) {
       throw Error(ErrorCode::kFailed,
-                  "this node speaks version {} of the protocol, and the caller {}: upgrade the older one, as "
-                  "the changelog says",
+                  "this node speaks version {} of the protocol, and the caller {}: upgrade the older one",
                   kProtocolVersion, request.version);
     }
     const auto method = methods_.find(request.method);
-    if (method == methods_.end())
-      throw Error(ErrorCode::kFailed, "this node has no call {:?}", request.method);
+    if (method == methods_.end())  // It waits for an upgrade.
+      throw Error(ErrorCode::kUnavailable, "this node does not answer the call {:?}", request.method);
     if (!method->second.allowed.contains(who.role)) {
       throw Error(ErrorCode::kDenied, "{} has the role {}, and this needs a config with the role {} ({})",
                   who.name, role_name(who.role), name_roles(method->second.allowed), request.method);

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/io/kept_program.h"
 #include "host/nbd/connections.h"
 #include "host/service/door.h"
+#include "host/service/standby.h"
 
 namespace varve::service {
 namespace {
@@ -18,9 +20,12 @@ constexpr Duration kPatienceWithPrimary = 1500ms;
 
 Task<> Station::start() {
   nbd::Server::check(options.server);
+  if (has_kept_program(options.state) && co_await runs_older_release(cluster))
+    run_kept_program(options.state);
   const Instant began = now();
   co_await open_primaries();
   state.emplace(options.state);
+  report_to_upgrade();
   make_volumes();
   co_await volumes->start(began);
   try {
@@ -57,6 +62,15 @@ Task<> Station::open_primaries() {
 void Station::report_hung_primary(const std::string& name) const {
   spdlog::warn("{} waits for its primary {} to open", name, options.paths.at(name));
   options.splitter.on_failure(name, "its primary hung when it was opened");
+}
+
+void Station::report_to_upgrade() {
+  std::set<std::string> names;
+  for (const auto& [name, path] : options.paths) names.insert(name);
+  errands.spawn([this, names]() -> Task<> {
+    co_await report_holding_until_switched(cluster, names);
+    forget_kept_program(options.state);
+  });
 }
 
 void Station::make_volumes() {

@@ -10,8 +10,9 @@ namespace varve::service {
 struct StationOptions {
   std::filesystem::path state;
   nbd::ServerOptions server;
-  std::map<std::string, std::string> paths;  // Of the primaries, by GROUP/VOLUME.
-  splitter::SplitterOptions splitter;        // Without its volumes.
+  std::map<std::string, std::string> paths;      // Of the primaries, by GROUP/VOLUME.
+  splitter::SplitterOptions splitter;            // Without its volumes.
+  std::function<void()> on_standing_by = [] {};  // It will replace the running splitter at the upgrade.
 };
 
 struct Station {
@@ -26,6 +27,9 @@ struct Station {
 
   // Its volume starts when that primary has opened, and counts as failed until then.
   void report_hung_primary(const std::string& name) const;
+
+  // Until the cluster runs this release, lets an upgrade know that no old splitter serves these volumes.
+  void report_to_upgrade();
 
   // Answers what is in progress, and takes no more requests.
   Task<> drain();

@@ -6,9 +6,11 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "base/io/kept_program.h"
 #include "base/runtime/background.h"
 #include "host/service/door.h"
 #include "host/service/handover.h"
+#include "host/service/standby.h"
 
 namespace varve::service {
 namespace {
@@ -53,15 +55,62 @@ class Takeover {
 
   Task<> run() {
     co_await prepare();
+    std::vector<std::string> names;
+    for (const auto& [name, file] : files_) names.push_back(name);
+    co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
+    co_await take_clients();
+    co_await serve_clients(true);
+  }
+
+  // Checks what can be checked without the cluster, and returns the volumes of both splitters.
+  Task<std::set<std::string>> rehearse() {
+    co_await prepare();
+    for (const auto& [name, path] : options_.paths) inventory_.named.insert(name);
+    co_return inventory_.named;
+  }
+
+  // Takes the clients, and keeps them if the cluster is switched. Otherwise the other serves them again as
+  // soon as this is destroyed.
+  Task<bool> run_at_switch(Standby& standby) {
+    const auto hold = [&]() -> Task<> {
+      try {
+        co_await prepare();
+        co_await take_clients();
+        spdlog::info("this splitter holds the clients, until the cluster is switched");
+        standby.report_holding();
+      } catch (const Error& error) {
+        spdlog::warn("cannot take the clients for the upgrade: {}", error.what());
+        standby.report_trouble(error.what());
+      }
+    };
+    Scope holding;
+    holding.spawn(hold);
+    const bool is_switched = co_await standby.wait_for_outcome();
+    holding.cancel();
+    if (!bequest_ || !(is_switched || link_->has_peer_gone())) co_return false;
+    // The other can no longer start the volumes, so this one keeps the clients however long its own start
+    // takes.
+    co_await serve_clients(false);
+    station_.report_to_upgrade();
+    co_return true;
+  }
+
+ private:
+  Task<> take_clients() {
     put_off_added_primaries();
     co_await link_->send({encode(wish_)});
     Parcel parcel = co_await hear();
     auto bequest = decode<Bequest>(std::move(parcel.message));
     if (!bequest.refusal.empty()) throw Error(ErrorCode::kFailed, "{}", bequest.refusal);
+    bequest_ = std::move(bequest);
+    sockets_ = std::move(parcel.files);
+  }
+
+  Task<> serve_clients(bool must_start_first) {
     std::exception_ptr failure;
     try {
       co_await with_timeout(start_limit(files_.size()), "starting the volumes",
-                            start(std::move(bequest), std::move(parcel.files)));
+                            start(std::move(bequest_.value()), std::move(sockets_), must_start_first));
     } catch (const Error&) {
       failure = std::current_exception();
     }
@@ -77,7 +126,6 @@ class Takeover {
     throw Error(ErrorCode::kFailed, "this one took too long to start");
   }
 
- private:
   Task<Parcel> hear() { return with_timeout(kAnswerLimit, "waiting for its answer", link_->receive()); }
 
   // All that can fail while the other still serves.
@@ -94,9 +142,6 @@ class Takeover {
                                      : listen_anew();
     make_room_for_files(*station_.door, kFilesForEachVolume * options_.paths.size());
     co_await find_primaries(std::span(parcel.files).subspan(kFirstPrimary));
-    std::vector<std::string> names;
-    for (const auto& [name, file] : files_) names.push_back(name);
-    co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
   }
 
   std::unique_ptr<nbd::Acceptor> listen_anew() const {
@@ -195,7 +240,7 @@ class Takeover {
     }
   }
 
-  Task<> start(Bequest bequest, OpenFiles sockets) {
+  Task<> start(Bequest bequest, OpenFiles sockets, bool must_start_first) {
     for (const auto& [name, file] : files_) {
       // A device that has grown keeps its size until `varve volume resize`.
       if (wish_.kept.contains(name))
@@ -207,6 +252,7 @@ class Takeover {
         connections.clients.push_back({std::move(bequest.clients[i]), sockets.at(i)});
     }
     co_await station_.reopen(std::move(connections));
+    if (!must_start_first) co_return;
     std::set<std::string> awaited = wish_.kept;
     std::erase_if(awaited, [&](const std::string& name) { return !bequest.served.contains(name); });
     co_await station_.volumes->wait_until_served(std::move(awaited));
@@ -231,15 +277,48 @@ class Takeover {
   Wish wish_;
   std::unique_ptr<nbd::Acceptor> acceptor_;
   std::map<std::string, std::shared_ptr<Descriptor>> files_;
+  std::optional<Bequest> bequest_;
+  OpenFiles sockets_;
 };
+
+void forget_predecessor(Station& station) {
+  station.door.reset();
+  station.primaries.clear();
+}
+
+// Returns false if the cluster was switched, or the other splitter has gone, without this one taking over.
+Task<bool> take_over_at_switch(Station& station, std::shared_ptr<LocalLink> link) {
+  const pid_t old = link->peer();
+  // The other waits only a minute for a successor, so each attempt knocks anew.
+  std::set<std::string> volumes = co_await Takeover(station, std::move(link)).rehearse();
+  forget_predecessor(station);
+  try {
+    co_await in_background([old, state = station.options.state] { keep_program(old, state); });
+  } catch (const Error& error) {
+    spdlog::warn("a splitter that restarts before the switch will have to wait for it: {}", error.what());
+  }
+  spdlog::info("the cluster runs an older release, so this splitter stands by for `varve upgrade`");
+  station.options.on_standing_by();
+  Standby standby(station.cluster, std::move(volumes), false);
+  while (true) {
+    co_await standby.wait_for_order();
+    if (standby.is_switched() || !(link = knock(station.options.state))) co_return false;
+    if (co_await Takeover(station, std::move(link)).run_at_switch(standby)) co_return true;
+    forget_predecessor(station);
+  }
+}
 
 }  // namespace
 
 Task<> take_over(Station& station) {
   const std::string state = station.options.state;
   try {
-    if (const std::shared_ptr<LocalLink> link = knock(state))
-      co_return co_await Takeover(station, link).run();
+    std::shared_ptr<LocalLink> link = knock(state);
+    if (link && co_await runs_older_release(station.cluster)) {
+      if (co_await take_over_at_switch(station, std::move(link))) co_return;
+      link = knock(state);
+    }
+    if (link) co_return co_await Takeover(station, link).run();
   } catch (const Error& error) {
     throw Error(error.code(), "the splitter on {} was not replaced: {}", state, error.what());
   }

@@ -54,6 +54,8 @@ Task<std::vector<EnrolledHost>> list(Kv& kv) {
 
 }  // namespace
 
+Task<std::vector<HostRecord>> load_host_records(Kv& kv) { return load_all<HostRecord>(kv, host_key("")); }
+
 Task<std::vector<FailedVolume>> load_failed_volumes(Kv& kv) {
   std::vector<FailedVolume> failed;
   for (const HostRecord& host : co_await load_all<HostRecord>(kv, host_key(""))) {

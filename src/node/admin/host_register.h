@@ -19,6 +19,8 @@ struct EnrolledHost {
   bool is_revoked = false;           // All of its certificates are.
 };
 
+Task<std::vector<HostRecord>> load_host_records(Kv& kv);
+
 // In the order of their names.
 struct ListHostsRequest {
   static constexpr std::string_view kMethod = "hosts.list";

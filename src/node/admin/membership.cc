@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/util/names.h"
-#include "node/admin/older_releases.h"
+#include "node/admin/cluster_protocol.h"
 #include "protocol/health.h"
 
 namespace varve {
@@ -26,11 +26,12 @@ Task<bool> is_running(Network& network, NodeInfo node) {
 }
 
 Task<bool> try_to_register(Kv& kv, Network& network, NodeInfo self) {
-  const auto removal = co_await kv.get(removed_key(self.name));
-  if (removal && !removal->value.empty()) {
-    throw Error(ErrorCode::kDenied, "{0} was removed from the cluster; `varve node add {0}` lets it back in",
-                self.name);
+  if (const ClusterProtocol cluster = co_await load_protocol(kv); !cluster.is_switched()) {
+    if (!cluster.nodes.empty()) throw Error(ErrorCode::kDenied, "the cluster runs an older release");
+    if (!co_await try_to_switch(kv, cluster)) co_return false;
   }
+  const auto removal = co_await kv.get(removed_key(self.name));
+  co_await require_not_removed(kv, self.name);
   const auto listed = co_await load<NodeInfo>(kv, node_key(self.name));
   if (listed.exists() && listed.value.address != self.address && co_await is_running(network, listed.value))
     throw namesake_at(listed.value);
@@ -39,7 +40,7 @@ Task<bool> try_to_register(Kv& kv, Network& network, NodeInfo self) {
   const Revision admitted = removal ? removal->revision : Revision{};
   const auto committed = co_await kv.commit(
       {.expect = {{node_key(self.name), listed.revision}, {removed_key(self.name), admitted}},
-       .changes = {{node_key(self.name), encode(self)}, admission_of(self.name)}});
+       .changes = {{node_key(self.name), encode(self)}}});
   co_return committed.has_value();
 }
 
@@ -91,14 +92,12 @@ Task<bool> try_to_change(Kv& kv, NodeName node, NodeChange change, Warrant warra
   } else {
     listed.value.draining = change == NodeChange::kDrain;
     if (listed.exists()) transaction.changes.push_back({node_key(node), encode(listed.value)});
-    transaction.changes.push_back(admission_of(node));
+    transaction.changes.push_back({removed_key(node), std::nullopt});
   }
   co_return co_await commit_under(kv, warrant, transaction);
 }
 
 }  // namespace
-
-KvChange admission_of(std::string_view node) { return {removed_key(node), Bytes()}; }
 
 Error namesake_at(const NodeInfo& other) {
   return {
@@ -108,26 +107,27 @@ Error namesake_at(const NodeInfo& other) {
       other.name, other.address};
 }
 
-Task<> register_node(Kv& kv, Network& network, NodeInfo self) {
-  for (Instant complain_at = now();;) {
-    const auto complain = [&](std::string_view about) {
-      if (now() < complain_at) return;
-      spdlog::info("waiting for {}", about);
-      complain_at = now() + 10s;
-    };
+Task<> insist_on_etcd(std::function<Task<bool>()> step) {
+  for (Instant complain_at = now();; co_await sleep_for(100ms)) {
     try {
-      if (!co_await try_to_shut_out_older_releases(kv, network, self.name)) {
-        complain("the other nodes, most of which run an older release: upgrade them, as the changelog says");
-        co_await sleep_for(1s);
-      } else if (co_await try_to_register(kv, network, self)) {
-        co_return;
-      }
+      if (co_await step()) co_return;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
-      complain(fmt::format("etcd: {}", error.what()));
+      if (now() < complain_at) continue;
+      spdlog::info("waiting for etcd: {}", error.what());
+      complain_at = now() + 10s;
     }
-    co_await sleep_for(100ms);
   }
+}
+
+Task<> register_node(Kv& kv, Network& network, NodeInfo self) {
+  co_await insist_on_etcd([&] { return try_to_register(kv, network, self); });
+}
+
+Task<> require_not_removed(Kv& kv, NodeName node) {
+  if (co_await is_removed(kv, node))
+    throw Error(ErrorCode::kDenied, "{0} was removed from the cluster; `varve node add {0}` lets it back in",
+                node);
 }
 
 Task<bool> is_removed(Kv& kv, NodeName node) {

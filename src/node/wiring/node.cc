@@ -8,6 +8,7 @@
 #include "node/admin/membership.h"
 #include "node/admin/store_watch.h"
 #include "node/admin/trend.h"
+#include "node/admin/upgrade_steps.h"
 #include "node/catalogue/catalogue_service.h"
 #include "node/collect/burial.h"
 #include "node/collect/damage.h"
@@ -70,7 +71,8 @@ class WiredNode : public Node {
         credentials_(kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); }),
         audit_(name_, kv_, parts.journal_disk, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
-        admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_) {
+        admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),
+        upgrade_(kv_, parts.self.release, server_) {
     logs_->watch_store(store_watch_);
     serve_burials(kv_, parts.bucket, server_);
     audit_calls(server_, audit_, *directory_);
@@ -90,7 +92,10 @@ class WiredNode : public Node {
 
   ~WiredNode() override { server_.stop(); }
 
-  Task<> wait_until_removed() override {
+  Task<> wait_until_removed() override { return race(wait_until_unlisted(), watch_protocol(kv_)); }
+
+ private:
+  Task<> wait_until_unlisted() {
     while (const NodeInfo* listed = directory_->nodes().find(name_)) {
       if (listed->address != address_) throw namesake_at(*listed);
       co_await directory_->nodes().changed().wait();
@@ -98,7 +103,6 @@ class WiredNode : public Node {
     spdlog::info("{} has been removed from the cluster", name_);
   }
 
- private:
   NodeName name_;
   Address address_;
   Kv& kv_;
@@ -126,6 +130,7 @@ class WiredNode : public Node {
   AuditLog audit_;
   Trend trend_;
   AdminService admin_;
+  UpgradeService upgrade_;
   DamageFollower damage_{cluster_};
 };
 

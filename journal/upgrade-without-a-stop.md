@@ -1,0 +1,50 @@
+# An upgrade without a stop
+
+## The problem
+
+Each release had changed the protocol, and each upgrade had stopped every application. The release after 0.3.0 changes the log's records, the splitter's start and most messages, and 0.3.0 was written with no thought of it. Its splitter hands its clients over only if its requests are answered **and** its cluster answers (`require_cluster`). So once the old nodes are gone, a busy old splitter can never be replaced: splitters must go first, and cannot work until the nodes have followed.
+
+## Options
+
+Only the last was built.
+
+| Option | |
+| --- | --- |
+| New nodes also speak to old splitters | Hosts could be upgraded at leisure. But the nodes would keep the old frames, the calls that roll a primary forward, and the rules behind them, which this release deletes. The nodes would still have to restart together, and that stall opens a gap in a `gap` group |
+| New splitters speak both | The same code, on the other side |
+| A proxy that translates | The same again, and a hop in the write path |
+| Everyone acts at an agreed time | No coordination code. But a host that was missed, or whose handover is refused, is found out only when the nodes are gone |
+| **A two-phase commit among the new programs** | No old message is kept. It asks an old node only for its version |
+
+Three things that 0.3.0 already did made it small.
+
+- **A replacement has a point of no return at its very end.** A successor that has the clients' sockets and has not said "ready" has prepared, in the sense of a two-phase commit. The old splitter is its abort path, for 15 s.
+- **A node ends when it leaves the list**, and its unit restarts it. So one transaction restarts every node, and nobody needs a shell on all of them in the same second.
+- **A `slow` group never goes alone**, and a splitter records that durably. We first meant to teach the new splitter to be patient during an upgrade. That covers only new splitters. Changing the policy covers a host that is missed or reboots on the old release too, with no code in the splitter. Its price is that `gap` groups wait for a stalled cluster during the upgrade.
+
+Hosts can reach only the nodes' addresses, and not etcd. So the coordinator is a node that has been restarted early.
+
+## What failed
+
+The first version passed the plain upgrade at once, and failed three of the fifteen kills.
+
+| Kill | What happened | Fix |
+| --- | --- | --- |
+| A prepared node, before the switch (two tests) | It came back as the new release, and waited. Of three nodes one was left, so writes stopped, the old splitters refused to hand over, and the upgrade could go neither on nor back | The reload keeps the running program, and a process that restarts before the switch runs that. It also lets a host that reboots serve |
+| A new splitter that held | Its old one took the clients back within milliseconds. The coordinator still counted it, switched, and stranded the old one | Each splitter says again that it holds, just before the switch |
+
+We had guessed that a second reload would rescue a stranded old splitter. It does only if that has not started its volumes again, and it is too quick for that. So a window remains, from the last word of the splitters until the old nodes end: a new splitter that dies just then costs its host a restart of the splitter. No data is lost.
+
+The rule of 0.3.0, to shut out the old release once most of its nodes do not answer, is gone. A node that was only cut off, or was the first to boot, could have switched the cluster under running splitters.
+
+## What it costs
+
+The longest wait of any write, with three nodes and two hosts as processes on one machine that others kept fully busy, in a development build, with a supervisor that looks every 0.5 s:
+
+| | Longest wait |
+| --- | --- |
+| No fault (three runs) | 0.7 s, 1.5 s, 2.5 s |
+| With a kill or a reboot | 0.7 to 3.2 s |
+| An attempt that is called off | 4.0 s |
+
+A replacement that has to wait for the cluster still holds a `gap` group: [that bug](bugs/stall-during-a-replacement-holds-a-gap-group.md) is untouched.

@@ -1,0 +1,187 @@
+#include "node/admin/upgrade_steps.h"
+
+#include <spdlog/spdlog.h>
+
+#include "clients/net/protocol_version.h"
+#include "node/admin/host_register.h"
+#include "node/log/log_end.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kUpgradePrefix = "upgrade/";
+
+// Failovers follow each other while the nodes come back, and would use up a short `max_stall`.
+constexpr Duration kTimeToSettle = 5s;
+
+// The version keeps an old node that restarts from finishing the next release's upgrade.
+std::string installed_key(std::string_view node) {
+  return fmt::format("{}{}/nodes/{}", kUpgradePrefix, kProtocolVersion, node);
+}
+std::string held_key(std::string_view group) {
+  return fmt::format("{}{}/groups/{}", kUpgradePrefix, kProtocolVersion, group);
+}
+
+struct Logs {
+  VolumesByHost running;
+  VolumesByHost may_start_alone;
+  std::set<std::string> hosts;
+  std::set<NodeName> holders;  // Of the open epochs.
+};
+
+// The released state lags behind the log, but every attachment since is announced in the placement. So in
+// this order none is missed.
+Task<Logs> load_logs(Kv& kv) {
+  constexpr size_t kGroupsAtOnce = 16;
+  Logs logs;
+  const auto groups = co_await load_all<GroupInfo>(kv, group_key(""));
+  co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+    const GroupInfo& group = groups[index];
+    const Placement placement = (co_await load<Placement>(kv, placement_key(group.id))).value;
+    const GroupState state = (co_await load<GroupState>(kv, released_key(group.id))).value;
+    for (const Holder& holder : placement.open.holders) logs.holders.insert(holder.node);
+    for (const auto& [id, attach] : placement.announced) {
+      if (attach.attachments <= state.attachments) continue;
+      logs.hosts.insert(attach.host);
+      logs.running[attach.host].insert(group.name + "/" + attach.volume);
+    }
+    for (const auto& [id, volume] : state.volumes) {
+      logs.hosts.insert(volume.host);
+      if (may_have_a_splitter(volume)) {
+        logs.running[volume.host].insert(group.name + "/" + volume.name);
+      } else if (volume.may_start_alone) {
+        logs.may_start_alone[volume.host].insert(group.name + "/" + volume.name);
+      }
+    }
+  });
+  co_return logs;
+}
+
+std::string install_and(std::string_view release, std::string_view command) {
+  return fmt::format("install {}, and run `systemctl {}`", release, command);
+}
+
+Task<std::map<std::string, std::string>> load_host_releases(Kv& kv) {
+  std::map<std::string, std::string> releases;
+  for (const HostRecord& host : co_await load_host_records(kv))
+    releases[host.name] = host.announcement.version;
+  co_return releases;
+}
+
+Task<> list_leftovers(Kv& kv, UpgradeReport& report) {
+  for (const NodeInfo& node : co_await load_all<NodeInfo>(kv, node_key(""))) {
+    const bool is_done = node.release == report.release;
+    report.nodes.push_back(
+        {node.name, node.release, is_done ? "" : install_and(report.release, "restart varve-node")});
+  }
+  const auto releases = co_await load_host_releases(kv);
+  const auto is_done = [&](const auto& entry) { return entry.second == report.release; };
+  // A host that has given its volumes up stays in the register, with the release that it had then.
+  const Logs logs = std::ranges::all_of(releases, is_done) ? Logs{} : co_await load_logs(kv);
+  for (const auto& entry : releases) {
+    if (is_done(entry)) {
+      report.hosts.push_back({entry.first, entry.second});
+    } else if (logs.hosts.contains(entry.first)) {
+      report.hosts.push_back(
+          {entry.first, entry.second, install_and(report.release, "reload-or-restart varve-protect")});
+    }
+  }
+}
+
+}  // namespace
+
+Task<> note_installed(Kv& kv, NodeName node, std::string release) {
+  co_await kv.commit({.changes = {{installed_key(node), encode(release)}}});
+}
+
+Task<bool> hold_gap_groups(Kv& kv) {
+  bool has_changed = false;
+  for (const GroupInfo& listed : co_await load_all<GroupInfo>(kv, group_key(""))) {
+    if (listed.policy.on_overload != OverloadPolicy::kGap) continue;
+    has_changed = true;  // If the group changes meanwhile, the next call has it.
+    auto [group, revision] = co_await load<GroupInfo>(kv, group_key(listed.name));
+    if (std::exchange(group.policy.on_overload, OverloadPolicy::kSlow) != OverloadPolicy::kGap) continue;
+    co_await kv.commit(
+        {.expect = {{group_key(group.name), revision}},
+         .changes = {{group_key(group.name), encode(group)}, {held_key(group.name), encode(group.id)}}});
+  }
+  co_return has_changed;
+}
+
+Task<> release_gap_groups(Kv& kv) {
+  for (KvListing held; !(held = co_await kv.list(held_key(""))).entries.empty();) {
+    for (const KvEntry& entry : held.entries) {
+      const std::string key = group_key(entry.key.substr(held_key("").size()));
+      auto [group, revision] = co_await load<GroupInfo>(kv, key);
+      KvTransaction release{.expect = {{key, revision}, {entry.key, entry.revision}},
+                            .changes = {{entry.key, std::nullopt}}};
+      group.policy.on_overload = OverloadPolicy::kGap;
+      if (group.id == decode<GroupId>(entry.value)) release.changes.push_back({key, encode(group)});
+      co_await kv.commit(std::move(release));
+    }
+  }
+}
+
+Task<> finish_upgrade(Kv& kv) {
+  co_await release_gap_groups(kv);
+  for (const KvEntry& entry : (co_await kv.list(installed_key(""))).entries)
+    co_await kv.commit({.changes = {{entry.key, std::nullopt}}});
+}
+
+Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost standing_by,
+                                   std::set<std::string> without) {
+  const ClusterProtocol cluster = co_await load_protocol(kv);
+  UpgradeSurvey survey{{.release = release, .is_switched = cluster.is_switched()}};
+  UpgradeReport& report = survey.report;
+  for (const KvEntry& entry : (co_await kv.list(held_key(""))).entries)
+    report.held_groups.push_back(entry.key.substr(held_key("").size()));
+  if (report.is_switched) {
+    co_await list_leftovers(kv, report);
+    co_return survey;
+  }
+  Logs logs = co_await load_logs(kv);
+  for (const NodeInfo& node : cluster.nodes) {
+    std::string& to_do = report.nodes.emplace_back(ProcessRelease{node.name, node.release}).to_do;
+    if ((co_await load<std::string>(kv, installed_key(node.name))).value == release) continue;
+    if (!without.contains(node.name)) {
+      to_do = install_and(release, "reload varve-node");
+    } else if (logs.holders.contains(node.name)) {
+      to_do = "stop it, so that its logs move: their groups would wait for it";
+    }
+  }
+  auto releases = co_await load_host_releases(kv);
+  for (const std::string& host : logs.hosts) {
+    std::string& to_do = report.hosts.emplace_back(ProcessRelease{host, releases[host]}).to_do;
+    if (without.contains(host)) continue;
+    std::set<std::string>& awaited = survey.awaited[host] = logs.running[host];
+    if (!std::ranges::includes(standing_by[host], awaited)) {
+      to_do = install_and(release, "reload varve-protect");
+    } else if (!std::ranges::includes(standing_by[host], logs.may_start_alone[host])) {
+      to_do = "start its old splitter, which has stopped and could otherwise start alone, inside a gap";
+    }
+    awaited.merge(logs.may_start_alone[host]);
+  }
+  co_return survey;
+}
+
+UpgradeService::UpgradeService(Kv& kv, const std::string& release, RpcServer& server) {
+  const auto describe = [&kv, release](auto, auto) -> Task<UpgradeReport> {
+    co_return (co_await survey_upgrade(kv, release)).report;
+  };
+  server.handle<DescribeUpgradeRequest>(kViewersAndUp, describe);
+  server.handle<UpgradeRequest>({Role::kAdmin}, describe);
+  server.handle<StandByRequest>(
+      {Role::kHost}, [](auto, auto) -> Task<UpgradeOrder> { co_return UpgradeOrder{.is_switched = true}; });
+  finishing_.spawn([&kv]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kTimeToSettle);
+      try {
+        co_return co_await finish_upgrade(kv);
+      } catch (const Error& error) {
+        spdlog::debug("finishing an upgrade: {}", error.what());
+      }
+    }
+  });
+}
+
+}  // namespace varve

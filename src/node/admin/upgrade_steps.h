@@ -1,0 +1,43 @@
+// What an upgrade keeps in etcd, and what is left to do. All of it can be read while the old release runs.
+#pragma once
+
+#include "node/admin/cluster_protocol.h"
+#include "protocol/upgrade_messages.h"
+
+namespace varve {
+
+// Notes that the node will run `release` when it next starts.
+Task<> note_installed(Kv& kv, NodeName node, std::string release);
+
+// Makes every `gap` group `slow`, so that no splitter goes on alone while the nodes restart. Returns whether
+// it changed any.
+Task<bool> hold_gap_groups(Kv& kv);
+
+// Gives those groups their policy back.
+Task<> release_gap_groups(Kv& kv);
+
+// The same, and forgets the nodes' notes.
+Task<> finish_upgrade(Kv& kv);
+
+// By host, the volumes that an old splitter may be serving, or may begin to serve alone.
+using VolumesByHost = std::map<std::string, std::set<std::string>>;
+
+struct UpgradeSurvey {
+  UpgradeReport report;
+  VolumesByHost awaited;  // Without those of the hosts that are left out.
+};
+
+// `standing_by` has the volumes that new splitters can take over.
+Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost standing_by = {},
+                                   std::set<std::string> without = {});
+
+// For a node of a cluster that has been switched.
+class UpgradeService {
+ public:
+  UpgradeService(Kv& kv, const std::string& release, RpcServer& server);
+
+ private:
+  Scope finishing_;
+};
+
+}  // namespace varve

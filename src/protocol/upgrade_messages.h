@@ -1,0 +1,65 @@
+// What is said during an upgrade. Only programs of the new release say it: see docs/design/upgrade.md.
+#pragma once
+
+#include <set>
+
+#include "clients/net/rpc.h"
+
+namespace varve {
+
+// All hosts must hold their clients within this time, or the attempt is called off.
+constexpr Duration kTimeToHold = 4s;
+
+// A node answers a splitter at once if it has news for it, and otherwise after this.
+constexpr Duration kStandByLasts = 1s;
+
+struct UpgradeOrder {
+  bool is_switched = false;  // The cluster runs this release.
+  uint64_t attempt = 0;      // Hold the clients for it. Zero to leave them with the old splitter.
+};
+
+// From a splitter that waits for the cluster to run its release.
+struct StandByRequest {
+  static constexpr std::string_view kMethod = "upgrade.stand_by";
+  using Reply = UpgradeOrder;
+  uint64_t splitter = 0;          // Random. Zero only asks, and is answered at once.
+  std::set<std::string> volumes;  // GROUP/VOLUME
+  uint64_t attempt = 0;           // The last that it has heard from this node.
+  bool holds = false;             // No old splitter serves these volumes.
+  std::string trouble;            // Why it cannot hold them for that attempt.
+};
+
+struct ProcessRelease {
+  std::string name;
+  std::string release;  // Empty for an older one that did not say.
+  std::string to_do;    // Empty if nothing is.
+};
+
+struct UpgradeReport {
+  std::string release;  // The new one.
+  bool is_switched = false;
+  std::vector<ProcessRelease> nodes;
+  std::vector<ProcessRelease> hosts;
+  std::vector<std::string> held_groups;  // They are `slow` until the upgrade is over.
+  std::string called_off;                // Why, if this request has made an attempt that failed.
+
+  size_t steps_left() const {
+    const auto is_left = [](const ProcessRelease& process) { return !process.to_do.empty(); };
+    return std::ranges::count_if(nodes, is_left) + std::ranges::count_if(hosts, is_left);
+  }
+};
+
+struct DescribeUpgradeRequest {
+  static constexpr std::string_view kMethod = "upgrade.describe";
+  using Reply = UpgradeReport;
+};
+
+// Holds the `gap` groups, and switches the cluster if nothing is left to do.
+struct UpgradeRequest {
+  static constexpr std::string_view kMethod = "upgrade.advance";
+  using Reply = UpgradeReport;
+  std::set<std::string> without;  // Nodes and hosts that are not waited for.
+  bool cancels = false;           // Only gives the groups their policy back.
+};
+
+}  // namespace varve
