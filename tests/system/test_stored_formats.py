@@ -20,6 +20,9 @@ FIXTURES = sorted(ROOT.glob("tests/fixtures/*.tar.xz"))
 NEED_NOT_OPEN = {
     ".varve-restore/progress",  # A restore that cannot read it starts from the beginning.
     "catalogues/TAG/SEQUENCE-old",  # No point needs it, and the lab's store never causes one.
+    "etcd/members",  # It would send the nodes to the captured lab's etcd. scripts/layouts guards it.
+    "roll-call/question",  # These two last for seconds.
+    "roll-call/answer",
     "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these two reads them.
     "upgrade/VERSION/groups/NAME",
 }
