@@ -38,6 +38,7 @@ Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<
       co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin), report);
   co_await order_all(cluster, group, volumes, order_for(OrderKind::kRelease, begin));
   promised.rethrow();
+  (co_await order_all(cluster, group, volumes, {.kind = OrderKind::kSettle}, report)).rethrow();
 }
 
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,

@@ -2,6 +2,8 @@
 
 import os
 import random
+import subprocess
+import sys
 import threading
 import time
 
@@ -134,6 +136,46 @@ def test_a_shrink_and_a_rollback_wait_for_another_program_to_go(shared_lab):
             assert "open for writing" in lab.varve(*command, expect=1).stderr
     lab.varve(*shrink)
     assert host.log.read_text().count("has been compared") >= 2
+    host.stop()
+
+
+MAP_AND_WRITE = """
+import mmap, os, sys
+mapped = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+os.closerange(3, 100)
+print(flush=True)
+sys.stdin.readline()
+mapped[5 << 20 : (5 << 20) + 4096] = b"BAD!" * 1024
+mapped.flush()
+print(flush=True)
+sys.stdin.readline()
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes a right away from root")
+@pytest.mark.parametrize("sees_mappings", [True, False])
+def test_a_rollback_keeps_nothing_that_was_written_through_a_mapping(shared_lab, sees_mappings):
+    lab, group = shared_lab, shared_lab.fresh_path("g").name
+    lab.create_group(group)
+    primary = lab.primary(f"{group}/v")
+    primary.write_bytes(good := random.randbytes(16 * MiB))
+    blinkers = () if sees_mappings else ("setpriv", "--bounding-set=-sys_admin,-checkpoint_restore")
+    host = lab.protect(f"{group}/v")
+    rollback = ("rollback", lab.bookmark(group, "good"), "--yes")
+    command = [sys.executable, "-c", MAP_AND_WRITE, primary]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as other:
+        other.stdout.readline()
+        host.replace(*blinkers, *host.command)
+        lab.varve("verify", group)  # So that no comparison is due when it writes.
+        other.stdin.write(b"\n")
+        other.stdout.readline()
+        if sees_mappings:
+            assert f"process {other.pid} " in lab.varve(*rollback, expect=1).stderr
+        else:
+            lab.varve(*rollback)
+            assert primary.read_bytes() == good
+    lab.varve(*rollback)
+    assert primary.read_bytes() == good
     host.stop()
 
 

@@ -7,8 +7,6 @@
 #include <fstream>
 #include <map>
 #include <mutex>
-#include <optional>
-#include <set>
 
 namespace varve {
 namespace {
@@ -17,24 +15,70 @@ namespace fs = std::filesystem;
 
 using FileKey = std::tuple<uint32_t, uint32_t, uint64_t>;
 
-FileKey key_of(int at, const char* path) {
+// By their links in a process's `folder`, whose permissions are the way in which each file was opened.
+struct Openings {
+  std::multimap<FileKey, fs::path> for_writing;
+  bool is_hidden = false;
+};
+
+std::optional<FileKey> key_of(int at, const char* path) {
   struct statx facts{};
-  ::statx(at, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &facts);
-  return {facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino};
+  if (::statx(at, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &facts) != 0) return std::nullopt;
+  return FileKey{facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino};
 }
 
-// By their links in /proc. Mappings are left out: to list them waits for a process that is stuck on a disk.
-std::multimap<FileKey, fs::path> openings_for_writing(int process) {
-  std::multimap<FileKey, fs::path> openings;
-  std::error_code gone;
-  for (fs::directory_iterator open("/proc/" + std::to_string(process) + "/fd", gone), end; open != end;
-       open.increment(gone)) {
-    struct stat link{};  // Its permissions are the way in which the file was opened.
-    if (::lstat(open->path().c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0)
-      openings.emplace(key_of(AT_FDCWD, open->path().c_str()), open->path());
+FileKey key_of(const Descriptor& file) { return key_of(file.number(), "").value_or(FileKey{}); }
+
+Openings openings_of(int process, std::string_view folder) {
+  Openings openings;
+  std::error_code failure;
+  for (fs::directory_iterator open(fs::path("/proc") / std::to_string(process) / folder, failure), end;
+       open != end; open.increment(failure)) {
+    struct stat link{};
+    if (::lstat(open->path().c_str(), &link) != 0 || (link.st_mode & S_IWUSR) == 0) continue;
+    if (const auto key = key_of(AT_FDCWD, open->path().c_str())) {
+      openings.for_writing.emplace(*key, open->path());
+    } else if (errno == EPERM) {
+      openings.is_hidden = true;
+    }
   }
+  openings.is_hidden |= failure == std::errc::permission_denied;
   return openings;
 }
+
+// One look at all processes serves all who had asked before it began.
+class Search {
+ public:
+  explicit Search(std::string_view folder) : folder_(folder) {}
+
+  // With whether any process was hidden.
+  std::pair<std::set<int>, bool> holders_of(const Descriptor& file, Instant asked_at) {
+    const std::lock_guard lock(mutex_);
+    if (!looked_at_ || *looked_at_ < asked_at) look();
+    return {holders_[key_of(file)], any_is_hidden_};
+  }
+
+ private:
+  void look() {
+    looked_at_ = Instant::clock::now();
+    holders_.clear();
+    any_is_hidden_ = false;
+    std::error_code gone;
+    for (fs::directory_iterator entry("/proc", gone), end; entry != end; entry.increment(gone)) {
+      const auto process = static_cast<int>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+      if (process == 0 || process == ::getpid()) continue;
+      const Openings openings = openings_of(process, folder_);
+      any_is_hidden_ |= openings.is_hidden;
+      for (const auto& [key, link] : openings.for_writing) holders_[key].insert(process);
+    }
+  }
+
+  std::string_view folder_;
+  std::mutex mutex_;
+  std::optional<Instant> looked_at_;
+  std::map<FileKey, std::set<int>> holders_;
+  bool any_is_hidden_ = false;
+};
 
 // As a splitter and its successor do.
 bool shares_the_lock(const fs::path& link) {
@@ -46,8 +90,8 @@ bool shares_the_lock(const fs::path& link) {
 }  // namespace
 
 bool holds_for_writing(int process, const Descriptor& file) {
-  const auto openings = openings_for_writing(process);
-  for (auto [opening, end] = openings.equal_range(key_of(file.number(), "")); opening != end; ++opening) {
+  const auto openings = openings_of(process, "fd").for_writing;
+  for (auto [opening, end] = openings.equal_range(key_of(file)); opening != end; ++opening) {
     std::error_code gone;
     if (!shares_the_lock(opening->second) && fs::is_symlink(opening->second, gone)) return true;
   }
@@ -55,25 +99,18 @@ bool holds_for_writing(int process, const Descriptor& file) {
 }
 
 std::vector<int> writers_of(const Descriptor& file, Instant asked_at) {
-  static std::mutex mutex;  // Guards the next two.
-  static std::optional<Instant> looked_at;
-  static std::map<FileKey, std::set<int>> holders;
-  const std::lock_guard lock(mutex);
-  if (!looked_at || *looked_at < asked_at) {
-    looked_at = Instant::clock::now();
-    holders.clear();
-    std::error_code gone;
-    for (fs::directory_iterator entry("/proc", gone), end; entry != end; entry.increment(gone)) {
-      const auto process = static_cast<int>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-      if (process == 0 || process == ::getpid()) continue;
-      for (const auto& [key, link] : openings_for_writing(process)) holders[key].insert(process);
-    }
-  }
+  static Search search("fd");
   std::vector<int> writers;
-  for (const int process : holders[key_of(file.number(), "")]) {
+  for (const int process : search.holders_of(file, asked_at).first) {
     if (holds_for_writing(process, file)) writers.push_back(process);
   }
   return writers;
+}
+
+std::optional<std::set<int>> mappers_of(const Descriptor& file, Instant asked_at) {
+  static Search search("map_files");
+  const auto [holders, any_is_hidden] = search.holders_of(file, asked_at);
+  return holders.empty() && (any_is_hidden || ::geteuid() != 0) ? std::nullopt : std::optional(holders);
 }
 
 }  // namespace varve

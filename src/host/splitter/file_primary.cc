@@ -197,6 +197,13 @@ class ThreadedPrimary : public FilePrimary {
     co_await on_worker(&OpenPrimary::watch, std::move(writers));
   }
 
+  Task<std::optional<std::set<int>>> search_for_mappers() override {
+    static thread_local Semaphore searching{1};
+    const Instant asked_at = Instant::clock::now();
+    const auto turn = co_await searching.acquire();
+    co_return co_await on_worker([=](OpenPrimary& open) { return mappers_of(*open.file(), asked_at); });
+  }
+
   Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) override {
     return on_worker(&OpenPrimary::checksums, std::move(ranges));
   }

@@ -1,6 +1,7 @@
 // The host's own copy of a volume.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/util/range.h"
@@ -38,6 +39,9 @@ class Primary {
 
   // From then on the traces also show a writer whose open was not reported, or was only just now.
   virtual Task<> search_for_writers() { co_return; }
+
+  // The other programs that have it mapped for writing. Nothing if that cannot be known.
+  virtual Task<std::optional<std::set<int>>> search_for_mappers() { co_return std::set<int>(); }
 
   // One for each range, of as much of it as there is, or kUnreadable.
   virtual Task<std::vector<uint64_t>> checksums(std::vector<Range> ranges) = 0;

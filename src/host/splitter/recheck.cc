@@ -26,6 +26,13 @@ constexpr Duration kSpread = 24h;
 // Progress is noted after each. A pack's checksums are fetched once for each span that needs them.
 constexpr uint64_t kSpan = 256 * kGiB;
 
+Error held_by(int64_t process) {
+  return {ErrorCode::kFailed,
+          "process {} on its host has its primary open for writing, so nothing was changed: end that program "
+          "first",
+          process};
+}
+
 }  // namespace
 
 Task<> Rechecker::run() {
@@ -61,14 +68,20 @@ Task<> Rechecker::require_no_writer() {
   co_await replica_.primary.search_for_writers();
   const Instant began = now();
   for (co_await replica_.look(); replica_.other_writer != 0; co_await replica_.look()) {
-    if (now() - began > kPatienceWithWriter) {
-      throw Error(ErrorCode::kFailed,
-                  "process {} on its host has its primary open for writing, so nothing was changed: end that "
-                  "program first",
-                  replica_.other_writer);
-    }
+    if (now() - began > kPatienceWithWriter) throw held_by(replica_.other_writer);
     co_await sleep_for(kGlance);
   }
+}
+
+// Where another writer cannot be ruled out, only the content tells.
+Task<> Rechecker::rule_out_writers(OrderStatus& status) {
+  const auto mappers = co_await replica_.primary.search_for_mappers();
+  if (mappers && !mappers->empty()) throw held_by(*mappers->begin());
+  if (!mappers) {
+    note_.comparison.has_cause = true;
+    note_.comparison.ask();
+  }
+  co_await settle_doubt(status);
 }
 
 Task<> Rechecker::settle_doubt(OrderStatus& status) {

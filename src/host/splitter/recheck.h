@@ -25,6 +25,9 @@ class Rechecker {
   // if another program has the primary open for writing.
   Task<> settle_doubt(OrderStatus& status);
 
+  // The same, after a search that may take long, or that may itself give cause for a comparison.
+  Task<> rule_out_writers(OrderStatus& status);
+
  private:
   bool is_due() const { return note_.recheck || note_.comparison.is_asked_for; }
   bool has_doubt() const;

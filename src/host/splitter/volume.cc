@@ -125,7 +125,7 @@ Task<> Volume::carry_out(const Order& order, OrderStatus& status) {
       co_await rollback_.promise(order);
       co_return co_await rechecker_.settle_doubt(status);  // Only what history knows of is put back.
     case OrderKind::kSettle:
-      co_return co_await rechecker_.settle_doubt(status);
+      co_return co_await rechecker_.rule_out_writers(status);
     case OrderKind::kRelease:
       co_return co_await rollback_.release(order.token);
     case OrderKind::kRollBack:

@@ -14,7 +14,7 @@ bool may_give(const Identity& caller, OrderKind kind, const VolumeState& volume)
     case Role::kAdmin:
       return true;
     case Role::kOperator:
-      return kind != OrderKind::kResize && kind != OrderKind::kVouch && kind != OrderKind::kSettle;
+      return kind != OrderKind::kResize && kind != OrderKind::kVouch;
     case Role::kHost:
       return volume.host == caller.name &&
              (kind == OrderKind::kReport || kind == OrderKind::kVerify || kind == OrderKind::kRepair);
