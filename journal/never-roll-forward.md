@@ -1,0 +1,89 @@
+# A start never writes a primary
+
+## The problem
+
+A splitter acknowledged a write from the primary's page cache. A power cut could take it from there, so the next start [rolled it forward](rolling-forward.md) from the log.
+But a primary that lacks saved writes looks the same as one that someone has put back with `dd` or `restore --onto`. The start had to guess, and if it guessed a power cut it overwrote the disk.
+
+Each case that a model tester found added a clue: marks on files and devices, the kernel's count of sectors less the splitter's own, the splitter's own versions of pages, a search of history for foreign bytes.
+Seven known issues were left, and each was a history that those clues could not tell from a power cut. An older image holds true old versions, so no checksum can.
+
+## The rule
+
+A write is durable on the primary before it is acknowledged. Then nothing needs putting back, and a start only reads. What is left to decide is whether history must follow the primary silently or inside a gap, and a wrong answer to that costs time.
+
+## Where a crash may leave a difference
+
+Only where a write was in the log and not yet acknowledged. The start needs those ranges.
+
+| Option | |
+| --- | --- |
+| Ask history what changed since the last checkpoint | It needs the store once those writes are shipped. Thinned history gives more than changed, and 10 s of acknowledged writes would be followed silently |
+| Read them from the journals | They must then keep shipped records for hosts, as they did for 15 minutes, and a later start needs the store again |
+| A log of intents in the state directory | It must be synced before each write to outlast a power cut, which is a third sync in a row |
+| **A list in the log's state** | Built. Every record is there already. A `checked` record drops the acknowledged ones, every 256 writes, 8 MiB or look. It stays under 600 entries at depth 32, and is empty when the volume is idle |
+
+Answers go out in the log's order, though batches end in any. So one write id says what is acknowledged, and the tally and the report each need only that.
+Writing the primary and the journals at the same time would need the ranges to be known before the log has them. `follow_primary` takes any list of ranges, so that changes only where the list comes from.
+
+## One step
+
+Ranges that are sent one by one give moments that the disk never held. One record with many ranges would have changed every reader of the log. A refused stretch around them would have been a gap by another name.
+So a `step` record makes the leader wait for all of them, and append them in one turn, a nanosecond apart. Two cases take more than one step: over 32 MiB, and a failover that cuts one in two.
+A position, or a time to the nanosecond, can also name a place inside a step. The newest write goes first, so such a point still has every acknowledged write, and shows no write in part unless the disk does.
+
+## How the primary is written
+
+| Option | |
+| --- | --- |
+| The page cache, and a sync for each batch in turn | Tried before this: 8 KiB at depth 32 fell from about 18,000 writes a second to about 9,000 |
+| io_uring on the loop | Not built. Its writes can outlive a killed process, and would land under the next start's reading. The tally's write would block the loop. Containers often forbid it |
+| **Direct writes through `io_submit` from a thread, one `fdatasync` a batch, four batches at a time** | Built. A process cannot end before these have. The thread that syncs also answers |
+
+Anything that is not whole blocks goes through the page cache, alone. `O_DIRECT` is turned on and off on the one locked descriptor, since closing a second one that can write looks like another program to the next splitter.
+A block device's cache is dropped when a direct write is submitted, and not when an asynchronous one ends. So devices are now read directly, and a reread no longer comes from the host's cache. Files are read as before.
+
+## What it costs
+
+Writes a second with fio on one volume, three runs of 2 s each in turn. The machine's load was 110 to 220 on 32 cores, and the new code was built with `-O1` and assertions, the old one as a release. So these are rough, and are unfair to the new code.
+
+| | `6edc5e47` | Now |
+| --- | --- | --- |
+| 8 KiB and a flush, one writer | 256, 290, 324 | 279, 273, 268 |
+| The same, eight writers | 1,158, 1,454, 1,426 | 1,899, 1,528, 1,344 |
+| 4 KiB, one at a time, no flush | 743, 783, 641 | 329, 343, 299 |
+| 8 KiB at depth 32, no flush | 4,972, 5,728, 4,905 | 4,053, 4,193, 4,239 |
+| 256 KiB at depth 8, no flush | 479, 510, 601 | 636, 520, 493 |
+
+A commit costs what it did. Deep small writes keep about four fifths, where the simple way kept half. A lone write without a flush now costs as much as a commit.
+The gains of direct I/O and of several batches were not measured apart, and four batches is a guess.
+
+## What was lost with the clues
+
+Before a roll forward, the start compared every recently written page, which found some outside writes at once. Now only the known pages and the traces do, and the comparison that follows a busy crash finds the rest.
+Until then those moments restore without the other program's bytes, and afterwards they are suspect.
+
+A sector that a crash left unreadable under a write used to be mended by the roll forward. Now history cannot follow it, so a gap stays open until the application writes it.
+
+## Wrong guesses
+
+- The report carries one page of its write, so that a disk that lied is found even if the power cut took the tally. At first a later write to that page cleared it only if it entered the log after the report.
+  One that entered before, and was acknowledged after, made a plain crash look like an outside write. Three unit tests showed it.
+- A start that could not read one range sent the others and then opened a gap. A moment between the two held a mix that the disk never had (seed 1937 of the simulator). Such a step is now not sent.
+- A write was copied whole to align it, which took a splitter from under 128 MB to 170 MB. It now goes 2 MiB at a time.
+- After a failed sync the note got the range as dirty, which cost a gap. The log lists that write, so the next start follows it.
+- The first planted early answer was for batches that end out of order. 100 seeds never cut the power in those microseconds.
+
+## Size
+
+| Lines, with headers | `6edc5e47` | Now |
+| --- | --- | --- |
+| Judging and mending a primary at a start: `replica`, `proof`, `last_look`, and what they call | 1,828 | 1,011 |
+| The same with the write path, the tally and the file's I/O | 3,546 | 2,922 |
+
+Gone are `foreign_bytes`, `own_count`, `own_pages`, `journal_reader`, `journal_tail`, `write_back`, `history/foreign_pages`, two requests to the nodes, and the journals' keeping of shipped records.
+
+## Tests
+
+`tests/unit/splitter/crash_test.cc`, `tests/system/test_durable_primary.py`, which cuts an ext4's power, and `models/primary.pml`. The simulator now requires every acknowledged write on the primary after any crash, and no edit during a start unless a rollback is owed.
+It lost its excuses for unflushed writes, dropped writes and writes that were rolled over. It gained two allowances: an unacknowledged write may show in part, and a start that could not read the primary may open a gap (seed 210).
