@@ -1,6 +1,6 @@
 # An absent base made a collection crawl
 
-**Found by** the simulator: seeds 1662, 3534 and 13238, in which a collection took over two minutes with no fault left. **State:** fixed in part.
+**Found by** the simulator: seeds 1662, 3534 and 13238, in which a collection took over two minutes with no fault left. **State:** fixed.
 
 ## Cause
 
@@ -29,7 +29,19 @@ Not built: to skip the packs that the ledger says cannot lean on the base, or th
 
 `Dispensable.TheVerdictTakesNoRoundTripForEachPack` takes 20 s of simulated time without the fix, and allows 6. A base that really is lost is known a few seconds later, since up to 100,000 pieces are gathered before the first is read.
 
-## What is left
+## The second cause
 
-Before the fix, about one seed in 5,000 failed so. At `b7d9ec53`, 7310 and 20352 of the first 24,000 still do. In both, packs are away for a while, each collection meanwhile takes about a minute, and `gc` does not end within two minutes of their return.
-We have not traced which step is slow, nor shown that it ends. Only those seeds show it.
+Seeds 7310 and 20352 at `6edc5e47` still failed: `gc` did not end within two minutes of the packs' return. This time it was the trace. With a line logged at each step, seed 7310 showed:
+
+| Step | Seconds |
+| --- | --- |
+| The trace of the candidates | 34 |
+| The exact trace for the absent bases | 33 |
+| Reading the pieces without them | 13 |
+| The last two again, for the second mark | Cut off |
+
+Each node made only 20 requests a second. A trace is cut into shares, at most one writer's packs each, and a node took one share at a time, for two or three round trips. The simulator's shares have two packs.
+Real ones have up to 1,024, but each restart of a node adds a writer, and so a share however few its packs.
+
+A node's memory for tracing now has eight slots, and a small share takes only some. To replay the seeds we switched the change on at the moment of the packs' return: the last `gc` then took 68 s and 60 s, and both passed.
+`Trace.TakesNoRoundTripsForEachWriter` shows it. Larger shares in the simulator would have passed too, and mended nothing.

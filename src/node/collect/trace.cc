@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kPacksAtOnce = 128;
 constexpr size_t kFramesAtOnce = 32;
+constexpr size_t kPacksInSlot = 4;
 
 // By depth. What the last one copies from may be gone, rightly: no needed byte goes that deep.
 using Wants = std::vector<Marks>;
@@ -256,19 +257,34 @@ class Tracer {
       std::vector<ObjectSet> shares = co_await offload(Pool::kCompute, [&] { return next_round(); });
       if (shares.empty()) co_return std::move(trace_);
       const size_t helpers = std::min(options_.helpers, shares.size());
-      co_await parallel_for(helpers, helpers, [&](size_t helper) -> Task<> {
-        while (!shares.empty()) {
-          ObjectSet share = std::move(shares.back());
-          shares.pop_back();
-          const uint64_t most = options_.max_opened_bytes;
-          co_await trace_share(std::move(share), (most - std::min(most, trace_.opened_bytes)) / helpers,
-                               helper);
-        }
-      });
+      co_await parallel_for(helpers, helpers,
+                            [&](size_t helper) { return work_through(shares, helper, helpers); });
     }
   }
 
  private:
+  // A share takes a few round trips however small it is, and each restart of a node adds a writer, and so a
+  // share. So a helper takes small ones side by side.
+  Task<> work_through(std::vector<ObjectSet>& shares, size_t helper, size_t helpers) {
+    Semaphore room{kTraceSlots};
+    Semaphore choosing{1};
+    co_await parallel_for(kTraceSlots, kTraceSlots, [&](size_t) -> Task<> {
+      while (true) {
+        auto turn = co_await choosing.acquire();
+        co_await room.acquire();  // A helper that is full leaves the next share to the others.
+        if (shares.empty()) co_return;
+        ObjectSet share = std::move(shares.back());
+        shares.pop_back();
+        const size_t slots = trace_slots(share);
+        const auto taken = co_await room.acquire(slots);
+        turn = {};
+        const uint64_t most = options_.max_opened_bytes;
+        const uint64_t left = (most - std::min(most, trace_.opened_bytes)) / helpers;
+        co_await trace_share(std::move(share), left / kTraceSlots * slots, helper);
+      }
+    });
+  }
+
   // What need not be followed is needed as it is.
   std::vector<ObjectSet> next_round() {
     ObjectSet wanted;
@@ -341,8 +357,12 @@ Task<Trace> trace_bases(Bucket bucket, FrameSource& frames, Marks named, TraceOp
   co_return co_await tracer.run();
 }
 
+size_t trace_slots(const ObjectSet& packs) {
+  return std::min<size_t>(packs.size() / kPacksInSlot + 1, kTraceSlots);
+}
+
 Task<Traced> answer_trace(Bucket bucket, size_t memory, TraceRequest request) {
-  FrameSource frames(bucket, memory, Urgency::kData);
+  FrameSource frames(bucket, memory / kTraceSlots * trace_slots(ObjectSet(request.packs)), Urgency::kData);
   ShareTracer tracer(bucket, frames, request);
   co_return co_await tracer.run();
 }

@@ -27,7 +27,8 @@ struct TraceOptions {
   // counts as needed.
   uint64_t max_opened_bytes = 0;
 
-  // If set, it has other nodes do answer_trace(). `helper` counts from 0, and has one request at a time.
+  // If set, it has other nodes do answer_trace(). `helper` counts from 0, and has as many requests at a
+  // time as its slots hold.
   std::function<Task<Traced>(TraceRequest, size_t helper)> ask;
   size_t helpers = 1;
   size_t packs_in_share = kPacksInShare;
@@ -35,6 +36,11 @@ struct TraceOptions {
 
 Task<Trace> trace_bases(Bucket bucket, FrameSource& frames, Marks named, TraceOptions options);
 
+// A node's memory for tracing is cut into slots. A share of few packs takes only some of them.
+constexpr size_t kTraceSlots = 8;
+size_t trace_slots(const ObjectSet& packs);
+
+// `memory` is that of all the slots.
 Task<Traced> answer_trace(Bucket bucket, size_t memory, TraceRequest request);
 
 // `wanted`, and all that it copies from inside the frame. `by_base`, if given, gets what they copy from

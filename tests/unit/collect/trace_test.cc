@@ -89,6 +89,33 @@ TEST(Trace, HelpersFindTheSameBasesInAFractionOfTheTimeAndReadEachDirectoryOnce)
   });
 }
 
+// Each restart of a node adds a writer, whose packs are a share of their own.
+TEST(Trace, TakesNoRoundTripsForEachWriter) {
+  constexpr uint64_t kWriters = 96;
+  constexpr Duration kRoundTrip = 300ms;
+  sim::World world(1);
+  sim::SimStore store(world);
+  store.faults().least = store.faults().most = kRoundTrip;
+  TraceScope scope;
+  for (uint64_t writer = 1; writer <= kWriters; ++writer) {
+    store_pack(store, {writer, 1}, {{}});
+    store_pack(store, {writer, 2}, {{frame_of({writer, 1}, 0)}});
+    scope.bases.add({writer, 1});
+    scope.sources.add({writer, 2});
+  }
+  Marks named(kMiB, 0);
+  named.add_whole(scope.sources);
+  world.run([&]() -> Task<> {
+    const auto client = store.attach();
+    const Bucket bucket{*client, Key{1}};
+    FrameSource frames(bucket, 8 * kMiB, Urgency::kData);
+    const Instant began = now();
+    const Trace trace = co_await trace_bases(bucket, frames, named, {.scope = scope});
+    EXPECT_EQ(trace.needed.packs().size(), 2 * kWriters);
+    EXPECT_LT(now() - began, kWriters / 4 * kRoundTrip);
+  });
+}
+
 // Real frames, of which each cell is new, or a copy of any earlier cell of any pack.
 class Tangle {
  public:
