@@ -17,8 +17,10 @@ A group of which only the first, empty catalogue is left used to pass as new, an
 
 A name that 0.2.0 entered is still skipped, since nothing in that bucket says whether it had a catalogue. The upgraded cluster enters each group again when its leader starts.
 
-We looked for other evidence, and found none. 0.2.0 entered every name that it knew, so a sound bucket has such a name for each group that was deleted before it had a leader, or created just before a disaster.
-Packs and timeline objects do not name their groups, and orphans are normal. Calling that state damage would fail sound buckets for good. Only `adopt`, after which the history would be freed, asks for consent.
+## Why the rest is a limit
+
+It takes a bucket that no later release has shipped that group to, and a store that destroys every catalogue of the group. We looked for other evidence, and found none. 0.2.0 entered every name that it knew, so a sound bucket has such a name for each group that was deleted before it had a leader, or created just before a disaster.
+Packs and timeline objects do not name their groups, and orphans are normal. So the damaged bucket is also a lawful one: a group that never began, beside what a dead node uploaded. Calling that state damage would fail sound buckets for good. Only `adopt`, after which the history would be freed, asks for consent.
 
 ## Test and cost
 

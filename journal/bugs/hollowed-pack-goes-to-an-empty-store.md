@@ -25,8 +25,12 @@ If either is missing, nothing is deleted, and the version stays allotted, so its
 
 A rebuild also deletes after an upload. It was first left as it was, and [had the same bug](rebuilt-pack-goes-to-an-empty-store.md).
 
-## Test and cost
+## The second fix
 
-`PackQueue.AVersionThatWentToAnEmptyStoreReplacesNothing`, which loses the pack without the fix. Two GETs of one byte for each pack that is hollowed.
+The old version is now deleted only once [one listing has shown both](../whose-bucket.md#replacing-a-pack), which no change of disk can fake.
 
-`KnownIssue.HollowedPackGoesToAnEmptyStore` shows what is left, and is expected to fail. It takes the new version away between the second look and the deletion, as those two losses of the disk would.
+## Tests
+
+`PackQueue.AVersionThatWentToAnEmptyStoreReplacesNothing`, and `PackQueue.LosesNothingHoweverOftenTheStoreLosesAndRegainsItsDisk`, which tries every way in which the disk can come and go over the four requests after the upload.
+
+The earlier test of what was left stood in for those changes of disk by erasing the new version as the old one was deleted. That is another fault: a store that destroys the only copy, which it could as well do a moment later. No design survives it with one bucket.

@@ -22,5 +22,10 @@ still brings it back until the next collection; hiding a loss then takes that an
 As first built, a bucket that refused both deletions and overwrites took no commit at all, which a model reviewer noticed. Shipping now goes on there, and each commit adds a third object, which marks the version before as old.
 Readers ask for that mark too, which is one more GET in each round of a search. The same test tries it.
 
-No commit can destroy anything in such a bucket. So if all three objects are lost, its catalogues are exactly those from before the commit, and the commit's other objects look like those of one that never ended.
-No reader of the store alone can tell.
+## Why this is a limit
+
+No commit can destroy or change anything in such a bucket, so a commit only adds objects. Let the store lose the objects that it added to the catalogues. What is left is, byte for byte, the bucket of a cluster that was lost
+after uploading that commit's packs and timeline, and before its catalogue. That is a lawful history, in which the older moment is the right `latest`, and it is how most lost clusters leave their bucket.
+A reader of the store alone has nothing else to ask, so it must answer both alike. More objects for each commit only lengthen the list of those that must be lost.
+
+While the cluster lives, etcd has the catalogue, and the next commit, check or collection stores it again. After that the store has destroyed what no node has, which takes a second bucket.

@@ -34,16 +34,21 @@ function of `Moment`, and checks through one of the walk.
 - Writes only ever cover lost ranges, so the first retained moment after a checkpoint shows all that any does. Thinning scans that one, stops at the first such range, and drops the fallback if there is none. If it cannot read that moment, it keeps it.
 - A fallback may show the lost ranges of an earlier checkpoint, so the newest is handled first.
 - Retention must only shrink, so the fallback must still be retained when the checkpoint is made. Thinning keeps that moment while the open span is too long.
-- If the newest segment is itself lost, the checkpoint waits for the next commit. At 384 commits it is made without a fallback, which takes a store that keeps losing each new segment.
+- If the newest segment is itself lost, the checkpoint waits for the next commit. At first it was made without a fallback at 384 commits. See below.
 
-Points that 0.2.0 spoiled have no fallback, and stay spoiled. `check` names them.
+## The third
+
+No checkpoint is now made without a fallback. The limit of 384 commits kept the catalogue small, at the price of points that were spoiled for good, and it only mattered for a store that has lost the newest segment at every try.
+Such a store adds about 40 bytes to the catalogue with each commit, until etcd refuses it and shipping stops with an error. Stopping at 384, as was proposed, would also stop the one thing that ends the wait: a new segment that stays.
+
+Points that an earlier release spoiled have no fallback, and stay spoiled. `check` names them. Their lost ranges do not say which checkpoint made them, and that release neither retained the moment before nor spared what only that moment needed.
 
 ## Tests and cost
 
 `LostSegment.APointFromAfterTheCheckpointIsWholeOnceItIsBackAndCostsNothingOnceItHasExpired` runs real nodes, with collections before and after the return.
-`LostTimelineObject.EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinned` compares up to three nested losses with a model. The first fix has `LostTimelineObject.ACheckpointWaitsForItHoweverLargeTheVolumesAre` and `ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack`.
+`LostTimelineObject.EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinned` compares up to three nested losses with a model. The first fix has `LostTimelineObject.ACheckpointWaitsForItHoweverLargeTheVolumesAre` and `ACheckNamesWhatACheckpointWithoutAFallbackCalledUnknownAlsoOnceItIsBack`.
 
 The timeline's root has one more field. One more point is retained, and listed, until those ranges have been rewritten in every retained moment. If the object returns before a host has sent them, that may be long.
 Until then each collection scans a part of one moment's map. While a large volume is copied again, its open span grows to four times its usual length.
 
-`KnownIssue.MendSpoilsPointsThoughTheObjectReturns` shows what is left, and is expected to fail.
+`LostTimelineObject.NoPointIsSpoiledForGoodHoweverLongTheNewestSegmentIsAway` shows the third.

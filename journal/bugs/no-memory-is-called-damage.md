@@ -14,7 +14,10 @@ zstd returns want of memory as an error like any other, and three callers took e
 
 Those places now throw `std::bad_alloc`, which no reader takes for damage, and a background task that meets it ends the process with 1 and a message. So does one that nothing can catch, as in a library's callback or on another thread.
 
-What is left never reaches the program: a stack that cannot grow is a SIGSEGV that looks like any other, and the kernel's killer sends SIGKILL. Neither reports damage.
+## Why the rest is a limit
+
+What is left never reaches the program. The kernel's killer sends SIGKILL, after which no code of the process runs. A stack that cannot grow is a SIGSEGV that looks like any other, and a parent that watched for either could be killed
+the same way. Neither reports damage or gives an answer: the exit status is the signal's, and a restore names its images only once they are whole.
 
 ## Test and cost
 

@@ -26,10 +26,10 @@ condemned and rebuilt first, and so on. If one of them cannot be, nothing is sto
 ## Test and cost
 
 `Rebuild.APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText`. Rebuilt packs hold the compressed bytes as they came, so they are larger. A rebuild walks the timelines once for each pack with holes, and keeps the packs in memory until it knows that it can make them all.
-At first it stopped at 32 packs, which small commits soon exceed (`Rebuild.ManyPacksMayCopyFromTheTextOfALostOne`). It now goes on past those for half an hour, during which nothing is collected.
+At first it stopped at 32 packs, which small commits soon exceed (`Rebuild.ManyPacksMayCopyFromTheTextOfALostOne`). It then went on past those for half an hour.
 
 It also gave up once it held 512 MiB. Now it then stores the packs that are ready. Each is ready only after all that copy from its holes, so they serve every point even if the rest cannot be made.
 Two unreadable packs may each be taken to lean on the other, and then nothing is stored early. That test now runs with room for a quarter of its packs.
-A lost pack whose chain takes over half an hour is still healed only from its primary.
 
-`KnownIssue.PackWithGzipIsNotRebuilt` shows that with a store that takes 5 s for each request, and is expected to fail. With room for only a quarter of the packs, the same slow store did not show it.
+The limit of half an hour is gone too. It gave up points for good so that garbage would be freed sooner, and `gc` does not wait for a check anyway. A rebuild ends without it: each pack is planned once, and only while the journals still have its writes.
+`Rebuild.TakesAsLongAsThosePacksNeed` has a store that takes 5 s for each request.

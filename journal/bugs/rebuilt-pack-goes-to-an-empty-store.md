@@ -1,6 +1,6 @@
 # A rebuilt pack went to an empty store, and a sound one was deleted
 
-**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed in part.
+**Found by** a model that reviewed the code, and shown in the simulated world. **State:** fixed.
 
 ## How it showed
 
@@ -13,11 +13,11 @@ The disk came back, and the rebuild deleted the second pack's old version. When 
 
 ## The fix
 
-Both now call `confirm_replacement` before they delete, which looks for the old version and then for the new. The options are weighed in hollowing's file, and what that fix leaves, this one leaves too.
+Both now delete through `delete_replaced`, once [one listing has shown both versions](../whose-bucket.md#replacing-a-pack). At first they looked for the old one and then for the new, which a store that lost its disk twice could pass.
 
 If either version is missing, the whole check fails. To go on would store the lost pack with holes that the second still copies from. To report the rebuild as impossible would put the damage on record as tried.
 
 ## Test and cost
 
-`Rebuild.AVersionThatWentToAnEmptyStoreReplacesNothing`, which loses the pack without the fix. Two GETs of one byte for each version that a rebuild deletes.
+`Rebuild.AVersionThatWentToAnEmptyStoreReplacesNothing`, which loses the pack without the fix. `Rebuild.LosesNothingHoweverOftenTheStoreLosesAndRegainsItsDisk` shows the second loss. One LIST for each version that a rebuild deletes.
 The version that went astray stays allotted, so that pack is not rebuilt again.

@@ -17,7 +17,12 @@ The list cannot be worked out from today's policy: it is the outcome of all earl
 The copy names the object that it is a copy of, so it is never stale, only absent. At first only a collection wrote it, so it was absent after an upgrade, an adoption, or a crash just after a thinning. A leader now
 copies any list that etcd lacks within seconds (`ThinnedPoints.ANewLeaderCopiesAListThatEtcdLacks`).
 
-That leaves a list that is lost before then, or is over 512 KiB when compressed. It is still made from the policy. Nothing else records the earlier policies, and reading a candidate back cannot tell a collected moment
-from a damaged one that was retained: dropping it would hide a loss, and free what may yet come back.
+A list of over 512 KiB when compressed had no copy. Its copy now lies in the bucket, beside the group's catalogues, and etcd only notes that. Cutting it into several values would have moved the limit, and put megabytes into etcd at each thinning.
 
-`ThinnedPoints.ALostListComesBackAsItWasThoughThePolicyHasChanged` shows it. It costs one key for each thinned group, and one GET and one write for each change of the list.
+## The limit
+
+That leaves a list that the store destroys before it has been copied, or together with its copy. It is still made from the policy. Nothing else records the earlier policies, and reading a candidate back cannot tell a collected moment
+from a damaged one that was retained: dropping it would hide a loss, and free what may yet come back. Two buckets, one thinned under today's policy that has also lost some packs, and one thinned under a coarser one, are then the same.
+Such a moment is refused with exit code 6, and never gives wrong bytes.
+
+`ThinnedPoints.ALostListComesBackAsItWasThoughThePolicyHasChanged` shows it, and `ThinnedPoints.AListThatIsTooLongForEtcdComesBackAsItWas` the long list. It costs one key for each thinned group, and one GET and one write for each change of the list.

@@ -1,6 +1,6 @@
 # Restamped labels stop a new cluster
 
-The simulator found it, in two of 70,000 seeds: 51575 and 57360 at `60873e5f`. It is open.
+The simulator found it, in two of 70,000 seeds: 51575 and 57360 at `60873e5f`. It is fixed.
 
 ## How it shows
 
@@ -13,7 +13,7 @@ In both seeds each label was stored again, and neither stamp reached etcd. Two s
 
 ## Options
 
-None was tried.
+None of these was tried.
 
 | | |
 | --- | --- |
@@ -21,6 +21,10 @@ None was tried.
 | Trust them while the bucket has no roster | A store without its disk looks the same once two uploads have landed in it, and what is shipped there is lost |
 | Note in etcd that the first roster is about to be uploaded, and trust them until then | Likely right. It needs a new field, which a cluster of an earlier release lacks |
 
-## Test
+## The fix
 
-`KnownIssue.RestampedLabelsStopANewCluster` is expected to fail.
+All three keep the cause: a mend overwrites a proof. [Stamps](../whose-bucket.md) have random names, so nothing does, and a proof that was only hidden counts again when it is back.
+
+## Tests
+
+`EmptyBucket.IsNotSuspectedIfItsLabelsWereStoredAgain`, and `EmptyBucket.IsNotSuspectedOnceANewClustersHiddenProofsAreBack`, which races three nodes in 200 seeds.

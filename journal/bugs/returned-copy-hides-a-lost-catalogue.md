@@ -1,6 +1,6 @@
 # A returned copy hides a lost catalogue
 
-The simulator found it: seed 4778 at `dbb4b5b4`. It is open.
+The simulator found it: seed 4778 at `dbb4b5b4`. It is fixed.
 
 ## How it shows
 
@@ -14,13 +14,18 @@ In the seed, the `-copy` of version 3 had come back with the copied objects, and
 
 ## Options
 
-Neither was tried.
-
 | | |
 | --- | --- |
 | Doubt every version without its `-copy` | It would refuse `latest` in the midst of each commit, and for good if the cluster was lost just then |
 | Have each commit delete the `-copy` of the version two before as well | It mends this seed, but not a copy that returns after the last commit |
+| **Upload the `-copy` first, and doubt every version without one** | No commit then shows that state, so the alarm is raised only if an object is really missing. The second upload runs beside the commit's confirmation, so it costs no time |
 
-## Test
+A cluster of an earlier release that was lost between the two uploads of a commit leaves a version without its copy too. Nothing tells that from this bug, so `latest` is refused there, and the refusal names that version's newest point.
 
-`KnownIssue.ReturnedCopyHidesALostCatalogue` is expected to fail.
+## The limit
+
+If it is the copy of the very version before that is put back, and both objects of the newest are then lost, the catalogues are byte for byte those from before the commit. That is [the same limit](lost-catalogue-while-deletes-fail.md#why-this-is-a-limit) as where nothing can be deleted.
+
+## Tests
+
+`SeriesTest.ACopyThatHasReturnedDoesNotHideALostVersion`. `SeriesTest.NoCommitRaisesTheAlarmWhereverItsWriterDies` reads during 40 commits, and from every state that they pass through.

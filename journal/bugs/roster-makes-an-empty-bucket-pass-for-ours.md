@@ -39,7 +39,7 @@ No look before an upload can prevent this, so the proof must be an object that c
 | Ask for old packs or timeline objects too | A new cluster has none, and a check puts lost ones back from the nodes' caches |
 | Note each upload of a roster in etcd, and trust none until it has settled | A node that dies leaves its note, which only a clock could end. A store without its disk may also keep what it took for the next time |
 | Count an object as given up only if it was condemned by name | It mends one seed, and no group that has shipped nothing |
-| **Two labels, of which one that is stored again has a random stamp** | Built (`node/catalogue/labels.h`). It counts once etcd has the stamp, and etcd gets that once the label has been seen beside the other |
+| **Two labels, of which one that is stored again has a random stamp** | Built. It counts once etcd has the stamp, and etcd gets that once the label has been seen beside the other |
 
 The roster is now proof only for a cluster that has never stored its spare label. That lies in the roster's folder, so losing `owners/` whole still stops nothing.
 
@@ -52,13 +52,10 @@ which is published only beside a proven one.
 
 `adopt` starts over on an empty bucket that has such a stray label or roster.
 
-## What is left
+## The third fix
 
-The label that begins an era has no stamp. Several nodes may store it at a cluster's first start, and one of those uploads would have to land in the empty bucket after the real one had been used.
-The same goes for a network that delivers a label's upload a second time.
+The label that began an era had no stamp, so one late or repeated upload of it still made an empty bucket ours. Both labels' proofs were then replaced by [three stamps, of which it takes two](../whose-bucket.md).
 
-## Tests and cost
+## Tests
 
-`EmptyBucket` has a test for each way. One more small object, one more field in the label and in etcd, and one more GET with each commit of writes and each confirmation. If both labels are lost at once, shipping waits for `varve adopt`, which gives nothing up.
-
-`KnownIssue.RosterMakesAnEmptyBucketPassForOurs` shows what is left, and is expected to fail. It also takes a group that has shipped nothing: with one commit, that commit's absence gave the bucket away.
+`EmptyBucket` has a test for each way. `EmptyBucket.DoesNotPassForOursWithAnyOneOfItsObjects` delivers each object of a bucket in turn to the empty one. It takes a group that has shipped nothing: with one commit, that commit's absence gives the bucket away.

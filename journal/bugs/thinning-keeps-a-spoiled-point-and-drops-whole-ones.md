@@ -19,7 +19,7 @@ Thinning never read the records of damage.
 
 While damage is not healed, the last point before it stays too.
 
-A refusal now asks a node for those records, and names the nearest points outside them, if any is left. The records are in etcd, so a reader of the store alone cannot.
+A refusal names the nearest points outside those stretches, if any is left. At first it asked a node, so a reader of the store alone could not. The leader now copies them into the catalogue, after a check and when it thins, and that request is gone.
 
 ## Damage that no check has found
 
@@ -34,10 +34,29 @@ A collection reads a pack only once, so only the scrub found a later loss, withi
 
 A collection lists ten times within `keep_all`, or daily in a bucket of over 50,000 objects. So a missing object is known, and the present healed, before its period is thinned.
 
-What is left is rot, a loss since the last listing, and a period that ends between the loss and that listing. A period's end is kept as the next one's first point, so what goes is one point of the tier,
-as it would if the object were lost just after the thinning. The known issue's test shortens `keep_all` before any collection has run.
+That left a loss since the last listing, as when `keep_all` is shortened, and a period that ends between the loss and the check.
+
+## The rule
+
+**A tier chooses its points only among moments whose objects a listing has looked for, and not while a loss awaits its check.**
+
+| Option for the first half | |
+| --- | --- |
+| The leader reads the map of each point that it is about to choose | A scan of every volume each hour, between two commits |
+| List before every thinning | It doubles every collection |
+| Hold thinning back to the last listing | `gc` would free nothing after `keep_all` is shortened |
+| **Run a collection that only lists, if the last listing is older than `keep_all`** | Built. With the defaults that is never |
+
+Our first form made thinning wait for the collector's list of suspects. But that list is emptied when a check begins, not when it ends. A missing object is now put on record at once, like any other loss, and thinning waits for records that no check has seen.
+
+A check dates the end of the damage by when it ran, so it now also bisects for an early whole moment, in 17 scans of the group's map, and thinning keeps that. We did not move the reported end there: a later write may lean on the lost pack again, so a whole moment does not show that all later ones are.
+
+## The limit
+
+Rot, or a loss after that listing, can still spoil a period's only point. Take two histories that differ only in whether the store spoils an object just after Varve last read it, or just after the thinning that follows.
+Varve gets the same answers in both, so it thins in both, and in the second no design that thins keeps a point. Reading every byte first would move the last look, and not remove it. The store has then destroyed what no node has, which takes a second bucket.
 
 ## Test and cost
 
-`Retention.APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo` and `Nearest.PassesOverAPointThatIsKnownToBeSpoiled`. `Damage.APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints` shows the listing.
+`Retention.APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo` and `Nearest.PassesOverAPointThatIsKnownToBeSpoiledAlsoFromTheStoreAlone`. `Damage.APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints` shows the listing, and `Damage.APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing` the rule.
 Each thinning lists the records of damage in etcd, and a collection asks for up to 128 objects that a late listing lacks.

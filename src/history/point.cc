@@ -10,7 +10,6 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "history/last_change.h"
-#include "protocol/spoiled_messages.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -18,7 +17,6 @@ namespace {
 
 constexpr Duration kClockSlack = 500ms;  // A time this far ahead is waited for.
 constexpr Duration kWaitForVouch = 3s;
-constexpr Duration kWaitForDamage = 1s;
 constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for running splitters to reconnect.
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
@@ -189,17 +187,10 @@ std::optional<Timestamp> fixed_time(const Point& point, const Catalogue& catalog
 }
 
 // A state for naming the nearest points: it passes over those that are known to be spoiled, if any is left.
-Task<GroupState> without_spoiled(Source& source, GroupState state, const Retention& kept) {
-  if (!source.has_cluster()) co_return state;
-  const SpoiledRequest request{source.group()};
+GroupState without_spoiled(const Catalogue& catalogue, const GroupState& state, const Retention& kept) {
   GroupState whole = state;
-  try {
-    for (const Outage& spoiled : co_await source.cluster().call_any(request, kWaitForDamage))
-      insert_stretch(whole.mistimed, spoiled);
-  } catch (const Error& error) {
-    spdlog::debug("the damage of {} is not known: {}", request.group, error.what());
-  }
-  co_return point_at_or_before(Timestamp::max(), whole, kept, Naming::kByTime) ? whole : state;
+  for (const Outage& spoiled : catalogue.spoiled) insert_stretch(whole.mistimed, spoiled);
+  return point_at_or_before(Timestamp::max(), whole, kept, Naming::kByTime) ? whole : state;
 }
 
 Error refusal_of(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
@@ -217,7 +208,7 @@ Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time,
   if (point_at_or_before(time, state, {catalogue.timeline.all_since}) == time) co_return;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
   if (point_at_or_before(time, state, kept) == time) co_return;
-  const GroupState whole = co_await without_spoiled(source, state, kept);
+  const GroupState whole = without_spoiled(catalogue, state, kept);
   co_await refuse(source, refusal_of(source.group(), time, whole, kept, is_shipped), time, whole, kept);
 }
 

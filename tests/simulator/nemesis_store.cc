@@ -69,6 +69,13 @@ Task<> Nemesis::turn_bucket_back() {
   for (const auto& [key, content] : whole) {
     if (!objects.contains(key)) estate_.excuses.note_away(key);
   }
+  if (is_empty && world_.chance(0.5)) {  // The upload of the label or of a stamp is delivered once more.
+    std::vector<std::pair<std::string, Bytes>> proofs;
+    std::ranges::copy_if(whole, std::back_inserter(proofs), [](const auto& object) {
+      return object.first.starts_with("owners/") || object.first.find("stamp-") != std::string::npos;
+    });
+    if (!proofs.empty()) objects.insert(pick(world_, proofs));
+  }
   estate_.excuses.old_buckets.push_back({world_.true_time()});
   co_await linger();
   for (const auto& [key, content] : objects) {

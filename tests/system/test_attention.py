@@ -102,7 +102,8 @@ def test_a_store_outage_has_a_deadline_and_an_emptied_bucket_is_told_apart(lab, 
     lab.wait("g", "shipped")
 
     bucket, began = bucket_of(lab), time.time()
-    labels = {each.key: each.get()["Body"].read() for each in bucket.objects.filter(Prefix="owners/")}
+    proofs = [each for each in bucket.objects.all() if each.key.startswith(("owners/", "stamps/"))]
+    labels = {each.key: each.get()["Body"].read() for each in proofs}
     bucket.objects.all().delete()
     surfaces.show("bucket-emptied", "not-shipping", began)
     for key, body in labels.items():

@@ -25,6 +25,7 @@ NEED_NOT_OPEN = {
     "roll-call/answer",
     "upgrade/VERSION/nodes/NAME",  # Only the release that wrote these two reads them.
     "upgrade/VERSION/groups/NAME",
+    "catalogues/TAG/points",  # No point needs it, and it takes a list of some 80,000 thinned points.
 }
 
 

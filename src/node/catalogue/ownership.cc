@@ -6,7 +6,6 @@
 
 #include "node/catalogue/continuity.h"
 #include "node/catalogue/foreign_history.h"
-#include "node/catalogue/labels.h"
 #include "node/catalogue/stored_bookmarks.h"
 
 namespace varve {
@@ -19,15 +18,13 @@ constexpr std::string_view kOutdated =
     "restore with `--from-store KIT`, or start a new cluster and run `varve adopt`";
 
 // Others may write the record too, so it is tried until etcd has the verdict.
-Task<Owner> record_verdict(Kv& kv, std::function<void(Owner&)> verdict) {
+Task<> record_outdated(Kv& kv) {
   while (true) {
     auto [owner, revision] = co_await load_owner(kv);
-    const Bytes before = encode(owner);
-    const bool was_refused = trouble_of(owner).has_value();
-    verdict(owner);
-    if (!was_refused && trouble_of(owner)) owner.refused_since = runtime().wall_time();
-    if (encode(owner) == before) co_return owner;
-    if (co_await replace(kv, std::string(kOwnerKey), revision, owner)) co_return owner;
+    if (!trouble_of(owner)) owner.refused_since = runtime().wall_time();
+    if (std::exchange(owner.is_outdated, true) ||
+        co_await replace(kv, std::string(kOwnerKey), revision, owner))
+      co_return;
   }
 }
 
@@ -39,7 +36,7 @@ Task<> require_current(Kv& kv, const Series::Survey& stored, uint64_t decided, s
   const Owner owner = (co_await load_owner(kv)).value;
   if (stored.highest < owner.era * kEraLength) co_return;
   const bool is_proven = stored.readable && stored.readable->sequence > decided;
-  if (is_proven) co_await record_verdict(kv, [](Owner& verdict) { verdict.is_outdated = true; });
+  if (is_proven) co_await record_outdated(kv);
   throw Error(ErrorCode::kFailed, "the bucket has a newer {} than etcd knows, so {}", what, kOutdated);
 }
 
@@ -49,14 +46,72 @@ std::vector<std::string> joined(const std::vector<std::string>& names, const std
   return {all.begin(), all.end()};
 }
 
-// For a bucket whose labels do not tell. A new one has no roster and no history, and ours has the one that
-// etcd has.
-Task<bool> roster_shows_it_is_ours(Kv& kv, const Bucket& bucket, const Owner& owner) {
+// For a cluster that has no stamps yet: it is new, has just adopted the bucket, or was of an earlier release.
+// A new bucket has no roster and no history, and ours has the label, or else the roster that etcd has.
+Task<bool> may_stamp(Kv& kv, const Bucket& bucket, const Owner& owner) {
+  if (const auto label = co_await find_label(bucket, label_key(owner.era)))
+    co_return label->cluster == owner.cluster;
   const Series series = roster_series(bucket);
   const Series::Survey stored = co_await series.survey();
   const Roster ours = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
-  if (stored.readable) co_return encode(decode<Roster>(stored.readable->content)) == encode(ours);
-  co_return stored.highest == 0 && !owner.labelled && !co_await holds_history(bucket);
+  if (stored.readable)
+    co_return !owner.is_emptied && encode(decode<Roster>(stored.readable->content)) == encode(ours);
+  co_return stored.highest == 0 && !owner.has_had_bucket() && !co_await holds_history(bucket);
+}
+
+// What one look at the bucket has found.
+struct Signs {
+  std::optional<Label> label;
+  std::optional<Error> unreadable;  // Why there is no label, unless it is absent.
+  bool has_successor = false;
+  std::vector<size_t> missing_stamps;
+  bool is_ours = false;
+};
+
+Task<Signs> read_signs(Kv& kv, const Bucket& bucket, const Owner& owner) {
+  Signs signs;
+  co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
+    if (part == 0) signs.missing_stamps = co_await find_missing_stamps(bucket, owner.stamps);
+    if (part == 1) signs.has_successor = (co_await read_label(bucket, owner.era + 1)).has_value();
+    try {
+      if (part == 2) signs.label = co_await read_label(bucket, owner.era);
+    } catch (const Error& error) {
+      if (!is_unreadable_label(error) || !owner.labelled) throw;
+      signs.unreadable = error;
+    }
+  });
+  signs.is_ours =
+      owner.stamps.empty() ? co_await may_stamp(kv, bucket, owner) : proves_bucket(signs.missing_stamps);
+  co_return signs;
+}
+
+void require_no_stranger(const Signs& signs, const Owner& owner) {
+  if (signs.label ? signs.label->cluster != owner.cluster : !signs.is_ours && !owner.has_had_bucket()) {
+    throw Error(ErrorCode::kFailed,
+                "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
+                "with `varve adopt`");
+  }
+  if (!signs.is_ours && signs.unreadable && !signs.has_successor && !owner.is_outdated)
+    throw Error(signs.unreadable->code(), "{}. If the bucket is the right one, run `varve adopt`",
+                signs.unreadable->what());
+}
+
+// Stores what our bucket lacks, and returns the stamps for etcd. New ones count only if the bucket then shows
+// all three. The first have no others to vouch for them, so the bucket must also still be one to stamp.
+Task<Stamps> mend_signs(Kv& kv, const Bucket& bucket, const Owner& owner, const Signs& signs) {
+  try {
+    if (!signs.label) co_await write_label(bucket, owner.era, {owner.cluster});
+    if (signs.missing_stamps.empty()) co_return owner.stamps;
+    Stamps stamps = co_await renew_stamps(bucket, owner.cluster, owner.stamps, signs.missing_stamps);
+    if ((co_await find_missing_stamps(bucket, stamps)).empty() &&
+        (!owner.stamps.empty() || co_await may_stamp(kv, bucket, owner)))
+      co_return stamps;
+    throw Error(ErrorCode::kUnavailable, "the bucket has just lost this cluster's label");
+  } catch (const Error& error) {
+    if (owner.stamps.empty()) throw;
+    spdlog::debug("the bucket goes on without its label or a stamp: {}", error.what());
+  }
+  co_return owner.stamps;
 }
 
 }  // namespace
@@ -93,70 +148,42 @@ Task<Versioned<Owner>> load_owner(Kv& kv) {
   }
 }
 
+Task<bool> is_our_bucket(Kv& kv, const Bucket& bucket, const Owner& owner) {
+  return owner.stamps.empty() ? may_stamp(kv, bucket, owner) : has_stamps(bucket, owner.stamps);
+}
+
+// Other nodes look and mend at the same time. So a refusal or a change counts only if etcd's record is still
+// the one that the bucket was compared with.
+Task<Owner> confirm_owner(Kv& kv, const Bucket& bucket) {
+  while (true) {
+    const auto [owner, revision] = co_await load_owner(kv);
+    if (owner.adopting)
+      throw Error(ErrorCode::kFailed,
+                  "the bucket is being adopted; if that was cut short, run `varve adopt` again");
+    const Signs signs = co_await read_signs(kv, bucket, owner);
+    if ((!signs.is_ours || !signs.missing_stamps.empty()) && (co_await load_owner(kv)).revision != revision)
+      continue;
+    require_no_stranger(signs, owner);
+    Owner next = owner;
+    next.is_fenced = signs.has_successor;
+    next.is_emptied = !signs.is_ours;
+    const auto trouble = trouble_of(next);
+    if (trouble && !trouble_of(owner)) next.refused_since = runtime().wall_time();
+    if (!trouble) {
+      next.labelled = true;
+      next.stamps = co_await mend_signs(kv, bucket, owner, signs);
+    }
+    if (encode(next) != encode(owner) && !co_await replace(kv, std::string(kOwnerKey), revision, next)) {
+      if (next.stamps != owner.stamps) co_await discard_stamps(bucket, next.stamps, signs.missing_stamps);
+      continue;
+    }
+    if (trouble) throw Error(ErrorCode::kFailed, "{}", trouble->what);
+    co_return next;
+  }
+}
+
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket) {
-  Owner owner = (co_await load_owner(kv)).value;
-  if (owner.adopting)
-    throw Error(ErrorCode::kFailed,
-                "the bucket is being adopted; if that was cut short, run `varve adopt` again");
-  std::array<std::optional<Label>, 2> labels;
-  std::optional<Label> spare;
-  std::optional<Error> unreadable;
-  co_await parallel_for(3, 3, [&](size_t later) -> Task<> {
-    if (later == 2) {
-      spare = co_await find_label(bucket, spare_label_key(owner.era));
-      co_return;
-    }
-    try {
-      labels.at(later) = co_await read_label(bucket, owner.era + static_cast<uint32_t>(later));
-    } catch (const Error& error) {
-      if (!is_unreadable_label(error) || later == 1 || !owner.labelled) throw;
-      unreadable = error;
-    }
-  });
-  auto& [ours, successor] = labels;
-  bool is_ours = !ours && owner.stamps.empty() && co_await roster_shows_it_is_ours(kv, bucket, owner);
-  // On a new bucket, another node may have written the label meanwhile, and then rosters.
-  if (!ours && !is_ours && !owner.labelled) ours = co_await read_label(bucket, owner.era);
-  is_ours = is_ours || proves(ours, owner) || proves(spare, owner);
-  // Two nodes may each have stored one label again. A roster is published only beside a proven one, so an
-  // empty bucket would have had to get all three while they were on their way.
-  std::optional<uint64_t> stamp;
-  if (!is_ours && ours && spare && ours->cluster == owner.cluster && spare->cluster == owner.cluster &&
-      co_await roster_shows_it_is_ours(kv, bucket, owner)) {
-    is_ours = true;
-    stamp = ours->stamp;
-  }
-  if (ours ? ours->cluster != owner.cluster : !is_ours && !owner.labelled) {
-    throw Error(ErrorCode::kFailed,
-                "the bucket belongs to another cluster: use an empty bucket or prefix, or take this one over "
-                "with `varve adopt`");
-  }
-  if (!is_ours && unreadable && !successor && !owner.is_outdated)
-    throw Error(unreadable->code(), "{}. If the bucket is the right one, run `varve adopt`",
-                unreadable->what());
-  const uint32_t era = owner.era;
-  const auto verdict = [&, is_fenced = successor.has_value()](Owner& recorded) {
-    if (recorded.era != era) return;
-    if (stamp) add_stamp(recorded, *stamp);
-    recorded.is_fenced = is_fenced;
-    recorded.is_emptied = !is_ours;
-    recorded.labelled = recorded.labelled || !trouble_of(recorded);
-  };
-  const Bytes before = encode(owner);
-  const bool was_labelled = owner.labelled;
-  verdict(owner);
-  if (!trouble_of(owner) && !stamp) {
-    if (!ours && !proves(spare, owner)) co_await write_label(bucket, era, ours.emplace(owner.cluster));
-    try {
-      stamp = co_await mend_labels(bucket, owner, ours, spare);
-    } catch (const Error& error) {
-      if (!was_labelled) throw;
-      spdlog::debug("the bucket goes on with one label: {}", error.what());
-    }
-  }
-  if (stamp || encode(owner) != before) co_await record_verdict(kv, verdict);
-  if (const auto trouble = trouble_of(owner)) throw Error(ErrorCode::kFailed, "{}", trouble->what);
-  co_return era;
+  co_return (co_await confirm_owner(kv, bucket)).era;
 }
 
 Task<Versioned<CatalogueRecord>> load_checked_record(Kv& kv, const Bucket& bucket, std::string group,
@@ -181,7 +208,8 @@ Task<Roster> enrol(Kv& kv, const Bucket& bucket, uint32_t era, std::vector<std::
     if (roster.sequence > 0 && !stored.has(roster.sequence)) {
       // The bucket may have been emptied since it was confirmed. Only a start over on an empty bucket labels
       // it last.
-      if (!co_await has_proven_label(kv, bucket, era) && !(co_await load_owner(kv)).value.is_starting_over)
+      const Owner owner = (co_await load_owner(kv)).value;
+      if (!owner.is_starting_over && !co_await is_our_bucket(kv, bucket, owner))
         throw Error(ErrorCode::kUnavailable, "the bucket has just lost this cluster's label");
       co_await series.publish(roster.sequence, encode(roster));
       co_await series.supersede(roster.sequence);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "node/catalogue/records.h"
+#include "node/catalogue/stamps.h"
 #include "protocol/directory.h"
-#include "stored/catalogue/layout.h"
 
 namespace varve {
 
@@ -15,11 +15,14 @@ struct Owner {
   bool adopting = false;           // Until that is over, nothing is shipped or collected.
   bool is_outdated = false;        // The bucket has shown something newer than etcd knows. That is final.
   bool is_fenced = false;          // When the bucket was last asked, another cluster had adopted it,
-  bool is_emptied = false;         // or it had lost this cluster's label and its roster.
+  bool is_emptied = false;         // or it had lost this cluster's stamps.
   Timestamp refused_since;         // When the first of those three was seen.
   bool is_starting_over = false;   // What it is `adopting` is its own bucket, emptied.
   std::optional<Timestamp> as_of;  // Of the bucket that it is `adopting`, if that is put back first.
-  std::vector<uint64_t> stamps;    // Of the last labels that are known to have reached the bucket.
+  std::vector<uint64_t> unused;    // Release 0.3.0 listed its labels here.
+  Stamps stamps;
+
+  bool has_had_bucket() const { return labelled || era > 0; }
 };
 
 // Why this cluster can ship nothing, whatever the store's health.
@@ -43,8 +46,14 @@ constexpr std::string_view kRosterKey = "bucket/roster";
 Task<Versioned<Owner>> load_owner(Kv& kv);
 
 // Labels a new bucket, and returns this cluster's era. Throws kFailed if the bucket is another cluster's, has
-// been adopted by one or emptied, or is ahead of etcd. A lost label is replaced: see labels.h.
+// been adopted by one or emptied, or is ahead of etcd. A lost label or stamp is replaced.
 Task<uint32_t> confirm_ownership(Kv& kv, const Bucket& bucket);
+
+// The same, and returns the record that it has confirmed.
+Task<Owner> confirm_owner(Kv& kv, const Bucket& bucket);
+
+// Whether that would find the bucket to be this cluster's, unless a label says otherwise. It changes nothing.
+Task<bool> is_our_bucket(Kv& kv, const Bucket& bucket, const Owner& owner);
 
 // A group's record, checked against the store. Throws kFailed if the store has a newer catalogue, as it
 // does when etcd was restored from a backup. `survey` gets what the store has of that version.

@@ -50,6 +50,12 @@ inline std::string bookmarks_key(GroupId group) { return fmt::format("bookmarks/
 // See stored_points.h.
 inline std::string points_key(GroupId group) { return fmt::format("points/{}", group); }
 
+// What the records of damage say about one group.
+struct Spoiled {
+  std::vector<Outage> stretches;         // As in Catalogue.
+  std::vector<Timestamp> whole_moments;  // Inside those.
+};
+
 struct Pin {
   std::vector<std::pair<GroupInfo, Timeline>> timelines;
 };

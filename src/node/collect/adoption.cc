@@ -4,7 +4,6 @@
 #include "clients/s3/past_store.h"
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/foreign_history.h"
-#include "node/catalogue/labels.h"
 #include "node/catalogue/ownership.h"
 #include "node/collect/hollow.h"
 #include "node/collect/inheritance.h"

@@ -36,6 +36,9 @@ class Checker {
 
   // By volume: the ranges of the newest moment of `source` that may need `pack`.
   Task<RangesByVolume> spoiled_ranges(Source& source, PackId pack);
+
+  // An early moment of `source` that needs no damaged pack, unless its newest needs one.
+  Task<std::optional<Timestamp>> find_whole_moment(Source& source);
   Archive& archive() { return archive_; }
 
  private:
@@ -70,6 +73,7 @@ class Checker {
   std::map<PackId, Damage> damaged_;
   std::map<ObjectId, Damage> lost_;
   std::map<PackId, Taint> taints_;
+  std::map<std::string, std::optional<Timestamp>> whole_moments_;  // By group.
 };
 
 }  // namespace varve

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kPiecesInRead = 500'000;
 constexpr uint64_t kLeastInShare = 64 * kMiB;
 constexpr uint64_t kMostInShare = kGiB;
+constexpr int kBisections = 16;  // Each scans a moment's map. They narrow three days to 4 s.
 
 PackRange range_of(const Piece& piece) { return {piece.pack, piece.offset, piece.length}; }
 
@@ -138,6 +139,45 @@ Task<RangesByVolume> Checker::spoiled_ranges(Source& source, PackId pack) {
     co_await yield();
   });
   co_return by_volume;
+}
+
+// Writes cover what a damaged pack holds, so it bisects. Whatever it returns, it has seen to be whole.
+Task<std::optional<Timestamp>> Checker::find_whole_moment(Source& source) {
+  const auto [known, is_first] = whole_moments_.try_emplace(source.group());
+  if (!is_first) co_return known->second;
+  const auto catalogue = co_await source.catalogue();
+  Timestamp low = catalogue->state.time;
+  std::set<PackId> packs;
+  for (const auto& [pack, damage] : damaged_) {
+    const auto spoiled = std::ranges::find(damage.spoils, source.group(), &SpoiledPoints::group);
+    if (spoiled == damage.spoils.end()) continue;
+    packs.insert(pack);
+    low = std::min(low, std::max(spoiled->from, catalogue->timeline.all_since));
+  }
+  Taint taint(frames_, std::move(packs), unreadable_);
+  const auto is_whole = [&](Timestamp time) -> Task<bool> {
+    bool touches = false;
+    try {
+      const auto moment = co_await Moment::open(source, {time});
+      co_await moment->scan_all({}, [&](Extents extents) -> Task<> {
+        for (const Extent& extent : extents)
+          touches = touches || co_await taint.touches(range_of(extent.piece));
+        co_await yield();
+      });
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDamaged) throw;
+      touches = true;
+    }
+    co_return !touches;
+  };
+  Timestamp high = catalogue->state.time;
+  if (!co_await is_whole(high)) co_return std::nullopt;
+  for (int step = 0; step < kBisections; ++step) {
+    const Timestamp middle = low + ((high - low) / 2);
+    const bool is_middle_whole = co_await is_whole(middle);
+    (is_middle_whole ? high : low) = middle;
+  }
+  co_return known->second = high;
 }
 
 }  // namespace varve

@@ -17,9 +17,11 @@ constexpr size_t kMaxRebuilds = 32;
 constexpr int kMaxRounds = 10;  // A page hides segments, those hide packs, and packs hide their bases.
 constexpr Duration kPatience = 15s;
 
-std::optional<Timestamp> end_of(const Damage& damage, const std::string& group) {
-  const auto spoiled = std::ranges::find(damage.spoils, group, &SpoiledPoints::group);
-  return spoiled == damage.spoils.end() ? std::nullopt : spoiled->until;
+void take_end(const Damage& earlier, SpoiledPoints& spoiled) {
+  const auto same = std::ranges::find(earlier.spoils, spoiled.group, &SpoiledPoints::group);
+  if (same == earlier.spoils.end()) return;
+  spoiled.until = same->until;
+  spoiled.whole_at = same->whole_at;
 }
 
 class ClusterCheck {
@@ -54,6 +56,12 @@ class ClusterCheck {
     for (const auto& [object, damage] : known) suspects.insert(object);
     co_await checker_.run(catalogues_, read_data, std::move(suspects));
     co_await act(known, only.empty());
+    const auto recorded = co_await load_damage(parts_.kv);
+    co_await parallel_for(catalogues_.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
+      const Catalogue& catalogue = catalogues_[index];
+      if (spoiled_by(recorded, catalogue.group.name).stretches != catalogue.spoiled)
+        co_await publish_spoiled(cluster_, catalogue.group.name);
+    });
     CheckReport report = checker_.report();
     report.damage.insert(report.damage.end(), damaged_catalogues_.begin(), damaged_catalogues_.end());
     co_return report;
@@ -137,7 +145,7 @@ class ClusterCheck {
       if (co_await cure(pack, damage, known)) continue;
       for (SpoiledPoints& spoiled : damage.spoils) {
         // An end that was found earlier holds, unless what was lost then hid more that needs this pack.
-        if (known.contains(pack) && !after_repair_) spoiled.until = end_of(known.at(pack), spoiled.group);
+        if (known.contains(pack) && !after_repair_) take_end(known.at(pack), spoiled);
         co_await heal_pack(cluster_, checker_, pack, spoiled);
       }
       co_await save(pack, damage);

@@ -27,7 +27,8 @@ constexpr uint64_t kObjectsAlwaysListed = 50'000;
 constexpr Duration kListAllEvery = 24h;
 
 Needs::Settings settings_of_needs(const Collection::Settings& settings) {
-  constexpr std::array kUpkeep = {Upkeep::kLazy, Upkeep::kExact, Upkeep::kPretend, Upkeep::kNone};
+  constexpr std::array kUpkeep = {Upkeep::kLazy, Upkeep::kExact, Upkeep::kPretend, Upkeep::kNone,
+                                  Upkeep::kLazy};
   return {kUpkeep.at(static_cast<size_t>(settings.kind)), settings.scrub_share, settings.looks_inside_packs,
           settings.kind != kDryRun};
 }
@@ -81,10 +82,11 @@ Task<Roots> Collection::first_roots(uint32_t era) {
   if (settings_.kind != kWithoutUploads) {
     report_.deleted_groups =
         co_await bury_deleted_groups(parts_.kv, parts_.bucket, era, settings_.kind == kDryRun);
-    thinned = co_await thin();
+    if (settings_.kind != kListing) thinned = co_await thin();
   }
   doing_ = "marking";
   co_await ask_open_objects();
+  marked_at_ = parts_.logs.cluster_time();
   Roots roots = co_await current_roots();
   if (settings_.kind != kWithoutUploads) report_.pins = roots.pinned.size();
   // `group delete` buries a group itself. Its name stays on the roster until its history has been dropped.
@@ -143,7 +145,7 @@ Task<> Collection::take_stock(const CondemnedObjects& condemned_before) {
   dead -= known;
   known += dead;
   const Timestamp time = runtime().wall_time();
-  if (known.size() <= kObjectsAlwaysListed ||
+  if (settings_.kind == kListing || known.size() <= kObjectsAlwaysListed ||
       std::chrono::abs(time - ledger_.root.listed_at) >= kListAllEvery) {
     co_await stock_.list_all(known);
     ledger_.root.timeline_bytes = stock_.timeline_bytes();
@@ -244,11 +246,11 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
   }
   std::set<PackId> suspects = dispatcher_.damaged();
   if (stock_.has_listed_all()) {
-    // So that a loss is known, and the present healed, long before thinning chooses among the points.
     ObjectSet expected = needed;
     expected -= needs_.unread();
     for (const auto& [object, what] : damage) expected.remove(object);
-    suspects.merge(co_await stock_.find_missing(std::move(expected)));
+    co_await record_missing(co_await stock_.find_missing(std::move(expected)));
+    status.listed_until = marked_at_;
   }
   for (const uint64_t writer : needs_.unrecorded().writers()) {
     for (const PackId pack : needs_.unrecorded().of_writer(writer)) suspects.insert(pack);
@@ -268,6 +270,16 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
   co_await drop_allotments(kv, doomed_);
   for (const auto& [object, what] : damage) {
     if (!needed.contains(object)) co_await clear_damage(kv, object);
+  }
+}
+
+// Thinning then waits for a check, which a routine collection begins at once.
+Task<> Collection::record_missing(std::set<PackId> missing) {
+  if (missing.empty()) co_return;
+  co_await ledger_.fence();  // Or another collection may have swept them.
+  for (const PackId id : missing) {
+    const std::string key = ledger_.table.find(id) != nullptr ? pack_key(id) : timeline_key(id);
+    co_await save_damage(parts_.kv, id, {key, fmt::format("{} is missing from the store", key)}, {});
   }
 }
 
@@ -326,11 +338,19 @@ Task<> Collection::ask_open_objects() {
 
 // A group that cannot be thinned now only keeps more than it must.
 Task<std::map<GroupId, Timeline>> Collection::thin() {
+  // A tier keeps one point of each period, which cannot be chosen while it is not known what a loss spoils.
+  bool awaits_check = false;
+  for (const auto& [object, damage] : co_await load_damage(parts_.kv))
+    awaits_check = awaits_check || !damage.is_checked;
   const auto groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
   std::map<GroupId, Timeline> thinned;
   co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const GroupInfo& group = groups[index];
     try {
+      if (awaits_check && !group.policy.keep.empty())
+        throw Error(
+            ErrorCode::kDamaged,
+            "an object is damaged or missing, and `varve check` has yet to find which points that spoils");
       co_await cluster_.locate(group.name, kLeaderPatience);
       const auto reply = co_await cluster_.call_leader(
           group.name, ThinRequest{.dry_run = settings_.kind == kDryRun}, kThinPatience);

@@ -17,6 +17,7 @@ class Collection {
     kOrdered,  // It walks all that retention has changed, and waits until the nodes have hollowed.
     kDryRun,
     kWithoutUploads,  // For a bucket that takes none. It frees deleted groups, and what had expired before.
+    kListing,         // It thins nothing, and lists the whole bucket, so that the next can thin.
   };
 
   struct Settings {
@@ -49,6 +50,7 @@ class Collection {
   Task<> sweep(Roots roots, const CondemnedObjects& condemned_before);
   Task<> tidy(const Roots& roots, std::set<uint64_t> enrolled, CollectorStatus& status);
   Task<> reenter_outdated();
+  Task<> record_missing(std::set<PackId> missing);
   void report_totals();
 
   const Collector::Parts& parts_;
@@ -65,6 +67,7 @@ class Collection {
   PackDispatcher dispatcher_;
   Stocktake stock_;
 
+  Timestamp marked_at_;
   ObjectSet held_;
   ObjectSet doomed_;                   // Every id that was drawn, and is neither needed, open nor held.
   std::vector<StoredObject> garbage_;  // Those of them that may be in the store.

@@ -19,7 +19,6 @@
 #include "node/collect/refusals.h"
 #include "node/collect/trace.h"
 #include "node/collect/turn.h"
-#include "protocol/spoiled_messages.h"
 
 namespace varve {
 namespace {
@@ -88,9 +87,6 @@ class NodeCollector : public Collector {
     server.handle<CollectorStatusRequest>(kViewersAndUp, [this](const Identity&, CollectorStatusRequest) {
       return load_collector_status(parts_.kv);
     });
-    server.handle<SpoiledRequest>(kOperatorsAndUp, [this](const Identity&, SpoiledRequest request) {
-      return load_spoiled(parts_.kv, std::move(request.group));
-    });
     server.handle<MarkRequest>({Role::kNode}, [this](Identity, MarkRequest request) -> Task<Marked> {
       const auto room = co_await marking_.acquire(cost_of_marking(request.timeline));
       co_return co_await answer_mark(parts_.bucket, std::move(request));
@@ -109,7 +105,8 @@ class NodeCollector : public Collector {
                                       co_return pack_queue_.answer(std::move(request));
                                     });
     server.handle<TraceRequest>({Role::kNode}, [this](Identity, TraceRequest request) -> Task<Traced> {
-      const auto room = co_await marking_.acquire(kRoomForMarks);
+      const auto room =
+          co_await marking_.acquire(kRoomForMarks / kTraceSlots * trace_slots(ObjectSet(request.packs)));
       co_return co_await answer_trace(routine_.bucket, parts_.options.read_memory, std::move(request));
     });
     server.handle<SecureCatalogueRequest>(
@@ -246,11 +243,30 @@ class NodeCollector : public Collector {
     co_return false;
   }
 
+  // Whether thinning would choose a period's point among moments whose objects no listing has looked for.
+  Task<bool> would_thin_unlisted(Timestamp listed_until) {
+    const Timestamp time = parts_.logs.cluster_time();
+    for (const auto& [name, group] : std::map(parts_.directory.groups().all())) {
+      const Timestamp oldest_kept = time - group.policy.keep_all;
+      if (group.policy.keep.empty() || (oldest_kept <= listed_until && listed_until <= time)) continue;
+      const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(name));
+      if (record.value.catalogue.state.first_point.value_or(time) < oldest_kept) co_return true;
+    }
+    co_return false;
+  }
+
   Task<CollectReport> collect(Collection::Settings settings, CollectorStatus& status, std::string& doing) {
     const Instant began = now();
-    Collection collection(settings.kind == Collection::Kind::kRoutine ? routine_ : parts_, cluster_,
-                          condemned_, settings, doing);
-    const CollectReport report = co_await collection.run(status);
+    const Parts& parts = settings.kind == Collection::Kind::kRoutine ? routine_ : parts_;
+    CollectReport report;
+    if (co_await would_thin_unlisted(status.listed_until)) {
+      Collection listing(parts, cluster_, condemned_,
+                         {Collection::Kind::kListing, false, 0, settings.accepted_losses}, doing);
+      report = co_await listing.run(status);
+    }
+    Collection collection(parts, cluster_, condemned_, settings, doing);
+    CollectReport later = co_await collection.run(status);
+    report += std::move(later);
     status.last_collection = runtime().wall_time();
     status.last_report = report;
     status.last_report.problems.resize(std::min(report.problems.size(), kMaxProblemsKept));

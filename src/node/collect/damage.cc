@@ -1,6 +1,7 @@
 #include "node/collect/damage.h"
 
 #include "protocol/directory.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -28,16 +29,22 @@ Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
   co_return groups;
 }
 
-Task<std::vector<Outage>> load_spoiled(Kv& kv, std::string group) {
-  std::vector<Outage> stretches;
-  for (const auto& [object, damage] : co_await load_damage(kv)) {
-    for (const SpoiledPoints& points : damage.spoils) {
-      if (points.group == group)
-        stretches.push_back(
-            {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
+// Many objects may be lost at once, and each commit carries the stretches, so those that overlap are joined.
+Spoiled spoiled_by(const std::map<PackId, Damage>& damage, std::string_view group) {
+  Spoiled spoiled;
+  for (const auto& [object, each] : damage) {
+    for (const SpoiledPoints& points : each.spoils) {
+      if (points.group != group) continue;
+      insert_stretch(spoiled.stretches,
+                     {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
+      if (points.whole_at) spoiled.whole_moments.push_back(*points.whole_at);
     }
   }
-  co_return stretches;
+  return spoiled;
+}
+
+Task<Spoiled> load_spoiled(Kv& kv, std::string group) {
+  co_return spoiled_by(co_await load_damage(kv), group);
 }
 
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "clients/etcd/kv.h"
+#include "node/catalogue/records.h"
 #include "node/collect/messages.h"
 
 namespace varve {
@@ -15,8 +15,8 @@ Task<std::map<PackId, Damage>> load_damage(Kv& kv);
 // Those that exist, and whose present is still spoiled. One empty name stands for all.
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv);
 
-// The stretches of a group's history that known damage spoils.
-Task<std::vector<Outage>> load_spoiled(Kv& kv, std::string group);
+Spoiled spoiled_by(const std::map<PackId, Damage>& damage, std::string_view group);
+Task<Spoiled> load_spoiled(Kv& kv, std::string group);
 
 // It keeps what is known of the groups that were not `checked`.
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked);

@@ -101,6 +101,7 @@ Task<uint64_t> replace_ranges(ClusterClient& cluster, Checker& checker, PackId p
     spoiled.until = (co_await source.status()).state.time;
   } else if (!spoiled.until) {
     spoiled.until = (co_await source.catalogue())->state.time;
+    spoiled.whole_at = co_await checker.find_whole_moment(source);
   }
   co_return bytes;
 }
@@ -123,6 +124,15 @@ Task<bool> put_back_from_nodes(const Collector::Parts& parts, PackId id, std::st
   if (!kept || co_await parts.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
   co_await parts.bucket.store.put(key, {*kept}, Urgency::kData);
   co_return true;
+}
+
+// A leader that misses it catches up when it next thins.
+Task<> publish_spoiled(ClusterClient& cluster, std::string group) {
+  try {
+    co_await cluster.call_leader(group, MendRequest{}, kPatience);
+  } catch (const Error& error) {
+    spdlog::info("noting the damage of {} in its catalogue: {}", group, error.what());
+  }
 }
 
 Task<> heal_timeline(ClusterClient& cluster, SpoiledPoints& spoiled) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kCompressionLevel = 6;
 constexpr size_t kFramesAtOnce = 4;
+constexpr Duration kListingPatience = 2min;
+constexpr Duration kLongestListingPause = 2s;
 
 Frame keep_only(const FrameEntry& entry, const Frame& frame, const Cells& wanted) {
   const auto literals = std::make_shared<std::vector<uint8_t>>();
@@ -70,14 +72,25 @@ Task<bool> is_pack_absent(Bucket bucket, PackId pack) {
   co_return true;
 }
 
-// A store that ran without its disk may have taken the upload. Only the real one has the old version, so that
-// is asked for first.
-Task<> confirm_replacement(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
-  for (const uint32_t version : {old, made}) {
-    const std::string key = pack_key(pack, version);
-    if (!co_await has_object(bucket, key))
-      throw Error(ErrorCode::kUnavailable, "the store lacks {} just after the upload", key);
+// A store that ran without its disk may have taken the upload, and may lose or regain that disk between any
+// two requests. So only a single answer shows that one disk has both versions.
+Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made) {
+  const Instant began = now();
+  for (Duration pause = 100ms;; pause = std::min(2 * pause, kLongestListingPause)) {
+    const std::vector<ListedObject> listed = co_await bucket.store.list(pack_key(pack));
+    bool shows_both = true;
+    for (const std::string& key : {pack_key(pack, old), pack_key(pack, made)}) {
+      if (std::ranges::count(listed, key, &ListedObject::key) > 0) continue;
+      if (now() > began + kListingPatience || !co_await has_object(bucket, key)) co_return false;
+      shows_both = false;
+    }
+    if (shows_both) break;
+    co_await sleep_for(pause);
   }
+  std::vector<std::string> older;
+  for (uint32_t version = 0; version < made; ++version) older.push_back(pack_key(pack, version));
+  co_await bucket.store.remove(std::move(older));
+  co_return true;
 }
 
 // A lower version may have landed again, late. It is swept before the pack is hollowed any further.

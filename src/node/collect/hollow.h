@@ -17,9 +17,9 @@ inline std::string hollow_note_key(PackId pack) { return fmt::format("hollowed/{
 // Whether no version of the pack is in the store, even while another collector hollows it.
 Task<bool> is_pack_absent(Bucket bucket, PackId pack);
 
-// Call it between storing version `made` of a pack and deleting version `old`. Throws kUnavailable unless the
-// real store has both.
-Task<> confirm_replacement(Bucket bucket, PackId pack, uint32_t old, uint32_t made);
+// Deletes the versions below `made`, once one listing has shown `old` beside it. Returns false, having
+// deleted nothing, if the store lacks either, or lists them too late.
+Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t made);
 
 class HollowPack {
  public:

@@ -33,6 +33,7 @@ struct SpoiledPoints {
   std::string healing;               // What was done about those.
   std::optional<Timestamp> until;    // No later point needs it. Not set while the present may.
   bool is_unhealed = false;
+  std::optional<Timestamp> whole_at;  // An early moment before `until` that needs no damaged pack.
 };
 
 struct Damage {
@@ -130,7 +131,8 @@ struct CollectorStatus {
   bool has_more = false;                   // The last collection left work for want of memory.
   std::set<PackId> suspects;               // The scrub has found them damaged, and no check has looked yet.
   std::optional<LockStatus> locks;
-  uint64_t routines = 0;  // Rises with each routine collection, and while one heals.
+  uint64_t routines = 0;   // Rises with each routine collection, and while one heals.
+  Timestamp listed_until;  // All that the moments up to this one need has been looked for in a listing.
 
   static constexpr size_t kMostSuspects = 1000;
 };

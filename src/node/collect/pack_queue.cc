@@ -78,10 +78,9 @@ Task<> PackQueue::hollow_for_ever() {
 }
 
 Task<> PackQueue::hollow_and_note(HollowJob job, Semaphore::Permit slot, Semaphore::Permit memory) {
-  const std::pair room(std::move(slot), std::move(memory));
   Hollowed result{.pack = job.pack};
   try {
-    result = co_await hollow(job);
+    result = co_await hollow(job, {std::move(slot), std::move(memory)});
   } catch (const Error& error) {
     result.problem = fmt::format("{} was not hollowed: {}", job.pack, error.what());
     if (error.code() == ErrorCode::kDamaged && news_.damaged.size() < kMostResults)
@@ -99,7 +98,7 @@ Task<> PackQueue::confirm_right_to_hollow(const HollowJob& job) {
   co_await confirm_ownership(parts_.kv, parts_.bucket);
 }
 
-Task<Hollowed> PackQueue::hollow(const HollowJob& job) {
+Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   ObjectStore& store = parts_.bucket.store;
   const Allotment allotment = co_await allot_version(parts_.kv, job.pack, job.version);
   const Cells wanted(decode_bitmap(job.cells));
@@ -116,7 +115,7 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job) {
     if (!fetched) co_return;
     result.downloaded_bytes = fetched->size();
     Semaphore::Permit threads = co_await rewrites_.acquire();
-    const Chain hollowed = co_await fetched->hollow(wanted);
+    Chain hollowed = co_await fetched->hollow(wanted);
     threads = {};
     const uint64_t size = size_of(hollowed);
     if (static_cast<double>(size) > kWorthUploading * static_cast<double>(fetched->size())) co_return;
@@ -126,16 +125,15 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job) {
       result.is_outdated = !co_await is_latest(parts_.kv, allotment);
       if (result.is_outdated) co_return;
       is_sent = true;
-      co_await store.put(pack_key(job.pack, allotment.version), hollowed, Urgency::kBackground);
+      co_await store.put(pack_key(job.pack, allotment.version), std::move(hollowed), Urgency::kBackground);
     }
-    co_await confirm_replacement(parts_.bucket, job.pack, job.version, allotment.version);
-    std::vector<std::string> older;
-    for (uint32_t version = 0; version < allotment.version; ++version)
-      older.push_back(pack_key(job.pack, version));
-    co_await store.remove(std::move(older));
+    fetched.reset();
+    room = {};  // A listing may be late, and the next pack need not wait for it.
+    result.is_outdated = !co_await delete_replaced(parts_.bucket, job.pack, job.version, allotment.version);
+    if (result.is_outdated) co_return;
     result.version = allotment.version;
     result.size = size;
-    result.freed_bytes = fetched->size() - size;
+    result.freed_bytes = result.downloaded_bytes - size;
   };
   const Promise<> outcome;
   co_await deliver(attempt(), outcome);

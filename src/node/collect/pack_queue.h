@@ -18,12 +18,13 @@ class PackQueue {
 
  private:
   using Order = std::pair<double, PackId>;  // The deadest first.
+  using Room = std::pair<Semaphore::Permit, Semaphore::Permit>;
 
   void queue(HollowJob job);
   HollowJob unqueue(PackId pack);
   Task<> hollow_for_ever();
   Task<> hollow_and_note(HollowJob job, Semaphore::Permit slot, Semaphore::Permit memory);
-  Task<Hollowed> hollow(const HollowJob& job);
+  Task<Hollowed> hollow(const HollowJob& job, Room room);
   Task<> confirm_right_to_hollow(const HollowJob& job);
   Task<> scrub_next();
 

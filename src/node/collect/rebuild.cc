@@ -15,9 +15,6 @@ namespace varve {
 namespace {
 
 constexpr size_t kPacksAtOnce = 128;
-// Each pack with holes costs a walk of all timelines. So many are always tried, and more while there is time.
-constexpr size_t kLeastPacks = 32;
-constexpr Duration kPatience = 30min;
 
 std::vector<Timeline> timelines_of(const Roots& roots) {
   std::map<std::string, Timeline> distinct;
@@ -56,12 +53,20 @@ class Rebuild {
     uint64_t bytes = 0;
   };
 
-  // Returns whether it has stored them all.
+  // Returns whether it has stored them all. Each waits for a listing, so those of one level go side by side.
   Task<bool> store_ready() {
-    for (const Ready& ready : std::exchange(ready_, {})) {
-      if (!co_await store(ready.pack, ready.object)) co_return false;
-      stored_.add(ready.pack);
-      bytes_ -= ready.bytes;
+    for (const auto& level : std::exchange(ready_, {})) {
+      const std::vector<Ready>& packs = level.second;
+      bool has_all = true;
+      co_await parallel_for(packs.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
+        if (co_await store(packs[index].pack, packs[index].object)) {
+          stored_.add(packs[index].pack);
+          bytes_ -= packs[index].bytes;
+        } else {
+          has_all = false;
+        }
+      });
+      if (!has_all) co_return false;
     }
     co_return true;
   }
@@ -75,11 +80,10 @@ class Rebuild {
   // Makes the pack, after all that copy from its holes. Returns whether the journals have what that takes.
   Task<bool> plan(PackId id) {
     if (!planned_.add(id)) {
-      has_cycle_ = has_cycle_ || !made_.contains(id);
+      has_cycle_ = has_cycle_ || !levels_.contains(id);
       co_return true;
     }
-    if ((planned_.size() > kLeastPacks && now() > began_ + kPatience) || !co_await make_room())
-      co_return false;
+    if (!co_await make_room()) co_return false;
     if (co_await parts_.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
     const Roots roots = co_await load_roots(parts_.kv);
@@ -91,13 +95,15 @@ class Rebuild {
     std::set<PackId> leaning;
     const bool is_whole = co_await keep_own_frames(pack) && !pack.has_holes();
     if (!is_whole && !co_await survey(pack, roots, leaning)) co_return false;
+    size_t level = 0;
     for (const PackId other : leaning) {
       if (!co_await plan(other)) co_return false;
+      if (levels_.contains(other)) level = std::max(level, levels_.at(other) + 1);
     }
     std::optional<Chain> object = co_await offload(Pool::kCompute, [&] { return pack.assemble(); });
     if (!object) co_return false;
-    ready_.push_back({id, *std::move(object), bytes});
-    made_.add(id);
+    ready_[level].push_back({id, *std::move(object), bytes});
+    levels_[id] = level;
     co_return true;
   }
 
@@ -189,22 +195,22 @@ class Rebuild {
       co_return true;
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
     }
-    co_await confirm_replacement(parts_.bucket, pack, 0, 1);
-    co_await store.remove(std::vector(1, pack_key(pack)));
+    if (!co_await delete_replaced(parts_.bucket, pack, 0, 1))
+      throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version",
+                  pack_key(pack));
     co_return true;
   }
 
   const Collector::Parts& parts_;
   const ObjectSet& long_lost_;
   FrameSource frames_;
-  Instant began_ = now();
   ObjectSet planned_;
-  ObjectSet made_;
+  std::map<PackId, size_t> levels_;  // Of those that are made. Each is above all that lean on its holes.
   ObjectSet stored_;
   bool has_cycle_ = false;  // Unreadable packs may each be taken to lean on the other.
   ObjectSet measured_;      // Those whose directories were read.
   uint64_t bytes_ = 0;
-  std::vector<Ready> ready_;  // Each after those that lean on its holes.
+  std::map<size_t, std::vector<Ready>> ready_;  // By level.
 };
 
 }  // namespace

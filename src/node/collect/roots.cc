@@ -1,6 +1,7 @@
 #include "node/collect/roots.h"
 
 #include "node/catalogue/stored_bookmarks.h"
+#include "node/catalogue/stored_points.h"
 
 namespace varve {
 namespace {
@@ -111,13 +112,17 @@ Task<> secure_roots(Kv& kv, Bucket bucket, const Roots& roots, Helpers& helpers)
 
 Task<> prune_catalogues(Bucket bucket, const Roots& roots) {
   std::map<std::string, uint64_t, std::less<>> newest;
-  for (const Catalogue& catalogue : roots.catalogues)
+  std::set<std::string> of_deleted;
+  for (const Catalogue& catalogue : roots.catalogues) {
     newest[catalogue_series(bucket, catalogue.group.name).folder()] = catalogue.sequence;
+    if (catalogue.deleted) of_deleted.insert(long_copy_key(bucket, catalogue.group.name));
+  }
   newest[roster_series(bucket).folder()] = roots.roster;
   std::vector<std::string> superseded;
   for (ListedObject& object : co_await bucket.store.list(std::string(kCataloguesFolder))) {
     const auto series = newest.find(std::string_view(object.key).substr(0, object.key.rfind('/') + 1));
-    if (series != newest.end() && Series(bucket, series->first).is_superseded(object.key, series->second))
+    if (of_deleted.contains(object.key) ||
+        (series != newest.end() && Series(bucket, series->first).is_superseded(object.key, series->second)))
       superseded.push_back(std::move(object.key));
   }
   if (!superseded.empty()) co_await bucket.store.remove(std::move(superseded));

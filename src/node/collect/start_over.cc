@@ -2,7 +2,6 @@
 
 #include "node/catalogue/condemned.h"
 #include "node/catalogue/continuity.h"
-#include "node/catalogue/labels.h"
 #include "node/catalogue/ownership.h"
 #include "node/catalogue/stored_bookmarks.h"
 #include "node/collect/damage.h"
@@ -29,17 +28,16 @@ constexpr Duration kCommittedUnawares = 60s;
 
 // An emptied bucket may have got a label or a roster that was on its way.
 Task<bool> is_unlabelled(Kv& kv, Bucket bucket, const Owner& owner) {
-  if (!owner.labelled || owner.is_outdated || owner.adopting) co_return false;
+  if (!owner.has_had_bucket() || owner.is_outdated || owner.adopting) co_return false;
   if (co_await read_label(bucket, owner.era + 1)) co_return false;
   const Series series = roster_series(bucket);
   const auto stored = (co_await series.survey()).readable;
   // Only a roster that our key opens tells a rotten label from a stranger's.
   const std::optional<Label> label =
       co_await (stored ? find_label(bucket, label_key(owner.era)) : read_label(bucket, owner.era));
-  if (label && (label->cluster != owner.cluster || proves(label, owner))) co_return false;
-  if (!stored) co_return owner.era == 0 || !co_await read_label(bucket, 0);
-  if (owner.stamps.empty() || proves(co_await find_label(bucket, spare_label_key(owner.era)), owner))
+  if ((label && label->cluster != owner.cluster) || co_await is_our_bucket(kv, bucket, owner))
     co_return false;
+  if (!stored) co_return label || owner.era == 0 || !co_await read_label(bucket, 0);
   const Roster ours = (co_await load<Roster>(kv, std::string(kRosterKey))).value;
   co_return stored->sequence + 1 == ours.sequence || encode(decode<Roster>(stored->content)) == encode(ours);
 }
@@ -248,7 +246,10 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const
   }
   doing = "publishing the catalogues";
   co_await give_up_lost_commits(parts);
-  if (keeps) co_await label(bucket, owner);  // A roster is published only beside it.
+  if (keeps) {
+    co_await label(bucket, owner);  // A roster is published only beside it.
+    co_await save_owner(kv, [](Owner& saved) { saved.stamps.clear(); });
+  }
   co_await publish_all(kv, bucket, owner.era, catalogues);
   if (!keeps) co_await label(bucket, owner);
   co_await save_owner(kv, [&](Owner& saved) {
@@ -256,6 +257,7 @@ Task<std::optional<AdoptReport>> start_over(const Collector::Parts& parts, const
     saved.adopting = saved.is_starting_over = saved.is_emptied = false;
     saved.labelled = true;
   });
+  co_await confirm_ownership(kv, bucket);  // It stamps the bucket.
   co_return report;
 }
 

@@ -1,4 +1,4 @@
-// The way on for a cluster whose bucket has lost its label and its roster, while etcd and the hosts live.
+// The way on for a cluster whose bucket has lost its stamps, while etcd and the hosts live.
 //
 // If the history is there all the same, the bucket is only labelled again. Otherwise it was emptied or is a
 // new one, and the cluster begins an era in it: each group forgets its history and keeps its name, policy,

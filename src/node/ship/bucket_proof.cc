@@ -40,9 +40,9 @@ Task<bool> BucketProof::do_others_have(std::string key, bool is_new) {
 }
 
 // Anyone may publish a catalogue again, so it may have landed in an empty bucket.
-Task<bool> BucketProof::has_beside_label(std::string key) {
+Task<bool> BucketProof::has_beside_stamps(std::string key) {
   bool has_it = false;
-  co_await side_by_side({[&] { return tenancy_.require_label(); },
+  co_await side_by_side({[&] { return tenancy_.require_stamps(); },
                          [&]() -> Task<> { has_it = co_await has_object(bucket_, key); }});
   co_return has_it;
 }
@@ -90,7 +90,7 @@ Task<> BucketProof::find_missing_bases(const std::set<PackId>& bases, Promise<bo
 
 Task<> BucketProof::examine(const Catalogue& last, const Referents& referents) {
   const NewObjects& stored = referents.stored;
-  const std::string last_key = catalogue_series(bucket_, last.group.name).key_of(last.sequence);
+  const std::string last_key = catalogue_series(bucket_, last.group.name).copy_key_of(last.sequence);
   const Promise<bool> has_last;
   bool is_shared = true;
   ObjectSet missing;
@@ -102,7 +102,7 @@ Task<> BucketProof::examine(const Catalogue& last, const Referents& referents) {
     const auto has = std::bind_front(&BucketProof::has_beside, this, has_last);
     for (const auto& [id, key] : co_await find_missing(stored, has)) missing.add(id);
   };
-  co_await side_by_side({[&] { return deliver(has_beside_label(last_key), has_last); }, ask_others,
+  co_await side_by_side({[&] { return deliver(has_beside_stamps(last_key), has_last); }, ask_others,
                          find_missing_objects,
                          [&] { return find_missing_bases(referents.bases, has_last, missing); }});
   if (!co_await has_last.get()) {
@@ -125,7 +125,7 @@ Task<> BucketProof::require_objects(const CatalogueRecord& record) {
 Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
   const Catalogue& catalogue = record.catalogue;
   const Series series = catalogue_series(bucket_, catalogue.group.name);
-  const std::string key = series.key_of(catalogue.sequence);
+  const std::string key = series.copy_key_of(catalogue.sequence);
   const bool has_own_objects = record.objects.sequence == catalogue.sequence;
   bool follows = false;
   bool is_shared = false;
@@ -149,7 +149,7 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
   }
   if (!follows && has_predecessor(catalogue.sequence))
     co_await series.bridge(catalogue.sequence, encode(catalogue));
-  if (has_own_objects && age == Age::kNew) witness_ = key;
+  if (has_own_objects && age == Age::kNew) witness_ = series.key_of(catalogue.sequence);
 }
 
 }  // namespace varve

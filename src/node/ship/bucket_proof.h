@@ -35,7 +35,7 @@ class BucketProof {
     kReleased,
   };
 
-  // Call it once the record's catalogue is published. When it returns, that may be called shipped.
+  // Call it once the copy of the record's catalogue is published, and before that is called shipped.
   Task<> confirm(const CatalogueRecord& record, Age age);
 
   // Set while this node is outvoted.
@@ -45,7 +45,7 @@ class BucketProof {
   void doubt() { agreed_until_ = {}; }
 
  private:
-  Task<bool> has_beside_label(std::string key);
+  Task<bool> has_beside_stamps(std::string key);
   Task<bool> has_beside(Promise<bool> has_last, std::string key);
   Task<> find_missing_bases(const std::set<PackId>& bases, Promise<bool> has_last, ObjectSet& missing);
   Task<bool> do_others_have(std::string key, bool is_new);

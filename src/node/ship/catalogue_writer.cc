@@ -47,23 +47,44 @@ Task<StoredBookmarks> CatalogueWriter::load_list(GroupInfo group) {
 
 Task<> CatalogueWriter::publish(const Catalogue& catalogue) {
   const Instant began = now();
-  published_size_ = co_await varve::publish(parts_.bucket, catalogue);
-  parts_.uplink.answered(published_size_, now() - began);
+  const Series series = catalogue_series(parts_.bucket, catalogue.group.name);
+  const size_t size = co_await series.publish_copy(catalogue.sequence, encode(catalogue));
+  parts_.uplink.answered(size, now() - began);
+  published_size_ = 2 * size;
+}
+
+// The second object goes beside the proof, to save a round trip. But the proof enters a name in the roster,
+// for which its first catalogue must be whole.
+Task<> CatalogueWriter::complete(const CatalogueRecord& record, BucketProof::Age age) {
+  const Catalogue& catalogue = record.catalogue;
+  const Series series = catalogue_series(parts_.bucket, catalogue.group.name);
+  co_await parallel_for(2, has_predecessor(catalogue.sequence) ? 2 : 1, [&](size_t part) -> Task<> {
+    if (part == 0) co_await series.complete(catalogue.sequence, encode(catalogue));
+    if (part == 1) co_await parts_.proof.confirm(record, age);
+  });
 }
 
 Task<> CatalogueWriter::take_over(CatalogueRecord record, Series::Survey stored) {
   using enum BucketProof::Age;
   try {
     const bool is_stored = stored.has(record.catalogue.sequence);
-    if (!is_stored) {
+    const bool is_half_stored =
+        !is_stored && stored.readable && stored.readable->sequence == record.catalogue.sequence;
+    if (!is_stored && !is_half_stored) {
       if (!stored.readable) co_await parts_.proof.require_objects(record);
       co_await publish(record.catalogue);
     }
     // Whoever released it had confirmed it.
     const Position end = record.catalogue.state.position;
     const bool is_released = end > Position{} && log_.released().position >= end;
-    if (!is_stored || !is_released)
-      co_await parts_.proof.confirm(record, is_released ? kReleased : kUnreleased);
+    const BucketProof::Age age = is_released ? kReleased : kUnreleased;
+    // With one object there, the order of the uploads no longer matters.
+    if (!is_stored) {
+      co_await parallel_for(is_half_stored ? 2 : 1, 2, [&](size_t part) {
+        return part == 0 ? complete(record, age) : publish(record.catalogue);
+      });
+    }
+    if (is_stored && !is_released) co_await parts_.proof.confirm(record, age);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kFailed) published_.reset();
     throw;
@@ -159,7 +180,7 @@ Task<> CatalogueWriter::examine(const Catalogue& last, const Catalogue& next, co
 }
 
 Task<> CatalogueWriter::confirm(const Decided& decided) {
-  co_await parts_.proof.confirm(decided.record, BucketProof::Age::kNew);
+  co_await complete(decided.record, BucketProof::Age::kNew);
   objects_ = decided.record.objects;
   published_ = decided.record.catalogue;
   published_bookmarks_ = decided.bookmarks;

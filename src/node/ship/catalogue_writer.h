@@ -48,7 +48,8 @@ class CatalogueWriter {
   Task<bool> commit(Catalogue next, Referents referents, Rules still_right = {});
 
   // The steps of commit(), for a caller that prepares the next one while this one ends. That may be examined
-  // once this one is published, and decided once it is confirmed.
+  // once this one is published, and decided once it is confirmed. publish() stores only the catalogue's copy,
+  // and confirm() the other object.
   Task<> examine(const Catalogue& last, const Catalogue& next, const Referents& referents);
   Task<std::optional<Decided>> decide(Catalogue next, const Referents& referents, Rules still_right = {});
   Task<> publish(const Catalogue& catalogue);
@@ -68,6 +69,7 @@ class CatalogueWriter {
  private:
   Task<Versioned<GroupInfo>> load_group();
   Task<StoredBookmarks> load_list(GroupInfo group);
+  Task<> complete(const CatalogueRecord& record, BucketProof::Age age);
   Task<> take_over(CatalogueRecord record, Series::Survey stored);
 
   Parts parts_;

@@ -1,4 +1,4 @@
-// What a GroupShipper does when a check has found that its timeline has lost an object.
+// What a GroupShipper does when a check has found damage, or that some is gone.
 #include <spdlog/spdlog.h>
 
 #include "node/catalogue/stored_points.h"
@@ -52,7 +52,8 @@ Task<> GroupShipper::keep_points_copied() {
 Task<CatalogueWriter::Rules> GroupShipper::relist(Catalogue& next) {
   Kv& kv = shared_.catalogue.kv;
   const ObjectId id = timeline_.draw();
-  if (const auto points = co_await load_copy_of_points(kv, next.group.id, next.timeline.points.value())) {
+  if (const auto points =
+          co_await load_copy_of_points(kv, timeline_.bucket(), next.group, next.timeline.points.value())) {
     co_await put_value(timeline_.bucket(), id, *points);
     next.timeline.points = id;
     co_return CatalogueWriter::Rules();
@@ -82,7 +83,9 @@ Task<Mended> GroupShipper::mend_now() {
     for (const auto& [volume, ranges] : mending.unknown)
       mended.unknown[next.state.volumes.at(volume).name] = ranges;
     if (mending.timeline) next.timeline = *mending.timeline;
-    if ((!relists && !mending.timeline) ||
+    const std::vector<Outage> spoiled = (co_await shared_.load_spoiled(next.group.name)).stretches;
+    const bool has_news = std::exchange(next.spoiled, spoiled) != spoiled;
+    if ((!relists && !mending.timeline && !has_news) ||
         co_await catalogue_.commit(next, timeline_.referents(), still_right))
       co_return mended;
     co_await after_refusal();

@@ -362,12 +362,18 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
     if (group.id != next.group.id) throw Error(ErrorCode::kNotFound, "the group has been deleted");
     const BookmarkList holds = (co_await load_bookmarks(kv, group.id)).value;
     const auto pinned = pinned_times(holds);
-    const std::vector<Outage> spoiled = co_await shared_.load_spoiled(group.name);
+    const Spoiled spoiled = co_await shared_.load_spoiled(group.name);
     const Retention kept = co_await load_retention(shared_.catalogue.bucket, next.timeline);
-    const Retention plan = plan_retention(group.policy, next.state, kept,
-                                          aged_until(catalogue_.clock(group.policy).now, group.policy, holds),
-                                          with_pins_of_log(pinned, log_->committed()), spoiled);
-    if (plan == kept) co_return next.timeline;
+    const Timestamp time = aged_until(catalogue_.clock(group.policy).now, group.policy, holds);
+    std::vector<Timestamp> wanted = with_pins_of_log(pinned, log_->committed());
+    for (const Timestamp moment : spoiled.whole_moments) {
+      const auto spans = [&](const RetentionTier& tier) { return moment >= time - tier.span; };
+      const auto point = point_at_or_after(moment, next.state, kept, Naming::kByTime);
+      if (point && std::ranges::any_of(group.policy.keep, spans)) wanted.push_back(*point);
+    }
+    const Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
+    if (plan == kept && next.spoiled == spoiled.stretches) co_return next.timeline;
+    next.spoiled = spoiled.stretches;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
     if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))
       co_return next.timeline;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/io/disk.h"
+#include "node/catalogue/records.h"
 #include "node/index/index.h"
 #include "node/link/link.h"
 #include "node/log/group_log.h"
@@ -25,7 +26,7 @@ struct ShipOptions {
 };
 
 // The stretches of a group's history that are known to be damaged, for thinning to keep whole points instead.
-using LoadSpoiled = std::function<Task<std::vector<Outage>>(std::string group)>;
+using LoadSpoiled = std::function<Task<Spoiled>(std::string group)>;
 
 class Shipper {
  public:

@@ -1,7 +1,5 @@
 #include "node/ship/tenancy.h"
 
-#include "node/catalogue/labels.h"
-
 namespace varve {
 namespace {
 
@@ -32,8 +30,9 @@ Task<uint32_t> Tenancy::confirm_since(Instant since) {
   if (confirmed_at_ >= since) co_return era_;
   const Instant asked = now();
   try {
-    const uint32_t era = co_await confirm_ownership(kv_, bucket_);
-    if (std::exchange(era_, era) != era) enrolled_.clear();
+    const Owner owner = co_await confirm_owner(kv_, bucket_);
+    if (std::exchange(era_, owner.era) != owner.era) enrolled_.clear();
+    stamps_ = owner.stamps;
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kUnavailable) throw;
     refusal_ = error.what();
@@ -55,8 +54,9 @@ Task<> Tenancy::vouch_for(const Catalogue& catalogue) {
 
 Task<uint32_t> Tenancy::confirm_now() { return confirm_since(now()); }
 
-Task<> Tenancy::require_label() {
-  if (!co_await has_proven_label(kv_, bucket_, era_)) co_await confirm_now();
+Task<> Tenancy::require_stamps() {
+  const Stamps stamps = stamps_;
+  if (!co_await has_stamps(bucket_, stamps)) co_await confirm_now();
 }
 
 Task<> Tenancy::refuse_if_superseded() {

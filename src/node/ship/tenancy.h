@@ -19,8 +19,8 @@ class Tenancy {
   // For an answer that someone will act on: as confirm(), from what the bucket says after the call.
   Task<uint32_t> confirm_now();
 
-  // Throws if the bucket is empty at this moment. As a rule that takes one GET.
-  Task<> require_label();
+  // Throws if the bucket is empty at this moment. As a rule that takes two GETs.
+  Task<> require_stamps();
 
   // Throws kFailed if the bucket has been adopted or is ahead of etcd. A store that is down is no obstacle.
   Task<> refuse_if_superseded();
@@ -40,6 +40,7 @@ class Tenancy {
   Directory& directory_;
   Bucket bucket_;
   uint32_t era_ = 0;
+  Stamps stamps_;
   std::optional<Instant> confirmed_at_;  // When the question was asked.
   std::string refusal_;
   bool has_checked_roster_ = false;

@@ -17,12 +17,6 @@ Task<> require_our_bucket(const Bucket& bucket) {
   }
 }
 
-// A group's first catalogue is empty.
-bool is_first(const Series::Version& version) {
-  const auto catalogue = decode<Catalogue>(version.content);
-  return !catalogue.deleted && catalogue.state.position == Position{};
-}
-
 // Each catalogue has its group's name, so a listing makes up for a roster that is lost.
 Task<> add_listed(const Bucket& bucket, std::set<std::string>& names) {
   std::set<std::string> folders;
@@ -54,10 +48,8 @@ Task<std::optional<Catalogue>> find_any_catalogue(const Bucket& bucket, std::str
   auto newest = co_await series.newest([&](const Series::Version& likely) {
     if (on_likely) on_likely(decode<Catalogue>(likely.content));
   });
-  // A group's first catalogue, or its copy, may be on its way until the roster says otherwise.
-  bool is_beginning = !newest || (newest->later == Series::Later::kPossible && is_first(*newest));
-  if (is_beginning && std::ranges::binary_search((co_await read_roster(bucket)).begun, group)) {
-    is_beginning = false;
+  // A group's first catalogue may be on its way until the roster says otherwise.
+  if (!newest && std::ranges::binary_search((co_await read_roster(bucket)).begun, group)) {
     newest = co_await series.newest();
     if (!newest) {
       throw Error(ErrorCode::kDamaged, "the catalogues of {}, in {}, are missing from the store", group,
@@ -66,7 +58,7 @@ Task<std::optional<Catalogue>> find_any_catalogue(const Bucket& bucket, std::str
   }
   if (!newest) co_return std::nullopt;
   auto catalogue = decode<Catalogue>(newest->content);
-  catalogue.later_is_damaged = newest->later != Series::Later::kNone && !is_beginning;
+  catalogue.later_is_damaged = newest->later != Series::Later::kNone;
   co_return catalogue;
 }
 

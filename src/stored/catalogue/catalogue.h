@@ -35,6 +35,7 @@ struct Catalogue {
   RetentionClock clock;
   bool may_lack_bookmarks = false;  // A node read it from the store, for want of etcd.
   bool later_is_damaged = false;    // Or may be lost. Its points are exact all the same.
+  std::vector<Outage> spoiled;      // The stretches in which known damage spoils some or all points.
 
   const Bookmark* find_bookmark(std::string_view name) const;
 };

@@ -9,8 +9,6 @@ namespace varve {
 
 std::string label_key(uint32_t era) { return fmt::format("owners/{}", era); }
 
-std::string spare_label_key(uint32_t era) { return fmt::format("{}roster/owner-{}", kCataloguesFolder, era); }
-
 Series catalogue_series(const Bucket& bucket, std::string_view group) {
   const Key tag = derive_key(bucket.key, fmt::format("catalogue of {}", group));
   return {bucket, fmt::format("{}{:02x}/", kCataloguesFolder, fmt::join(std::span(tag).first(12), ""))};

@@ -8,7 +8,7 @@ namespace varve {
 // Names a cluster that owns the bucket, for one era. That of era 0 also shows that the key is right.
 struct Label {
   uint64_t cluster = 0;
-  uint64_t stamp = 0;  // Random, unless it is the label that began the era. See node/catalogue/labels.h.
+  uint64_t unused = 0;
 };
 
 struct Roster {
@@ -28,8 +28,6 @@ Series roster_series(const Bucket& bucket);
 Task<Roster> read_roster(const Bucket& bucket);
 
 std::string label_key(uint32_t era);
-// Only the cluster that owns the bucket reads this one.
-std::string spare_label_key(uint32_t era);
 
 // Throws kFailed, with advice, if the label does not open.
 Task<std::optional<Label>> read_label(const Bucket& bucket, uint32_t era);

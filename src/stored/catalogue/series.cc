@@ -152,21 +152,28 @@ class Series::Search {
 
 std::string Series::key_of(uint64_t sequence) const { return fmt::format("{}{:016x}", folder_, sequence); }
 
+Task<size_t> Series::put(std::string key, Bytes content) const {
+  const Bytes stored = wrap(bucket_.key, key, content);
+  co_await bucket_.store.put(key, {stored}, Urgency::kMetadata);
+  co_return stored.size();
+}
+
+// The copy goes first, so no commit, however it ends, leaves a version without one.
 Task<size_t> Series::publish(uint64_t sequence, Bytes content) const {
-  const auto put = [&](std::string key) -> Task<size_t> {
-    const Bytes stored = wrap(bucket_.key, key, content);
-    co_await bucket_.store.put(key, {stored}, Urgency::kMetadata);
-    co_return stored.size();
-  };
-  size_t size = 0;
-  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
-    std::string key = part == 0 ? key_of(sequence) : copy_key_of(sequence);
-    const size_t sent = co_await put(std::move(key));
-    size += sent;
-  });
+  const size_t size = co_await publish_copy(sequence, content);
+  co_return size + co_await complete(sequence, content);
+}
+
+Task<size_t> Series::publish_copy(uint64_t sequence, Bytes content) const {
+  return put(copy_key_of(sequence), std::move(content));
+}
+
+Task<size_t> Series::complete(uint64_t sequence, Bytes content) const {
+  const size_t size = co_await put(key_of(sequence), content);
   // A search passes through the start of every era, also of those in which the document did not exist.
   if (sequence % kEraLength == 0) {
-    for (uint64_t start = sequence - kEraLength; start > 0; start -= kEraLength) co_await put(key_of(start));
+    for (uint64_t start = sequence - kEraLength; start > 0; start -= kEraLength)
+      co_await put(key_of(start), content);
   }
   co_return size;
 }
@@ -208,9 +215,8 @@ Task<> Series::bridge(uint64_t sequence, Bytes content) const {
   }
   // The last one goes last, since it is what shows that there is nothing to do.
   const auto fill = [&](uint64_t version) -> Task<> {
-    const std::string key = key_of(version);
-    if (!co_await bucket_.store.get_tail(key, 1, Urgency::kMetadata))
-      co_await bucket_.store.put(key, {wrap(bucket_.key, key, content)}, Urgency::kMetadata);
+    if (!co_await bucket_.store.get_tail(key_of(version), 1, Urgency::kMetadata))
+      co_await put(key_of(version), content);
   };
   const std::vector versions(needed.begin(), needed.end());
   if (versions.empty()) co_return;
@@ -256,7 +262,6 @@ Task<Series::Survey> Series::survey_after(uint64_t listed, OnLikely on_likely) c
 
   survey.highest = std::max(survey.highest, listed);
   search.ask(shared_copy_key());
-  if (survey.highest > 1) search.ask(copy_key_of(survey.highest - 1));
   const uint64_t earliest =
       survey.readable ? survey.highest : survey.highest - std::min(survey.highest, kGrace);
   for (uint64_t earlier = earliest + 1; earlier < survey.highest; ++earlier) search.ask(key_of(earlier));
@@ -273,7 +278,7 @@ Task<Series::Survey> Series::survey_after(uint64_t listed, OnLikely on_likely) c
   if (!survey.readable) co_return survey;
   if (survey.readable->sequence < survey.highest) {
     survey.readable->later = Later::kDamaged;
-  } else if (!search.has(copy_key_of(survey.highest - 1)) && !search.open(shared_copy_key())) {
+  } else if (!search.open(shared_copy_key())) {
     survey.readable->later = Later::kPossible;
   }
   co_return survey;

@@ -6,7 +6,7 @@
 //  - the versions that lead from any older number to the newest are never deleted.
 //
 // Each version has a copy, which stands in for it if it is lost. The copy is deleted, or emptied, once the
-// next version is whole, so that a version without one shows that a later one is lost. See
+// next version has its own, so that a version without one shows that a later one is lost. See
 // docs/design/shipping.md.
 #pragma once
 
@@ -58,8 +58,12 @@ class Series {
   // Safe to repeat, by anyone, at any later time. Returns the bytes that it took.
   Task<size_t> publish(uint64_t sequence, Bytes content) const;
 
-  // Call it once that version is published, and before anyone relies on it. From then on the version before
-  // cannot pass for the newest, even if both objects of this one are lost.
+  // Its two steps, in this order. Readers find the version after the first.
+  Task<size_t> publish_copy(uint64_t sequence, Bytes content) const;
+  Task<size_t> complete(uint64_t sequence, Bytes content) const;
+
+  // Call it once that version's copy is published, and before anyone relies on it. From then on the version
+  // before cannot pass for the newest, even if both objects of this one are lost.
   Task<> supersede(uint64_t sequence) const;
 
   // For a bucket that has lost versions before this one: stores its content in place of those that a search
@@ -89,6 +93,7 @@ class Series {
   std::string shared_copy_key() const { return folder_ + "newest"; }
   // Says that there is a later version, in a bucket that lets no copy be deleted or emptied.
   std::string marker_key_of(uint64_t sequence) const { return key_of(sequence) + "-old"; }
+  Task<size_t> put(std::string key, Bytes content) const;
   std::optional<uint64_t> sequence_of(std::string_view key) const;
   Task<uint64_t> highest_listed() const;
   Task<Survey> survey_after(uint64_t listed, OnLikely on_likely) const;

@@ -28,10 +28,8 @@ Task<bool> may_show(BlockCache& cache, const Timeline& timeline, Timestamp momen
 
 }  // namespace
 
-Piece lost_piece(std::optional<Timestamp> fallback) {
-  return {.pack = kLostPack,
-          .length = 16 * kMiB,
-          .checksum = fallback ? piece_checksum(encode(*fallback)) | 1 : 0};
+Piece lost_piece(Timestamp fallback) {
+  return {.pack = kLostPack, .length = 16 * kMiB, .checksum = piece_checksum(encode(fallback)) | 1};
 }
 
 // Writes only cover lost pieces, so the first retained moment shows all that any does. That moment may be a

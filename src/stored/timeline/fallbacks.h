@@ -11,8 +11,9 @@ namespace varve {
 // That of a checkpoint at the end of `span`. It differs from that end only in the last record's ranges.
 inline Timestamp fallback_of(const Span& span) { return span.last().time - 1ns; }
 
-// Without a fallback, what it stands for is lost for good.
-Piece lost_piece(std::optional<Timestamp> fallback);
+// It names its fallback by a checksum. Earlier releases also wrote 0 there, for ranges that are lost for
+// good.
+Piece lost_piece(Timestamp fallback);
 
 // Adds to `keep` the fallbacks that its moments need, and returns those. `timeline` retains all of `keep`.
 Task<std::vector<Timestamp>> keep_fallbacks(Bucket bucket, const Timeline& timeline, Retention& keep);

@@ -39,7 +39,8 @@ Task<> write_unknown(LayerWriter& writer, Piece lost, VolumeId volume, Range ins
 // One layer takes the place of the lowest damaged one, of all above it, and of the segments.
 Task<Checkpoint> make_checkpoint(BlockCache& cache, const std::function<ObjectId()>& next_id,
                                  size_t block_entries, const Span& open, const Salvage& salvage,
-                                 const GroupState& state, Piece lost) {
+                                 const GroupState& state) {
+  const Piece lost = lost_piece(fallback_of(open));
   Checkpoint fresh{.mark = open.last(), .layers = open.base.layers};
   for (const auto& [id, volume] : state.volumes) fresh.volumes[id] = {volume.name, volume.size};
   if (const auto damaged = salvage.damaged_layers(); !damaged.empty())
@@ -72,20 +73,16 @@ Task<Mending> mend_timeline(Bucket bucket, std::function<ObjectId()> next_id, co
       ranges.back() = Range::between(ranges.back().offset, inside.end());
     });
   });
-  std::optional<Timestamp> fallback;
   if (!mending.unknown.empty()) {
-    if (!budget.is_overlong(open)) co_return mending;
-    const bool knows_last_record =
-        !open.segments.empty() && !salvage.lost().contains(open.segments.back().id);
-    if (knows_last_record && (co_await load_retention(bucket, timeline)).keeps(fallback_of(open))) {
-      fallback = timeline.fallbacks.emplace_back(fallback_of(open));
-    } else if (!budget.is_overlong(open, 2)) {
-      co_return mending;  // The next commit gives it a fallback.
-    }
+    // Without a fallback it would spoil points for good, so it then waits for a commit that gives it one.
+    if (!budget.is_overlong(open) || open.segments.empty() ||
+        salvage.lost().contains(open.segments.back().id) ||
+        !(co_await load_retention(bucket, timeline)).keeps(fallback_of(open)))
+      co_return mending;
+    timeline.fallbacks.push_back(fallback_of(open));
   }
 
-  Checkpoint fresh = co_await make_checkpoint(cache, next_id, budget.block_entries, open, salvage, state,
-                                              lost_piece(fallback));
+  Checkpoint fresh = co_await make_checkpoint(cache, next_id, budget.block_entries, open, salvage, state);
   if (!open.segments.empty()) {
     open.end = open.last();
     for (const Changes& changes : salvage.sound_segments()) count_activity(changes, open.activity);

@@ -20,8 +20,8 @@ struct TimelineBudget {
 
   // An open span grows while it has lost an object. From here on, a checkpoint does not wait for the unknown
   // ranges to be written again, or for the object to come back.
-  bool is_overlong(const Span& open, size_t times = 1) const {
-    return open.segments.size() >= times * 4 * span_segments || open.base.layers.size() >= times * 64;
+  bool is_overlong(const Span& open) const {
+    return open.segments.size() >= 4 * span_segments || open.base.layers.size() >= 64;
   }
 
   Semaphore checkpoints{600 * kKiB};  // Counts extents, as does the next.

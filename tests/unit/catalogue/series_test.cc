@@ -9,7 +9,6 @@
 #include "stored/catalogue/envelope.h"
 #include "stored/catalogue/layout.h"
 #include "unit/ship/hooks.h"
-#include "world/known_issue.h"
 #include "world/sim_store.h"
 
 namespace varve {
@@ -133,24 +132,44 @@ TEST_F(SeriesTest, AVersionWhoseCopyMustStayIsMarkedAsOld) {
   });
 }
 
-TEST(KnownIssue, ReturnedCopyHidesALostCatalogue) {
-  expect_known_issue("passes for the newest", [](bool does_copy_return) {
-    sim::World world;
-    sim::SimStore store(world);
-    const auto client = store.attach();
-    const Series series({*client, {1}}, "s/");
-    world.run([&]() -> Task<> {
-      co_await series.publish(1, encode(uint64_t{1}));
-      const auto old_bucket = store.objects();
-      for (const uint64_t sequence : {2, 3}) {
-        co_await series.publish(sequence, encode(sequence));
-        co_await series.supersede(sequence);
+TEST_F(SeriesTest, ACopyThatHasReturnedDoesNotHideALostVersion) {
+  world_.run([&]() -> Task<> {
+    co_await publish(1);
+    const auto old_bucket = store_.objects();
+    for (const uint64_t sequence : {2, 3}) {
+      co_await publish(sequence);
+      co_await series_.supersede(sequence);
+    }
+    store_.objects().insert(old_bucket.begin(), old_bucket.end());
+    for (const char* key : {"s/0000000000000003", "s/0000000000000003-copy"}) store_.objects().erase(key);
+    EXPECT_EQ((co_await series_.newest()).value().later, Series::Later::kPossible);
+  });
+}
+
+TEST_F(SeriesTest, NoCommitRaisesTheAlarmWhereverItsWriterDies) {
+  store_.faults().stragglers = 0.2;
+  std::vector<std::map<std::string, Bytes>> states;
+  store_.observe(
+      [&](const std::string&, const std::optional<Bytes>&) { states.push_back(store_.objects()); });
+  world_.run([&]() -> Task<> {
+    const auto write = [&]() -> Task<> {
+      for (uint64_t sequence = 1; sequence <= 40; ++sequence) {
+        co_await publish(sequence);
+        co_await series_.supersede(sequence);
       }
-      if (does_copy_return) store.objects().insert(old_bucket.begin(), old_bucket.end());
-      for (const char* key : {"s/0000000000000003", "s/0000000000000003-copy"}) store.objects().erase(key);
-      EXPECT_EQ((co_await series.newest()).value().later, Series::Later::kPossible)
-          << "an older version passes for the newest";
-    });
+    };
+    const auto expect_no_alarm = [&]() -> Task<> {
+      EXPECT_EQ((co_await series_.newest()).value_or(Series::Version{}).later, Series::Later::kNone);
+    };
+    Scope reader;
+    reader.spawn(repeat("reading", 1ms, expect_no_alarm));
+    co_await write();
+    reader.cancel();
+    store_.observe({});
+    for (const auto& state : states) {
+      store_.objects() = state;
+      co_await expect_no_alarm();
+    }
   });
 }
 

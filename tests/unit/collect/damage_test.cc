@@ -86,6 +86,39 @@ TEST(Damage, APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoin
   });
 }
 
+// Nothing looks at the bucket between the loss and the collection that would thin the period.
+TEST(Damage, APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing) {
+  for (const bool is_in_ledger : {false, true}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(is_in_ledger);
+      constexpr Duration kPeriod = 2min;
+      co_await site.create("g", {.keep_all = 5min, .keep = {{kPeriod, 24h}}});
+      const auto lost = co_await added_by(site.fill("g", 1), store, "packs/");
+      if (is_in_ledger) co_await site.collect();
+      co_await site.forget_released_records();
+      co_await sleep_for(2 * kPeriod - runtime().wall_time().time_since_epoch() % kPeriod + 1s);
+      const Timestamp begun = runtime().wall_time() - 1s;
+      for (const auto& [key, content] : lost) store.objects().erase(key);
+      KnownPoint point = co_await site.fill("g", 2);
+      co_await sleep_for(kPeriod + 6min);
+      co_await site.ship("g");
+      co_await failure_of(site.collect());
+      co_await site.check();
+      co_await site.collect();
+
+      const auto direct = store.attach();
+      const Bucket bucket{*direct, site.key};
+      const Retention kept = co_await load_retention(bucket, (co_await find_catalogue(bucket, "g")).timeline);
+      EXPECT_GT(kept.all_since, begun + kPeriod);
+      const auto whole = std::ranges::upper_bound(kept.points, begun);
+      EXPECT_TRUE(whole != kept.points.end() && *whole < begun + 10s);
+      if (whole == kept.points.end()) co_return;
+      point.time = *whole;
+      co_await site.expect_exact(point);
+    });
+  }
+}
+
 TEST(Damage, APackIsStoredAgainFromTheJournalsAndItsDeltasStillWork) {
   for (const bool is_missing : {true, false}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {

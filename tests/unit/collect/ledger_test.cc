@@ -6,8 +6,8 @@
 #include "node/collect/hollow.h"
 #include "node/collect/ledger_store.h"
 #include "node/collect/mark.h"
+#include "unit/collect/flapping_disk.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -325,25 +325,34 @@ TEST(PackQueue, AVersionThatWentToAnEmptyStoreReplacesNothing) {
   });
 }
 
-// The store is without its disk for the upload and for the look at the new version, and has it for the look
-// at the old one and for the deletion. So the new version is there until the old one goes.
-TEST(KnownIssue, HollowedPackGoesToAnEmptyStore) {
-  expect_known_issue("it is missing from the store", [](bool loses_disk_twice) {
-    std::string uploaded;
+TEST(PackQueue, LosesNothingHoweverOftenTheStoreLosesAndRegainsItsDisk) {
+  for (uint32_t schedule = 0; schedule < FlappingDisk::kSchedules; ++schedule) {
+    SCOPED_TRACE(schedule);
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
       const KnownPoint point = co_await make_sparse_packs(site);
-      site.hook = [&](Request request) -> Task<> {
-        if (puts_a_version(request) && uploaded.empty()) uploaded = request.what.substr(4);
-        if (loses_disk_twice && request.what == "remove " + uploaded.substr(0, uploaded.find('.')))
-          store.objects().erase(uploaded);
-        co_return;
-      };
-      co_await failure_of(site.collect());
-      site.hook = nullptr;
-      EXPECT_FALSE(uploaded.empty());
+      {
+        const FlappingDisk disk(site, store, schedule);
+        co_await failure_of(site.collect());
+        EXPECT_TRUE(disk.has_flapped());
+      }
       co_await site.expect_exact(point);
     });
-  });
+  }
+}
+
+TEST(PackQueue, WaitsForAListingThatIsLateAndLeavesOneThatIsVeryLateToALaterCollection) {
+  for (const Duration delay : {Duration(30s), Duration(10min)}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      const KnownPoint point = co_await make_sparse_packs(site);
+      store.faults().list_delay = delay;
+      co_await sleep_for(delay);
+      EXPECT_EQ((co_await site.collect()).hollowed_packs > 0, delay == 30s);
+      co_await sleep_for(delay);
+      for (int twice = 0; twice < 2; ++twice) co_await site.collect();
+      EXPECT_LT(bytes_under(store, "packs/"), kVolumeSize * 12 / 10);
+      co_await site.expect_exact(point);
+    });
+  }
 }
 
 TEST(PackQueue, EveryNodeHollowsAndADeadOnesShareIsHandedOutAgain) {

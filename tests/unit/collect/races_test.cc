@@ -122,7 +122,7 @@ TEST(Collection, ACommitOfARetiredWriterFailsAndItsNodeShipsOnUnderAnother) {
     co_await sleep_for(10s);  // The writes may be in two batches.
     const auto kv = site.kv.attach();
     Condemned condemned(*kv);
-    const std::string pack = std::prev(store.objects().lower_bound("timelines/"))->first;
+    const std::string pack = std::prev(store.objects().lower_bound("packs0"))->first;
     co_await condemned.retire({parse_pack_key(pack).value().writer});
     std::erase_if(store.objects(), [](const auto& object) { return object.first.starts_with("packs/"); });
     gate.open();

@@ -2,8 +2,8 @@
 #include <zstd.h>
 
 #include "stored/timeline/objects.h"
+#include "unit/collect/flapping_disk.h"
 #include "unit/collect/packs.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -80,9 +80,7 @@ void rebuild_pack_whose_text_many_copy(bool fit_at_once, bool is_store_slow) {
 TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) { rebuild_pack_whose_text_many_copy(false, false); }
 
 // The slow store makes those packs take over half an hour.
-TEST(KnownIssue, PackWithGzipIsNotRebuilt) {
-  expect_known_issue("cure.empty()", std::bind_front(rebuild_pack_whose_text_many_copy, true));
-}
+TEST(Rebuild, TakesAsLongAsThosePacksNeed) { rebuild_pack_whose_text_many_copy(true, true); }
 
 TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {
   for (const bool was_rebuilt_before : {false, true}) {
@@ -131,6 +129,28 @@ TEST(Rebuild, AVersionThatWentToAnEmptyStoreReplacesNothing) {
     co_await site.collect();
     co_await site.expect_exact(point);
   });
+}
+
+TEST(Rebuild, LosesNothingHoweverOftenTheStoreLosesAndRegainsItsDisk) {
+  for (uint32_t schedule = 0; schedule < FlappingDisk::kSchedules; ++schedule) {
+    SCOPED_TRACE(schedule);
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.write("g", 0, compressed_log(0));
+      Objects first = co_await added_by(site.ship("g"), store, "packs/");
+      co_await site.write("g", 256 * kKiB, compressed_log(100));
+      const KnownPoint point = co_await site.point("g");
+      const Objects second = co_await added_by(site.ship("g"), store, "packs/");
+      take_away(store, first);
+      {
+        const FlappingDisk disk(site, store, schedule, second.begin()->first);
+        co_await failure_of(site.check());
+        EXPECT_TRUE(disk.has_flapped());
+      }
+      store.objects().merge(first);
+      co_await site.expect_exact(point);
+    });
+  }
 }
 
 // Both groups' writes are in one pack, and those of the second come last.

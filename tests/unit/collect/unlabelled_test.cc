@@ -38,12 +38,13 @@ TEST(Ownership, ABucketWithoutLabelsOrRosterIsNoNewOneAndCanBeAdopted) {
   }
 }
 
-TEST(Ownership, AdoptMendsABucketWhoseTwoLabelsHaveRotted) {
+TEST(Ownership, AdoptMendsABucketWhoseLabelAndStampsHaveRotted) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
     const KnownPoint before = co_await site.fill("g", 1);
-    store.damage("owners/0");
-    store.damage("catalogues/roster/owner-0");
+    for (const auto& [key, content] : store.objects()) {
+      if (key.starts_with("owners/") || key.starts_with("stamps/")) store.damage(key);
+    }
     co_await sleep_for(1min);
     EXPECT_EQ((co_await adopt(site)).found, AdoptReport::Found::kUnlabelled);
     co_await site.expect_exact(co_await site.fill("g", 2));

@@ -127,7 +127,7 @@ TEST(Bookmarks, ACatalogueThatIsPublishedLateHasTheBookmarksOfItsCommit) {
     const std::vector<Bookmark> committed = co_await ask(ListBookmarksRequest{});
     site.hook = gate.before("put catalogues/");
     co_await gate.reached();
-    const std::string key = gate.held->what.substr(4);
+    const std::string key = gate.held->what.substr(4, gate.held->what.find("-copy") - 4);
     co_await make_bookmarks(site, 50, 200);
     std::erase_if(store.objects(), [&](const auto& object) { return object.first.starts_with(key); });
 

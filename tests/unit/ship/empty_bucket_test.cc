@@ -2,7 +2,6 @@
 #include "node/catalogue/ownership.h"
 #include "stored/catalogue/layout.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -61,8 +60,8 @@ TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
         co_await sleep_for(delay);
         store.objects().clear();
       });
-      // The spare label lies beside the rosters. It may be stored again just then, and must prove nothing.
-      EXPECT_EQ(bytes_under(store, "catalogues/roster/"), bytes_under(store, spare_label_key(0)));
+      // A stamp lies beside the rosters. It may be replaced just then, and must prove nothing.
+      EXPECT_EQ(bytes_under(store, "catalogues/roster/"), bytes_under(store, "catalogues/roster/stamp-"));
       EXPECT_EQ(co_await failure_of(site.collect()), ErrorCode::kFailed);
     });
   }
@@ -109,9 +108,8 @@ TEST(EmptyBucket, DoesNotPassForOursWithEveryCatalogueAndRosterAndCanBeStartedOv
       co_await site.create("g");
       co_await (does_disk_return ? site.ship("g") : site.fill("g", 2));
       Objects disk = store.objects();
-      std::erase_if(store.objects(), [](const auto& object) {
-        return !object.first.starts_with("catalogues/") || object.first == "catalogues/roster/owner-0";
-      });
+      std::erase_if(store.objects(),
+                    [](const auto& object) { return !object.first.starts_with("catalogues/"); });
       if (does_disk_return) co_return co_await expect_first_write_to_wait(site, store, std::move(disk));
       const AdoptRequest adopt{.accepted_losses = {"g"}};
       EXPECT_EQ((co_await await_job(site.admin, adopt, kPatience)).found, AdoptReport::Found::kEmpty);
@@ -120,30 +118,30 @@ TEST(EmptyBucket, DoesNotPassForOursWithEveryCatalogueAndRosterAndCanBeStartedOv
   }
 }
 
-TEST(EmptyBucket, IsNotSuspectedIfBothLabelsWereStoredAgainAtOnce) {
+TEST(EmptyBucket, IsNotSuspectedHoweverOftenOneFolderOfProofsIsLost) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     co_await site.create("g");
     co_await site.ship("g");
-    const auto direct = store.attach();
-    const Bucket bucket{*direct, site.key};
-    const uint64_t cluster = (co_await read_label(bucket, 0)).value().cluster;
-    co_await write_label(bucket, 0, {cluster, 1});
-    co_await write_label_at(bucket, spare_label_key(0), {cluster, 3});
-    co_await site.expect_exact(co_await site.fill("g", 1));
+    constexpr std::array kFolders = {"owners/", "catalogues/roster/", "stamps/"};
+    for (uint64_t round = 0; round < 6; ++round) {
+      const auto is_lost = [&](const auto& object) {
+        return object.first.starts_with(kFolders.at(round % 3));
+      };
+      EXPECT_GT(std::erase_if(store.objects(), is_lost), 0U);
+      co_await site.expect_exact(co_await site.fill("g", round));
+      co_await sleep_for(30s);
+    }
   });
 }
 
-TEST(EmptyBucket, IsNotSuspectedHoweverOftenOneLabelIsLost) {
+TEST(EmptyBucket, DoesNotPassForOursWithAStampThatWasOnItsWay) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("earlier");
+    co_await site.ship("earlier");
+    std::erase_if(store.objects(), [](const auto& object) { return object.first.starts_with("stamps/"); });
+    Objects disk = co_await empty_under(site, store, "stamps/", sleep_for(0s));
     co_await site.create("g");
-    co_await site.ship("g");
-    for (uint64_t round = 0; round < 4; ++round) {
-      const std::string key = round % 2 == 0 ? "owners/0" : "catalogues/roster/owner-0";
-      EXPECT_EQ(store.objects().erase(key), 1U);
-      const KnownPoint point = co_await site.fill("g", round);
-      co_await site.expect_exact(point);
-      co_await sleep_for(30s);
-    }
+    co_await expect_first_write_to_wait(site, store, std::move(disk));
   });
 }
 
@@ -178,33 +176,65 @@ TEST(EmptyBucket, APackThatItTookAndNoPointNeedsIsNoLoss) {
   });
 }
 
-// Of the label that began the era, one more upload lands when the store has just lost its disk.
-TEST(KnownIssue, RestampedLabelsStopANewCluster) {
-  expect_known_issue("has lost this cluster's label", [](bool are_both_stored_again) {
-    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-      const auto etcd = site.kv.attach("test");
-      const auto direct = store.attach();
-      const Bucket bucket{*direct, site.key};
-      co_await confirm_ownership(*etcd, bucket);
-      const uint64_t cluster = (co_await read_label(bucket, 0)).value().cluster;
-      co_await write_label(bucket, 0, {cluster, 1});
-      if (are_both_stored_again) co_await write_label_at(bucket, spare_label_key(0), {cluster, 3});
-      co_await confirm_ownership(*etcd, bucket);
+// The store hides every proof of a new cluster's bucket in turn, while nodes look at it side by side.
+TEST(EmptyBucket, IsNotSuspectedOnceANewClustersHiddenProofsAreBack) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    sim::World world(seed);
+    sim::SimKv etcd(world);
+    sim::SimStore store(world);
+    store.faults().stragglers = 0.2;
+    const auto kv = etcd.attach();
+    const auto client = store.attach();
+    const Bucket bucket{*client, {1}};
+    world.run([&]() -> Task<> {
+      co_await parallel_for(4, 4, [&](size_t part) -> Task<> {
+        for (int round = 0; round < 8; ++round) {
+          if (part > 0) {
+            co_await failure_of(confirm_ownership(*kv, bucket));
+            continue;
+          }
+          co_await sleep_for(300ms);
+          if (store.objects().empty()) continue;
+          const auto index = static_cast<ptrdiff_t>(world.below(store.objects().size()));
+          auto away = store.objects().extract(std::next(store.objects().begin(), index));
+          co_await sleep_for(300ms);
+          store.objects().insert(std::move(away));
+        }
+      });
+      co_await sleep_for(10s);
+      EXPECT_FALSE(co_await failure_of(confirm_ownership(*kv, bucket))) << seed;
     });
+  }
+}
+
+// As release 0.3.0 could leave a new cluster: it had stored both of its labels again, and trusted neither.
+TEST(EmptyBucket, IsNotSuspectedIfItsLabelsWereStoredAgain) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const auto etcd = site.kv.attach("test");
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    co_await confirm_ownership(*etcd, bucket);
+    const uint64_t cluster = (co_await read_label(bucket, 0)).value().cluster;
+    co_await write_label(bucket, 0, {cluster, 1});
+    co_await write_label_at(bucket, "catalogues/roster/owner-0", {cluster, 3});
+    EXPECT_FALSE(co_await failure_of(confirm_ownership(*etcd, bucket)));
   });
 }
 
-TEST(KnownIssue, RosterMakesAnEmptyBucketPassForOurs) {
-  expect_known_issue("WaitShippedRequest", [](bool does_label_land) {
+// An upload is delivered once more when the store has just lost its disk.
+TEST(EmptyBucket, DoesNotPassForOursWithAnyOneOfItsObjects) {
+  for (size_t index = 0, objects = 1; index < objects; ++index) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
       co_await site.create("earlier");
       co_await site.ship("earlier");
       Objects disk = std::exchange(store.objects(), {});
-      if (does_label_land) store.objects().insert(*disk.find("owners/0"));
+      objects = disk.size();
+      SCOPED_TRACE(
+          store.objects().insert(*std::next(disk.begin(), static_cast<ptrdiff_t>(index))).first->first);
       co_await site.create("g");
       co_await expect_first_write_to_wait(site, store, std::move(disk));
     });
-  });
+  }
 }
 
 }  // namespace

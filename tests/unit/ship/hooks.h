@@ -98,6 +98,7 @@ class HookedStore : public ObjectStore, Hooked {
     return store_->get_range(key, range, urgency);
   }
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
+    if (sees_probes && length == 1) return around("probe " + key, store_->get_tail(key, length, urgency));
     return store_->get_tail(key, length, urgency);
   }
   Task<> remove(std::vector<std::string> keys) override {
@@ -111,6 +112,7 @@ class HookedStore : public ObjectStore, Hooked {
   }
 
   std::function<Timestamp()> clock;
+  static inline bool sees_probes = false;  // The hook also gets "probe KEY", for a look at whether it exists.
 
  private:
   std::unique_ptr<ObjectStore> store_;

@@ -1,5 +1,6 @@
 // The list of a group's thinned points, when the bucket has lost it or does not answer.
 #include "node/catalogue/records.h"
+#include "stored/timeline/objects.h"
 #include "unit/ship/rig.h"
 
 namespace varve::rig {
@@ -76,6 +77,27 @@ TEST(ThinnedPoints, ANewLeaderCopiesAListThatEtcdLacks) {
     co_await make_thinned_history(site);
     const Retention before = co_await retention_of(site, store);
     co_await set_policy(site, {.keep_all = 2s, .keep = {{1s, 1h}}});
+    const auto etcd = site.kv.attach();
+    for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
+      co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});
+    co_await site.restart_each();
+    co_await sleep_for(15s);
+    co_await lose_the_list(site, store);
+    EXPECT_TRUE(co_await retention_of(site, store) == before);
+  });
+}
+
+TEST(ThinnedPoints, AListThatIsTooLongForEtcdComesBackAsItWas) {
+  simulate([](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await make_thinned_history(site);
+    Retention before = co_await retention_of(site, store);
+    std::vector<Timestamp> early;
+    for (Timestamp time; early.size() < 200'000;)
+      early.push_back(time += Duration(1 + world.below(1ULL << 40)));
+    before.points.insert(before.points.begin(), early.begin(), early.end());
+    const auto direct = store.attach();
+    co_await put_value({*direct, site.key}, (co_await catalogue_of(site)).timeline.points.value(),
+                       before.points);
     const auto etcd = site.kv.attach();
     for (const KvEntry& copy : (co_await etcd->list("points/")).entries)
       co_await etcd->commit({.changes = {{copy.key, std::nullopt}}});

@@ -1,8 +1,8 @@
 // A timeline that has lost any one of its objects, or a block of one.
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/mend.h"
 #include "stored/timeline/objects.h"
 #include "unit/timeline/model.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -104,6 +104,16 @@ TEST(LostTimelineObject, AFreshCheckpointIsRightButForWhatItCallsUnknown) {
     const GroupState& state = rig.log.state();
     const Mending mending = co_await mend_timeline(
         rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, impatient, rig.timeline, state);
+    if (!mending.timeline && !mending.unknown.empty()) {
+      const Span& open = rig.timeline.open;
+      const auto is_newest = [&](const Loss& loss) { return loss.object == open.segments.back().id; };
+      co_await walk_past(rig, losses, true);
+      const Retention kept = co_await load_retention(rig.bucket, rig.timeline);
+      EXPECT_TRUE(open.segments.empty() || std::ranges::any_of(losses, is_newest) ||
+                  !kept.keeps(fallback_of(open)))
+          << "it waits though it has a fallback";
+      co_return;
+    }
     mended += mending.timeline ? 1 : 0;
     rig.timeline = mending.timeline.value_or(rig.timeline);
     Picture expected = rig.log.at(state.time);
@@ -148,11 +158,20 @@ TEST(LostTimelineObject, ACheckpointWaitsForItHoweverLargeTheVolumesAre) {
   });
 }
 
-TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack) {
+TEST(LostTimelineObject, ACheckNamesWhatACheckpointWithoutAFallbackCalledUnknownAlsoOnceItIsBack) {
   TimelineRig rig(1);
   rig.world.run([&]() -> Task<> {
     rig.timeline = co_await rig.extended(rig.log.grow(30));
-    rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
+    auto away = rig.store.objects().extract(timeline_key(rig.timeline.open.segments.back().id));
+    do {
+      rig.timeline = co_await rig.extended(rig.log.grow(1));
+    } while (rig.timeline.open.segments.size() < 2);
+    const Mending mending = co_await mend_timeline(
+        rig.bucket, [&] { return ObjectId{7, ++rig.serial}; }, {.span_segments = 0, .block_entries = 64},
+        rig.timeline, rig.log.state());
+    rig.store.objects().insert(std::move(away));
+    rig.timeline = mending.timeline.value();
+    rig.timeline.fallbacks.clear();  // As earlier releases left it.
     std::vector<Loss> losses;
     const std::set<Piece> named = co_await walk_past(rig, losses, true);
     EXPECT_TRUE(losses.empty());
@@ -160,19 +179,16 @@ TEST(LostTimelineObject, ACheckNamesWhatACheckpointCalledUnknownAlsoOnceItIsBack
   });
 }
 
-// A checkpoint that could not wait for the last segment should be whole once that is back.
-TEST(KnownIssue, MendSpoilsPointsThoughTheObjectReturns) {
-  expect_known_issue("found == rig.log.at", [](bool was_away) {
-    TimelineRig rig(1);
-    rig.world.run([&]() -> Task<> {
-      rig.timeline = co_await rig.extended(rig.log.grow(30));
-      if (was_away)
-        rig.timeline = (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value();
-      rig.replace_writer();
-      rig.timeline = co_await rig.extended(rig.log.grow(1));
-      const Picture found = co_await rig.picture_at({rig.timeline.end.time});
-      EXPECT_TRUE(found == rig.log.at(rig.timeline.end.time));
-    });
+TEST(LostTimelineObject, NoPointIsSpoiledForGoodHoweverLongTheNewestSegmentIsAway) {
+  TimelineRig rig(1);
+  rig.world.run([&]() -> Task<> {
+    rig.timeline = co_await rig.extended(rig.log.grow(30));
+    rig.timeline =
+        (co_await mend_without_last_segment(rig, rig.log.state(), 0)).timeline.value_or(rig.timeline);
+    rig.replace_writer();
+    rig.timeline = co_await rig.extended(rig.log.grow(1));
+    const Picture found = co_await rig.picture_at({rig.timeline.end.time});
+    EXPECT_TRUE(found == rig.log.at(rig.timeline.end.time));
   });
 }
 
@@ -231,16 +247,6 @@ TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinne
     });
   }
   EXPECT_GE(fallbacks, 40U);
-}
-
-TEST(LostTimelineObject, ACheckpointWaitsAWhileLongerIfItWouldHaveNoFallback) {
-  TimelineRig rig(1);
-  rig.budget.span_segments = rig.budget.span_weight = 1000;
-  rig.world.run([&]() -> Task<> {
-    while (rig.timeline.open.segments.size() < 8) rig.timeline = co_await rig.extended(rig.log.grow(6));
-    EXPECT_FALSE((co_await mend_without_last_segment(rig, rig.log.state(), 2)).timeline);
-    EXPECT_TRUE((co_await mend_without_last_segment(rig, rig.log.state(), 1)).timeline);
-  });
 }
 
 TEST(LostTimelineObject, ItExpiresLikeAnyOther) {

@@ -1,0 +1,65 @@
+# Whose bucket is it?
+
+A store can restart without its disk, and then shows an empty bucket at the right address. Whatever is shipped there is gone when the disk returns.
+A group with history notices, since its last commit is missing. A group that has shipped nothing has only the cluster's own proof to go by.
+
+## The problem
+
+That proof had grown clue by clue: a label, then the roster, then a spare label, stamps inside labels that were stored again, a list of 32 of those in etcd, and an exception for two
+unproven labels beside the roster. [Two](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) [bugs](bugs/restamped-labels-stop-a-new-cluster.md) were left, and they had two causes:
+
+- One object was enough, so one upload that landed late, or twice, made an empty bucket ours.
+- Proofs had fixed keys, so a node that mended one could overwrite a good one.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| One writer, chosen in etcd, stores the first label with a stamp | It was the plan. But the bug's own test delivers that upload a second time, with its stamp, so it would still fail. Overwriting stays too |
+| One `head` object, replaced with `If-Match` | Airtight, but stores without conditional writes drop out |
+| Two of the label, the spare and the roster | Anyone publishes the roster again, and the overwriting stays |
+| Two of four, half under `owners/` and half beside the rosters | It needs no new folder. But two can be replaced while the other two vouch, and both uploads may go astray |
+| Never replace a lost proof | Airtight but for duplicates. The second loss in a bucket's life would stop shipping |
+| **Two of three objects with random names, which etcd lists** | Built (`node/catalogue/stamps.h`) |
+
+The name is the proof, so nothing is overwritten, and an upload of a node that lost the race means nothing. The label now only fences an old cluster and tests the key.
+A verdict is recorded by compare-and-set on the record that the bucket was compared with. That replaced the second looks by which nodes had coped with each other at a first start.
+
+## What the model corrected
+
+We believed that at most one named stamp could ever be in the empty bucket, however the disk came and went. `models/store.pml` refuted that in 76 steps: if the disk changes *between* the three GETs of
+one look, one stamp from each bucket makes two, and a second replacement goes astray. Only a listing is one request, and the three have no common prefix, on purpose.
+So etcd takes a new stamp only once a second look has found all three, as was already so for the first ones. The model takes one look to meet one disk, and checks the rest without that second look: no error
+in 18 million states, with two nodes of two rounds each. A store that deals requests out at random between two disks defeats this, and also loses the packs that it acknowledges.
+
+## The limit
+
+An empty bucket into which two stamps are delivered a second time is the same, request for request, as the real one after losing everything else. A rule that survives the loss of one proof of n falls to n − 1 such deliveries.
+What is shipped there is lost by a store that acknowledged it, served it back and then dropped it.
+
+## Replacing a pack
+
+Hollowing and rebuilding upload a new version and delete the old. They looked for the old one and then for the new, and a store that changed its disk twice passed both looks.
+
+| Option | |
+| --- | --- |
+| Delete a collection later, after reading the new version | It narrows the window, and downloads each hollowed pack once more |
+| Look again after the deletion, and upload again | One more look, and one more change of disk defeats it |
+| Overwrite in place | Airtight with no condition at all, since any version serves. But every cache, and Object Lock, counts on one content for a key |
+| **Delete once one listing shows both** | One request meets one disk. The collection's own deletion of lower versions already went by this |
+
+A late listing can only delay the deletion. The wait holds neither a slot nor memory, and a rebuild stores the packs of one level side by side, so `gc` and `check` pay the store's delay about once, not for each pack.
+That is nothing where listings are consistent, and 30 s with the lab's default. Each replaced pack costs one LIST in place of two GETs.
+
+## Which catalogue is newest
+
+A version without its copy shows that a later one was lost. That had an exception, for a commit under way: the version before still has its copy. [A copy that was put back](bugs/returned-copy-hides-a-lost-catalogue.md) made use of it.
+Refusing or warning in that state would be wrong in the midst of each commit. So the copy is now uploaded first, and the state does not arise. The exception is gone, and so is another for a group's first catalogue.
+Done plainly, that made a backlog's commits take three round trips in place of two, which a test caught. So the second object is uploaded while the commit is confirmed, and a commit has the requests and the round trips that it had.
+
+## Size and cost
+
+The code that says whose bucket it is and which catalogue is newest had 1,888 lines, and has 1,950. The special cases are fewer, but the lines are not: the function that weighed the labels is now four short ones.
+We had hoped to delete the second looks of `bucket_proof.cc` too. They guard a commit's own objects, which no proof of the bucket speaks for, so they stay.
+
+A commit with new objects takes one more GET, and a node's confirmation, every 15 s or so, two more.

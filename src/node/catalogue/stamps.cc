@@ -1,0 +1,70 @@
+#include "node/catalogue/stamps.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/runtime/scope.h"
+#include "clients/s3/object_refused.h"
+
+namespace varve {
+namespace {
+
+constexpr std::array kFolders = {"stamps/", "owners/", "catalogues/roster/"};
+
+std::string key_of(const Stamps& stamps, size_t place) {
+  return fmt::format("{}stamp-{:016x}", kFolders.at(place), stamps.at(place));
+}
+
+Task<std::vector<size_t>> find_missing_of_first(size_t count, const Bucket& bucket, const Stamps& stamps) {
+  std::vector<size_t> missing;
+  co_await parallel_for(count, count, [&](size_t place) -> Task<> {
+    if (stamps.empty() || !co_await find_label(bucket, key_of(stamps, place))) missing.push_back(place);
+  });
+  co_return missing;
+}
+
+}  // namespace
+
+Task<std::vector<size_t>> find_missing_stamps(const Bucket& bucket, const Stamps& stamps) {
+  return find_missing_of_first(kFolders.size(), bucket, stamps);
+}
+
+Task<bool> has_stamps(const Bucket& bucket, const Stamps& stamps) {
+  co_return (co_await find_missing_of_first(2, bucket, stamps)).empty() ||
+      proves_bucket(co_await find_missing_stamps(bucket, stamps));
+}
+
+Task<Stamps> renew_stamps(const Bucket& bucket, uint64_t cluster, Stamps stamps,
+                          const std::vector<size_t>& places) {
+  stamps.resize(kFolders.size());
+  co_await parallel_for(places.size(), places.size(), [&](size_t index) {
+    stamps[places[index]] = runtime().random();
+    return write_label_at(bucket, key_of(stamps, places[index]), {cluster});
+  });
+  co_return stamps;
+}
+
+Task<> discard_stamps(const Bucket& bucket, const Stamps& stamps, const std::vector<size_t>& places) {
+  std::vector<std::string> keys(places.size());
+  std::ranges::transform(places, keys.begin(), std::bind_front(key_of, stamps));
+  try {
+    co_await with_timeout(3s, "deleting", bucket.store.remove(std::move(keys)));
+  } catch (const Error& error) {
+    spdlog::debug("unused stamps are left in the bucket: {}", error.what());
+  }
+}
+
+bool is_unreadable_label(const Error& error) {
+  return error.code() == ErrorCode::kFailed || error.code() == ErrorCode::kDamaged ||
+         dynamic_cast<const ObjectRefused*>(&error) != nullptr;
+}
+
+Task<std::optional<Label>> find_label(const Bucket& bucket, std::string key) {
+  try {
+    co_return co_await read_label_at(bucket, std::move(key));
+  } catch (const Error& error) {
+    if (!is_unreadable_label(error)) throw;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace varve
