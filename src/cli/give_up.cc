@@ -9,6 +9,7 @@
 #include "protocol/log_messages.h"
 #include "protocol/ship_messages.h"
 #include "stored/catalogue/catalogue.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve::cli {
 namespace {

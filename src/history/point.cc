@@ -10,6 +10,7 @@
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "history/last_change.h"
+#include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -212,23 +213,37 @@ Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time,
   co_await refuse(source, refusal_of(source.group(), time, whole, kept, is_shipped), time, whole, kept);
 }
 
-// Bookmarks, `latest` and an alert's last clean moment name records, so no step of the clock affects them.
-void check_clock(std::string_view group, const Point& point, Timestamp time, const GroupState& state) {
+// Bookmarks, positions, `latest` and an alert's last clean moment name records, so no clock affects them.
+std::optional<Error> clock_refusal(std::string_view group, const Point& point, Timestamp time,
+                                   const GroupState& state) {
   const bool counts_back = std::holds_alternative<Duration>(point);
-  if (!counts_back && !std::holds_alternative<Timestamp>(point)) return;
-  const Outage* stretch = find_outage(state.mistimed, time);
+  if (!counts_back && (!std::holds_alternative<Timestamp>(point) || time > state.time)) return std::nullopt;
+  const std::vector<Outage> unplaced = unplaced_times(state);
+  const Outage* stretch = find_outage(unplaced, time);
   // Counting back across a step would count time that never passed, or leave out time that did.
-  if (stretch == nullptr && counts_back && !state.mistimed.empty() && state.mistimed.back().to > time)
-    stretch = &state.mistimed.back();
-  if (stretch == nullptr) return;
+  if (stretch == nullptr && counts_back && !unplaced.empty() &&
+      unplaced.back().to.value_or(Timestamp::max()) > time)
+    stretch = &unplaced.back();
+  if (stretch == nullptr) return std::nullopt;
   for (const auto& [volume, alert] : state.live_alerts()) {
-    if (!counts_back && alert.last_clean == time) return;
+    if (!counts_back && alert.last_clean == time) return std::nullopt;
   }
-  throw Error(ErrorCode::kNotRetained,
-              "the nodes' clocks stepped, so no time between {} and {} says when a write to {} was made, and "
-              "none can "
-              "be counted back across that stretch. Name a time outside it, a bookmark, or latest.",
-              format_time(stretch->from), format_time(*stretch->to), group);
+  return Error(
+      ErrorCode::kNotRetained,
+      "the nodes' clocks stepped or were in dispute, so no time after {}{} says when a write to {} was "
+      "made, and none can be counted back across that stretch. A bookmark, a position or latest can name "
+      "its moments.",
+      format_time(stretch->from), stretch->to ? " and before " + format_time(*stretch->to) : "", group);
+}
+
+Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Timestamp time,
+                   GroupState state) {
+  const std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
+  if (!refusal) co_return;
+  const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
+  if (point_at_or_before(time, state, kept, Naming::kByTime) == time) throw Error(*refusal);  // Counted back.
+  const Error whole(refusal->code(), "{} {}", refusal->what(), nearest_points(time, state, kept));
+  co_await refuse(source, whole, time, state, kept);
 }
 
 // The last point at or before `time`, or `time` itself if there is none. An added volume's first copy holds
@@ -285,7 +300,7 @@ Task<Timestamp> resolve_in_store(Source& source, Point point) {
     throw Error(ErrorCode::kDamaged, "the newest catalogue of {} is damaged or missing. {}", source.group(),
                 nearest_points(newest, catalogue->state, {}));
   }
-  check_clock(source.group(), point, time, catalogue->state);
+  co_await check_clock(source, *catalogue, point, time, catalogue->state);
   co_await check_against(source, *catalogue, time, catalogue->state, true);
   co_return time;
 }
@@ -297,7 +312,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   if (time && point_at_or_before(*time, catalogue->state, {}) == time) {
     co_await source.ask_leader_for_gaps(kWaitForLeader);
     co_await check_no_gap_is_known(source, *time);
-    check_clock(source.group(), point, *time, source.newest_state());
+    co_await check_clock(source, *catalogue, point, *time, source.newest_state());
     co_await check_against(source, *catalogue, *time, catalogue->state, false);
     co_return *time;
   }
@@ -309,7 +324,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
   const auto* ago = std::get_if<Duration>(&point);
   time = time.value_or(state.time - (ago == nullptr ? 0s : *ago));
   state = co_await wait_until_settled(source, std::move(state), *time);
-  check_clock(source.group(), point, *time, state);
+  co_await check_clock(source, *catalogue, point, *time, state);
   if (std::holds_alternative<Latest>(point)) {
     source.set_present(*time);
     time = co_await last_point_until(source, *catalogue, *time, state);
@@ -369,12 +384,14 @@ Task<bool> names_begun(Source& source, Point point, Begun begun) {
 Task<Timestamp> time_ago(Source& source, Duration ago) {
   if (!source.has_cluster()) co_return runtime().wall_time() - ago;
   const GroupState state = (co_await source.status()).state;
-  check_clock(source.group(), ago, state.time - ago, state);
+  const auto catalogue = co_await source.catalogue();
+  co_await check_clock(source, *catalogue, ago, state.time - ago, state);
   co_return state.time - ago;
 }
 
 void check_counted_back(const Source& source, Timestamp time) {
-  check_clock(source.group(), Duration(), time, source.newest_state());
+  if (const auto refusal = clock_refusal(source.group(), Duration(), time, source.newest_state()))
+    throw Error(*refusal);
 }
 
 Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {

@@ -131,7 +131,7 @@ Task<Location> Attachment::watch_for_successor(Location at) {
 
 void Attachment::send_unsent() {
   if (!channel_ || !channel_->is_open()) return;
-  const WritesFrame head{group_.id, volume_, session_, began_, progress_.saved};
+  const WritesFrame head{group_.id, volume_, session_, began_, progress_.saved, runtime().wall_time()};
   if (std::exchange(must_ask_, false)) channel_->send(head);
   while (sent_ < last_appended() && (in_flight_ < kWindow || sent_ < step_ends_)) {
     const auto records = first_frame_of(unsaved_.all().subspan(sent_ - progress_.saved));

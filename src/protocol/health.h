@@ -38,7 +38,6 @@ struct NodeHealth {
   Contact store = Contact::kUnknown;
   std::optional<Duration> last_release_age;  // Of any log that it has a copy of.
   Duration steady_time{};                    // Its monotonic clock, which holds for one `life`.
-  Duration leapt{};                          // The part of that which passed while it did not run.
 
   // To keep a copy, and to lead, which takes shipping too.
   bool is_fit() const { return !disk_failed && !disk_slow && !disk_full && !loses_packets; }

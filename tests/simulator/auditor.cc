@@ -7,6 +7,7 @@
 #include "protocol/orders.h"
 #include "protocol/ship_messages.h"
 #include "stored/catalogue/layout.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve::sim {
 namespace {
@@ -40,7 +41,10 @@ Auditor::Auditor(Estate& estate, const GroupInfo& group, std::vector<const Appli
 
 Auditor::Target Auditor::at(Timestamp label) const {
   // A node whose own clock is wrong knows the time only to within a round trip.
-  const Duration error = estate_.plan.wrong_clocks > 0 ? 2 * estate_.plan.latency : 0s;
+  const Scenario& plan = estate_.plan;
+  const Duration error = plan.wrong_clocks > 0  ? 2 * plan.latency
+                         : plan.one_wrong_clock ? kTimeTolerance + 2 * plan.latency
+                                                : 0s;
   return {clock_text(label), label,
           estate_.plan.wild_clocks ? Window{} : Window{label - error, label + error}};
 }
@@ -134,7 +138,7 @@ Task<> Auditor::check_reported_lag() {
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
   if (error && is_the_stores_fault(began, *error)) co_return;
-  const bool is_mistimed = estate_.plan.wild_clocks && error &&
+  const bool is_mistimed = (estate_.plan.wild_clocks || estate_.plan.one_wrong_clock) && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
@@ -237,8 +241,8 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
   if (!error)
     co_return require(!in_gap && !too_early, "{}@{} was restored inside an outage", group_.name, target.name);
   const ErrorCode code = error->code();
-  const bool is_mistimed = std::holds_alternative<Timestamp>(target.point) && estate_.plan.wild_clocks &&
-                           is_inside(final_.mistimed, label);
+  const bool is_mistimed =
+      std::holds_alternative<Timestamp>(target.point) && is_inside(unplaced_times(final_), label);
   const bool is_excused = (code == ErrorCode::kInGap && in_gap) ||
                           (code == ErrorCode::kNotRetained && is_mistimed) ||
                           (code == ErrorCode::kNotRetained &&
@@ -250,13 +254,25 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
 }
 
 void Auditor::check_outages() const {
+  // Wrong clocks cost a time only while they are half of those that answer, or if the other nodes restarted
+  // during a pause, which then looks like a step.
+  const bool had_dispute = std::ranges::any_of(final_.clock_readings, [](const ClockReading& reading) {
+    return reading.least != 0s || reading.most != 0s || reading.stepped != 0s;
+  });
+  for (const Outage& times : unplaced_times(final_)) {
+    require(estate_.plan.wild_clocks ||
+                ((estate_.plan.one_wrong_clock || estate_.plan.wrong_clocks > 0) && had_dispute),
+            "{} refuses the times {}, though most clocks were right", group_.name,
+            describe({{times.from, times.to.value_or(Timestamp::max())}}));
+  }
   estate_.tally.gaps += final_.gaps.size();
   for (const Outage& gap : final_.gaps_and_withheld()) {
     const Window when{gap.from, gap.to.value_or(Timestamp::max())};
     // A stall in a first copy records no gap. But its siblings then go on alone sooner, and theirs do.
     const bool protects_nothing = gap.from < final_.first_point;
     const Window causes{protects_nothing ? Timestamp::min() : when.from, when.to};
-    require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when) ||
+    require(estate_.excuses.allows_gap(
+                group_.name, estate_.plan.wild_clocks || estate_.plan.one_wrong_clock ? Window{} : when) ||
                 Excuses::meets(estate_.excuses.lapses, group_.name, causes),
             "{} has a gap {} that no fault accounts for", group_.name, describe({when}));
   }
@@ -383,7 +399,12 @@ void Auditor::judge() const {
         !(restored.from_store && estate_.excuses.was_bucket_old({restored.began, restored.ended})))
       require_no_later_point(restored, what);
     const bool may_lack = restored.is_unproven && may_lack_writes(at(restored.label).window);
-    Windows common = intersect({restored.target.window}, {at(restored.label).window});
+    // A node that has just woken may label a tick too early. The image must then fit the label and the point.
+    const Window labelled = at(restored.label).window;
+    const bool may_part =
+        estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
+    Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});
+    Windows fitting = {may_part && !is_inside(unplaced_times(final_), restored.label) ? labelled : Window{}};
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
       const Windows windows = when_it_was_so(*volume, restored.images);
@@ -393,9 +414,10 @@ void Auditor::judge() const {
                 facts);
       } else {
         common = intersect(common, windows);
+        fitting = intersect(fitting, windows);
       }
     }
-    require(!common.empty(), "{} is wrong: {}", what, facts);
+    require(!common.empty() && !fitting.empty(), "{} is wrong: {}", what, facts);
     if (may_lack && is_harmed_beyond(estate_)) continue;
     const Restored* first = by_label.try_emplace(restored.label, &restored).first->second;
     require(first->images == restored.images, "{} differs from the same point restored at {}", what,

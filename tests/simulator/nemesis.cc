@@ -26,7 +26,10 @@ Task<> Nemesis::run() {
   }
   if (world_.chance(0.4)) kinds.push_back(&Nemesis::slow_processors);
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
-  if (plan.wild_clocks) kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
+  if (plan.wild_clocks || plan.one_wrong_clock) {
+    kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);
+    kinds.insert(kinds.end(), 3, &Nemesis::stand_still);
+  }
   if (plan.wrong_clocks > 0) kinds.insert(kinds.end(), 4, &Nemesis::jump_minority_of_clocks);
 
   Scope faults;
@@ -277,13 +280,36 @@ Task<> Nemesis::upset_store() {
 }
 
 Task<> Nemesis::jump_clock() {
+  if (!estate_.plan.wild_clocks && std::exchange(is_a_clock_wrong_, true)) co_return;
   Machine& machine = any_machine();
   const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
-  machine.process.shift_wall_clock(jump);
+  co_await leave_clock_wrong(machine, jump);
+}
+
+// As when a virtual machine is migrated. Its time service mends its wall clock later.
+Task<> Nemesis::stand_still() {
+  Machine& machine = any_node();
+  if (machine.claimed || (!estate_.plan.wild_clocks && std::exchange(is_a_clock_wrong_, true))) co_return;
+  machine.claimed = true;
+  const Duration span = spread(world_, 10ms, 5s);
+  spdlog::info("FAULT: {} stands still for {} s, and so do its clocks", machine.name(), to_seconds(span));
+  machine.process.pause();
+  co_await sleep_for(span);
+  machine.process.hold_steady_clock_back(span);
+  machine.process.resume();
+  machine.claimed = false;
+  co_await leave_clock_wrong(machine, -span);
+}
+
+Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error) {
+  constexpr Duration kNoticedWithin = 2s;  // By nodes that reach each other.
+  machine.process.shift_wall_clock(error);
   co_await linger();
-  spdlog::info("FAULT ENDS: the clock of {} jumps back", machine.name());
-  machine.process.shift_wall_clock(-jump);
+  spdlog::info("FAULT ENDS: the clock of {} is mended", machine.name());
+  machine.process.shift_wall_clock(-error);
+  co_await sleep_for(kNoticedWithin);
+  is_a_clock_wrong_ = false;
 }
 
 // All by the same step, as when they share a machine or a time server.

@@ -32,6 +32,8 @@ class Nemesis {
   Task<> upset_etcd();
   Task<> upset_store();
   Task<> jump_clock();
+  Task<> stand_still();
+  Task<> leave_clock_wrong(Machine& machine, Duration error);
   Task<> jump_minority_of_clocks();
   Task<> crash_host();
   Task<> restart_host();
@@ -74,6 +76,7 @@ class Nemesis {
 
   Estate& estate_;
   size_t removed_ = 0;  // Nodes that are not admitted again yet.
+  bool is_a_clock_wrong_ = false;
   World& world_;
   std::deque<HostMachine>& hosts_;
   Meddler meddler_{estate_, hosts_};

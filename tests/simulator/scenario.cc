@@ -20,7 +20,7 @@ Scenario Scenario::draw(World& world) {
                 .hosts = 1 + world.below(3),
                 .harm = static_cast<Harm>(world.below(5) / 2),
                 .overload = world.chance(0.025),
-                .wild_clocks = world.chance(0.15),
+                .wild_clocks = world.chance(0.05),
                 .short_memory = world.chance(0.35),
                 .hard_on_hosts = world.chance(0.2),
                 .storm = spread(world, 2s, 20s),
@@ -31,7 +31,9 @@ Scenario Scenario::draw(World& world) {
     plan.nodes = 12;
     plan.wrong_clocks = 1 + world.below(5);
   }
-  plan.meddling = plan.harm != Harm::kBeyond && !plan.wild_clocks && world.chance(0.3);
+  plan.one_wrong_clock = !plan.wild_clocks && plan.wrong_clocks == 0 && world.chance(0.2);
+  plan.meddling =
+      plan.harm != Harm::kBeyond && !plan.wild_clocks && !plan.one_wrong_clock && world.chance(0.3);
   plan.cloning = world.chance(0.05);
   plan.adoption = !plan.overload && world.chance(0.06);
   plan.absences = !plan.overload && world.chance(0.15);
@@ -66,6 +68,7 @@ std::string Scenario::describe() const {
       fmt::format("{} nodes, {}, latency up to {} us{}{}{}", nodes, kHarms.at(static_cast<size_t>(harm)),
                   latency / 1us, overload ? ", overload" : "", wild_clocks ? ", wild clocks" : "",
                   short_memory ? ", short retention" : "");
+  if (one_wrong_clock) text += ", one wrong clock";
   if (wrong_clocks > 0) text += fmt::format(", {} wrong clocks", wrong_clocks);
   if (meddling) text += ", meddling";
   if (cloning) text += ", a clone";

@@ -30,7 +30,7 @@ struct Scenario {
   std::vector<VolumePlan> volumes;
   Harm harm = Harm::kNone;
   bool overload = false;       // Hosts write enough to fill the journals.
-  bool wild_clocks = false;    // So times are labels, and say nothing of when a write was made.
+  bool wild_clocks = false;    // Any number are wrong at once, so nothing need say when a write was made.
   bool short_memory = false;   // Retention ends within the run.
   bool hard_on_hosts = false;  // They crash often, around resizes and slow copies of tiny volumes.
   Duration storm{};            // How long faults go on.
@@ -40,6 +40,9 @@ struct Scenario {
 
   // The clocks of this many nodes, a minority, jump about for good. Times must still be true.
   size_t wrong_clocks = 0;
+
+  // One machine at a time is paused with its clocks, or its wall clock jumps. Times must still be true.
+  bool one_wrong_clock = false;
 
   bool meddling = false;  // People put hosts' disks back to snapshots, and write behind the splitters.
   bool cloning = false;   // A copy of a running host is started, before the storm.

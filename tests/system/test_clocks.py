@@ -1,8 +1,89 @@
 """What the commands do after the nodes' clocks have stepped."""
 
+import re
+import struct
 import time
 
-from lab.harness.programs import MiB, wait_until
+from lab.harness import web
+from lab.harness.points import format_time
+from lab.harness.programs import BIN, MiB, wait_until
+
+
+def start_with_own_clock(lab, node, lead=0):
+    """The result steps its wall clock to another lead, in seconds."""
+    (setting := lab.fresh_path("step")).write_bytes(struct.pack("q", lead))
+    lab.start(
+        node, env=lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(setting)}
+    )
+
+    def step_to(lead):
+        with setting.open("r+b") as file:
+            file.write(struct.pack("q", lead))
+
+    return step_to
+
+
+def test_a_time_of_wrong_clocks_is_refused_with_the_points_around_it(lab):
+    step_clocks = lab.restart_nodes_with_one_clock()
+    lab.create_group("g")
+    client = lab.protect("g/v", size=MiB).client("g/v")
+    lab.wait("g", "protected")
+    client.pwrite(b"before", 0)
+
+    def is_refused(point):
+        return "stepped" in lab.try_restore(point, lab.fresh_path("x")).stderr
+
+    def step(lead):
+        """Returns a time at which the nodes had followed."""
+        step_clocks(lead)
+        wait_until(
+            lambda: all(abs(n["clock_error_seconds"]) < 1 for n in lab.json("status", expect=None)["nodes"]),
+            "the step",
+        )
+        return time.time_ns()
+
+    wait_until(lambda: lab.try_restore("g@-3s", lab.fresh_path("x")).returncode == 0, "some history")
+    wrong = f"g@{format_time(step(-8))}"
+    wait_until(lambda: is_refused(wrong), "the refusal")
+    client.pwrite(b"during", 0)
+    step(0)
+    wait_until(lambda: not is_refused("g@-1s"), "the end of the stretch")
+    lab.wait("g", "shipped")
+    for from_store in (False, True):
+        refusal = lab.try_restore(wrong, lab.fresh_path("x"), from_store, expect=5).stderr
+        points = re.findall(r"\d{4}-\S+Z|position:\d+", refusal.partition("The nearest")[2])
+        images = [(lab.restore(f"g@{point}", from_store) / "v.img").read_bytes()[:6] for point in points]
+        assert images == [b"before", b"during"] * 2
+
+
+def test_a_node_that_restarts_with_a_fast_clock_deletes_no_token(lab):
+    token = lab.varve("token", "--valid", "1h").stdout.strip()
+    lab.kill("node1", "node2")
+    step_clock = start_with_own_clock(lab, "node1", 7200)
+    lab.varve("token", "--set", f"cluster.nodes=127.0.0.1:{lab.process('node1')['ports'][0]}")
+    step_clock(0)
+    lab.start("node2")
+    lab.kill("node3")
+    lab.start("node3")  # So it has read the tokens anew.
+    assert web.get(lab, "/api/v1/session", token)[0] == 200
+
+
+def test_a_drill_is_dated_by_the_clusters_time(lab):
+    lab.create_group("g")
+    lab.protect("g/v", size=MiB)
+    lab.wait("g", "shipped")
+    lab.kill("node1")
+    step_clock = start_with_own_clock(lab, "node1")
+    lab.wait("g", "protected")
+    step_clock(7200)
+    only_node1 = ("--set", f"cluster.nodes=127.0.0.1:{lab.process('node1')['ports'][0]}")
+    before = format_time(time.time_ns() - 10**9)
+    lab.varve("drill", "g", *only_node1, "--", "true")
+    assert (
+        before
+        < lab.json("status", expect=None)["drills"]["g"]["time"]
+        < format_time(time.time_ns() + 10**9)
+    )
 
 
 def test_a_restore_of_many_groups_does_not_count_back_across_a_step(lab, folder):

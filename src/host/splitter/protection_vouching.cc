@@ -113,7 +113,6 @@ void Protection::report_check() {
   reported_at_ = now();
   const Checked checked{.noted = reported_,
                         .withdrawn_until = replica_.withdrawn_until,
-                        .host_time = runtime().wall_time(),
                         .acknowledged = replica_.path.take_report()};
   const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
   const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {

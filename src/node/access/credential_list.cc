@@ -92,11 +92,12 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all) {
 }
 
 CredentialList::CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
-                               std::function<Timestamp()> cluster_time)
+                               std::function<Timestamp()> cluster_time, std::function<bool()> is_time_agreed)
     : kv_(kv),
       rpc_(rpc),
       directory_(directory),
       cluster_time_(std::move(cluster_time)),
+      is_time_agreed_(std::move(is_time_agreed)),
       known_(kv, credential_key("")) {
   const Roles people = {Role::kAdmin, Role::kOperator, Role::kViewer};
   server.handle<RecordCertificateRequest>({Role::kAdmin},
@@ -285,6 +286,7 @@ Task<Credential> CredentialList::record_token(Identity caller, RecordTokenReques
 
 // Certificates stay listed: were one dropped by a clock that ran ahead, its revocation would go with it.
 Task<> CredentialList::drop_expired_tokens() {
+  if (!is_time_agreed_()) co_return;
   KvTransaction expired;
   for (const auto& [id, credential] : known_.all()) {
     if (credential.kind != CredentialKind::kToken || credential.expires > cluster_time_()) continue;

@@ -23,8 +23,9 @@ std::vector<std::string> revoked_for_etcd(const Credentials& all);
 class CredentialList {
  public:
   // Tokens expire by `cluster_time`, so that one node's wrong clock neither ends nor extends any.
+  // None is deleted unless `is_time_agreed`.
   CredentialList(Kv& kv, RpcServer& server, RpcClient& rpc, Directory& directory,
-                 std::function<Timestamp()> cluster_time);
+                 std::function<Timestamp()> cluster_time, std::function<bool()> is_time_agreed);
 
   // Until then it does not know what is revoked.
   Task<> wait_until_loaded();
@@ -62,6 +63,7 @@ class CredentialList {
   RpcClient& rpc_;
   Directory& directory_;
   std::function<Timestamp()> cluster_time_;
+  std::function<bool()> is_time_agreed_;
   Mirror<Credential> known_;
   Credentials heard_;  // While that could not follow etcd.
   std::optional<RevocationArchive> archive_;

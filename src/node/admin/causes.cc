@@ -86,8 +86,9 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "Check that its `varve drill --every` still runs."},
     {kClockWrong, "clock-wrong", kProblem, kNone, "", "The clock of {} is wrong", "Check its time service."},
     {kTimesRefused, "times-refused", kWarning, kNone, "",
-     "The present of {} cannot be restored by time, as the clocks have gone back",
-     "Use `latest` and bookmarks until the clocks have caught up with the log."},
+     "The present of {} cannot be restored by time, as the clocks disagree or have gone back",
+     "Mend the clocks of the nodes, the hosts and the store. Meanwhile use `latest`, bookmarks and "
+     "positions."},
     {kPacketLoss, "packet-loss", kProblem, kNone, "", "Packets are lost at {}, so no groups are placed there",
      "Check its link."},
     {kHostTrouble, "host-trouble", kProblem, kNone, "", "The splitter of {} needs an operator",

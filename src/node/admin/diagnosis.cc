@@ -5,6 +5,7 @@
 #include "base/util/units.h"
 #include "node/lock/lock_schedule.h"
 #include "node/log/intake.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -137,8 +138,11 @@ void examine_log(GroupReport& group) {
   const std::vector<Outage> gaps = group.gaps();
   if (is_resyncing || (!is_in_doubt && !gaps.empty() && !gaps.back().to))
     found.push_back({kGap, name, gaps.empty() ? std::nullopt : std::optional(gaps.back().from)});
-  if (const Outage* stretch = find_outage(state.mistimed, state.time); stretch != nullptr && stretch->to)
-    found.push_back({kTimesRefused, name, {}, fmt::format("That lasts until {}", format_time(*stretch->to))});
+  const std::vector<Outage> unplaced = unplaced_times(state);
+  if (const Outage* stretch = find_outage(unplaced, state.time)) {
+    found.push_back(
+        {kTimesRefused, name, {}, stretch->to ? "That lasts until " + format_time(*stretch->to) : ""});
+  }
   if (state.volumes.empty()) return;
   // Whatever else keeps the log from calling it protected must not pass for green.
   if (!state.is_protected() && group.is_protected()) found.push_back({kGap, name});

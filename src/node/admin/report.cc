@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/log/intake.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -99,7 +100,7 @@ std::vector<RestorableRange> GroupReport::restorable() const {
   if (!known.first_point || !stored) return {};
   std::vector<Outage> outages = known.gaps_and_withheld();
   outages.insert(outages.end(), known.first_copies.begin(), known.first_copies.end());
-  outages.insert(outages.end(), known.mistimed.begin(), known.mistimed.end());
+  std::ranges::copy(unplaced_times(known), std::back_inserter(outages));
   for (const auto& [from, to] : spoiled())
     outages.push_back({from - 1ns, to ? std::optional(*to + 1ns) : std::nullopt});
   std::ranges::sort(outages, {}, &Outage::from);

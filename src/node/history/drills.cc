@@ -10,7 +10,9 @@ constexpr size_t kLongestMessage = 1000;
 
 }  // namespace
 
-DrillService::DrillService(Kv& kv, Directory& directory, RpcServer& server) : kv_(kv), directory_(directory) {
+DrillService::DrillService(Kv& kv, Directory& directory, RpcServer& server,
+                           std::function<Timestamp()> cluster_time)
+    : kv_(kv), directory_(directory), cluster_time_(std::move(cluster_time)) {
   server.handle<RecordDrillRequest>(
       {Role::kAdmin, Role::kOperator},
       [this](const Identity&, RecordDrillRequest request) { return record(std::move(request)); });
@@ -20,7 +22,7 @@ DrillService::DrillService(Kv& kv, Directory& directory, RpcServer& server) : kv
 Task<Done> DrillService::record(RecordDrillRequest request) {
   Drill& drill = request.drill;
   drill.group = (co_await directory_.find_group(request.group)).id;
-  drill.ended = runtime().wall_time();
+  drill.ended = cluster_time_();
   drill.message.resize(std::min(drill.message.size(), kLongestMessage));
   const std::string key = fmt::format("{}{}", kPrefix, request.group);
   if (drill.every == 0s && !request.ends_schedule) {

@@ -9,7 +9,7 @@ namespace varve {
 
 struct Drill {
   GroupId group;
-  Timestamp ended;  // By the clock of the node that was told.
+  Timestamp ended;  // By the cluster's time.
   bool passed = false;
   std::string message;  // Why it failed.
   std::optional<Timestamp> point;
@@ -37,7 +37,7 @@ struct DrillsRequest {
 
 class DrillService {
  public:
-  DrillService(Kv& kv, Directory& directory, RpcServer& server);
+  DrillService(Kv& kv, Directory& directory, RpcServer& server, std::function<Timestamp()> cluster_time);
 
  private:
   Task<Done> record(RecordDrillRequest request);
@@ -45,6 +45,7 @@ class DrillService {
 
   Kv& kv_;
   Directory& directory_;
+  std::function<Timestamp()> cluster_time_;
 };
 
 }  // namespace varve

@@ -5,271 +5,326 @@
 #include <algorithm>
 
 #include "base/util/units.h"
+#include "protocol/health.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kWitnesses = 4;
+// A round calls every node, so a large cluster has fewer.
+constexpr Duration kPauseForEachNode = 80ms;
+constexpr Duration kLeastPause = 1s;
+constexpr Duration kLongestPause = 10s;
 constexpr size_t kReadingsAtOnce = 32;
 constexpr Duration kLongestUsefulReading = 500ms;
 
 // This close to the others, a node's own clock is the best that it can know.
-constexpr Duration kAgreement = 5ms;
+constexpr Duration kAgreement = 1ms;
 
-// Witnesses can move the time this far from where all nodes last put it.
-constexpr Duration kLargestNudge = 20ms;
-
-// A node that has just started waits for most nodes to agree, and then goes by those that answer. The more
-// nodes there are, the longer they take to come back from a power cut.
+// A node that has just started waits for most nodes to agree this well, and then goes by those that answer.
+// The more nodes there are, the longer they take to come back from a power cut.
+constexpr Duration kRoughAgreement = 1s;
 constexpr Duration kWaitForEachNode = 3s;
 constexpr Duration kLongestWait = 1min;
 
-// A survey calls every node, so those that follow each other come further and further apart.
-constexpr Duration kLongestBetweenSurveys = 1min;
-
-// Two monotonic clocks part by less than one part in this many.
-constexpr int kDriftBound = 1000;
-constexpr size_t kStandstillsKept = 16;
-
+// A process that has not run for a while cannot tell a stall from a leap of its machine's clocks. After a
+// long one its time has no more weight than another node's.
 constexpr Duration kWakeEvery = 250ms;
 constexpr Duration kShortestLeap = 3 * kWakeEvery;
+constexpr Duration kLongLeap = 1min;
 
-Duration own_offset() { return runtime().wall_time().time_since_epoch() - now().time_since_epoch(); }
+// So that a host whose clock races cannot hold writes up, nor a store whose servers disagree fill the logs.
+constexpr Duration kBetweenFalseAlarms = 10s;
+constexpr Duration kBetweenOutsideNews = 10s;
+constexpr Duration kSlowestOutsideNews = kBetweenOutsideNews + kLongestPause + 5s;
+constexpr Duration kDateLasts = 1min;
 
-// A tie goes to the earlier clock: a log never comes back from the future.
-Duration median_of(std::vector<Duration> offsets) {
+// No sum of two leads overflows.
+constexpr Timestamp kLatestClock{std::chrono::years(140)};
+
+Duration offset_of(Timestamp wall, Instant at) {
+  return std::clamp(wall, Timestamp{}, kLatestClock).time_since_epoch() - at.time_since_epoch();
+}
+
+// The thread may be preempted between reading the two clocks.
+Duration own_offset() {
+  for (int tries = 1;; ++tries) {
+    const Instant before = now();
+    const Timestamp wall = runtime().wall_time();
+    if (now() - before < kAgreement / 10 || tries == 5) return offset_of(wall, before);
+  }
+}
+
+// The two in the middle, which are the same for an odd count.
+std::pair<Duration, Duration> medians_of(std::vector<Duration> offsets) {
   std::ranges::sort(offsets);
-  return offsets[(offsets.size() - 1) / 2];
+  return {offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]};
+}
+
+std::vector<Duration> offsets_in(const auto& round) {
+  std::vector<Duration> offsets;
+  for (const auto& [node, peer] : round) offsets.push_back(peer.offset);
+  return offsets;
+}
+
+size_t count_near(const auto& round, Duration offset, Duration distance) {
+  return std::ranges::count_if(
+      round, [&](const auto& peer) { return abs(peer.second.offset - offset) <= distance; });
 }
 
 }  // namespace
 
-ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, const ObjectStore* store)
-    : self_(std::move(self)), directory_(directory), rpc_(rpc), store_clock_(store), offset_(own_offset()) {
+ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store)
+    : self_(std::move(self)),
+      directory_(directory),
+      rpc_(rpc),
+      store_(store),
+      offset_(own_offset()),
+      reading_{.life = runtime().random()} {
   tasks_.spawn(run());
   tasks_.spawn(watch());
 }
 
-Duration ClusterClock::leapt() const {
-  const Duration asleep = now() - last_awake_;
-  return asleep > kShortestLeap ? leapt_ + asleep : leapt_;
+bool ClusterClock::is_checked() const { return answered_ == alarms_ && now() - awake_ <= kShortestLeap; }
+
+bool ClusterClock::is_agreed() const { return is_checked() && backed_by_most_ && dispute_ == 0s; }
+
+Task<> ClusterClock::wait_until_checked() {
+  while (!is_checked()) co_await compared_.wait();
 }
 
 Task<> ClusterClock::watch() {
   while (true) {
     co_await sleep_for(kWakeEvery);
-    leapt_ = leapt();
-    last_awake_ = now();
-    if (const auto lead = read().store_lead; checked_ && lead && abs(*lead) <= kDiffersFromStore)
-      store_agreed_at_ = time() - (now() - store_clock_.heard_at());
+    const Duration asleep = now() - std::exchange(awake_, now());
+    if (asleep <= kShortestLeap) continue;
+    has_time_ &= asleep <= kLongLeap;
+    has_leapt_ = true;
+    hosts_.forget();
+    ++alarms_;
+    alarmed_.notify();
   }
 }
 
-Task<> ClusterClock::wait_until_checked() {
-  while (!checked_) co_await adjusted_.wait();
+void ClusterClock::hear(const std::string& host, Timestamp sent) {
+  const auto [gain, blindness] = hosts_.hear(host, offset_of(sent, now()), offset_);
+  blindness_ = std::max(blindness_, blindness);
+  if (gain <= kTimeTolerance + margin_) return;
+  Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
+  if (now() < heeded_from && answered_ == alarms_) blindness_ = Duration::max();
+  if (now() < heeded_from) return;
+  heeded_from = now() + kBetweenFalseAlarms;
+  ++alarms_;
+  alarmed_.notify();
 }
 
 Task<> ClusterClock::run() {
-  for (; !checked_; co_await sleep_for(50ms)) co_await survey();
-  Instant surveyed = now();
-  Duration between_surveys{};
   while (true) {
-    co_await sleep_for(1s);
-    if (backed_by_most_ && co_await nudge_by_witnesses()) {
-      between_surveys /= 2;
-    } else if (now() - surveyed >= between_surveys) {
-      co_await survey();
-      surveyed = now();
-      between_surveys = std::min<Duration>((between_surveys * 3 / 2) + 500ms, kLongestBetweenSurveys);
+    const uint64_t alarms = alarms_;
+    const uint64_t version = reading_.version;
+    const Timestamp began = time();
+    const std::vector<NodeName> nodes = directory_.sample(SIZE_MAX);
+    const Round round = co_await read_clocks(nodes);
+    const size_t listed = std::max(nodes.size(), round.size());
+    const Duration median = medians_of(offsets_in(round)).first;
+    backed_by_most_ |= round.size() > 1 && count_near(round, median, kRoughAgreement) * 2 > listed;
+    const Duration patience = std::min(static_cast<int>(listed) * kWaitForEachNode, kLongestWait);
+    if (round.size() > 1 && (backed_by_most_ || round.size() == listed || now() - started_ >= patience)) {
+      co_await compare(round, listed);
+      if (version == reading_.version) {
+        confirmed_ = began;
+        has_parted_ &= dispute_ != 0s;
+        has_leapt_ &= alarms != alarms_;
+        blindness_ = {};
+      }
+      answered_ = alarms;
+      note_outside();
+      compared_.notify();
+    } else {
+      co_await sleep_for(50ms);
     }
+    if (answered_ == alarms_)
+      co_await alarmed_.wait_for(
+          std::clamp(static_cast<int>(listed) * kPauseForEachNode, kLeastPause, kLongestPause));
   }
 }
 
-// This node's own reading comes last.
-Task<std::vector<ClusterClock::Reading>> ClusterClock::read_clocks(std::vector<NodeName> nodes) {
+// Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
+Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes) {
   std::erase(nodes, self_);
-  std::vector<Reading> readings;
-  std::map<NodeName, Lead> leads;
-  co_await parallel_for(nodes.size(), kReadingsAtOnce, [&](size_t index) -> Task<> {
+  Round round;
+  const Duration own = own_offset();
+  round[self_] = update(self_, {.offset = own, .over_steady = own}, own);
+  Signal answered;
+  const auto read = [&](size_t index) -> Task<> {
     try {
       const Instant asked = now();
       const NodeHealth health =
           co_await rpc_.call(directory_.address_of(nodes[index]), HealthRequest{}, kLongestUsefulReading);
-      const Duration took = now() - asked;
-      if (took > kLongestUsefulReading) co_return;
-      // That clock was read at some time in the round trip, so it moves ours only as far as it proves.
-      const Duration most = health.wall_time.time_since_epoch() - asked.time_since_epoch();
-      Reading& reading = readings.emplace_back(Reading{nodes[index], std::clamp(offset_, most - took, most)});
-      const Lead lead{health.life, health.steady_time - asked.time_since_epoch() - lost_, time() - took,
-                      health.leapt, leapt()};
-      leads[reading.node] = lead;
-      const auto last = leads_.find(reading.node);
-      if (last == leads_.end() || last->second.life != lead.life) co_return;
-      reading.last_read = last->second.read_at;
-      reading.gain = lead.most - took - last->second.most - (lead.read_at - reading.last_read) / kDriftBound;
-      const Duration leap =
-          *reading.gain > 0s ? lead.leapt - last->second.leapt : lead.own_leapt - last->second.own_leapt;
-      reading.is_leap = leap * 2 > abs(*reading.gain);
+      const Peer peer{offset_of(health.wall_time, asked), now() - asked, health.life,
+                      offset_of(health.wall_time, Instant(health.steady_time))};
+      if (peer.round_trip > kLongestUsefulReading) co_return;
+      round[nodes[index]] = update(nodes[index], peer, peer.offset - peer.round_trip);
+      answered.notify();
     } catch (const Error&) {  // The other clocks decide.
     }
-  });
-  const Duration lost_before = lost_;
-  make_up_for_standstill(readings, nodes.size() + 1);
-  for (auto& [node, lead] : leads) {
-    lead.most -= lost_ - lost_before;
-    lead.read_at += lost_ - lost_before;
-    leads_[node] = lead;
+  };
+  const auto enough = [&]() -> Task<> {
+    while (answered_ == 0 || answered_ == alarms_ || round.size() < 2 ||
+           count_near(round, offset_, kTimeTolerance) * 2 <= nodes.size() + 1)
+      co_await answered.wait_for(kLongestUsefulReading / 10);
+  };
+  co_await race(parallel_for(nodes.size(), kReadingsAtOnce, read), enough());
+  co_return round;
+}
+
+// That clock was read at some time in the round trip, so its offset is from `earliest` to `read.offset`. It
+// differs from ours only as far as that proves, and so a slow message costs no time.
+ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duration earliest) {
+  const auto [known, is_new] = peers_.try_emplace(node, read);
+  Peer& peer = known->second;
+  const auto is_possible = [&](Duration offset) { return offset >= earliest && offset <= read.offset; };
+  const std::array guesses{is_new ? offset_ : peer.offset, offset_, peers_.at(self_).offset};
+  const auto guess = std::ranges::find_if(guesses, is_possible);
+  read.offset = guess != guesses.end() ? *guess : std::clamp(offset_, earliest, read.offset);
+  has_parted_ |= !is_new && peer.life == read.life &&
+                 abs(peer.over_steady - read.over_steady) <= kAgreement &&
+                 abs(peer.offset - read.offset) > kTimeTolerance;
+  return peer = read;
+}
+
+Task<> ClusterClock::compare(Round round, size_t listed) {
+  std::vector<Duration> offsets = offsets_in(round);
+  // Two others that agree rule out a pause of this machine, and then the silent nodes may make a majority.
+  const size_t agreeing = count_near(round, offset_, kTimeTolerance);
+  const bool is_held = has_time_ && agreeing > 2 && (agreeing + listed - round.size()) * 2 > listed;
+  const auto [least, most] = is_held ? std::pair(offset_, offset_) : medians_of(offsets);
+  const auto lead_of = [&](Duration offset) {
+    return abs(offset - offset_) > kTimeTolerance + margin_ ? offset - offset_ : 0s;
+  };
+  const auto has_changed = [&] {
+    const auto differs = [](Duration lead, Duration noted) { return abs(lead - noted) > abs(noted) / 4; };
+    return differs(lead_of(least), reading_.least) || differs(lead_of(most), reading_.most);
+  };
+
+  // Silent nodes and ties count for the time that this node has. If it has none, a tie goes to the earlier
+  // clock, since a log never comes back from the future. The outside clocks break a tie before either.
+  if (std::exchange(has_time_, true)) offsets.resize(listed | 1, offset_);
+  Duration offset = medians_of(std::move(offsets)).first;
+  if (has_changed()) note_event();
+  if (most - least > kHostResolution) {
+    if (has_changed() && most - least > kStoreResolution) co_await ask_store();
+    const OutsideLeads outside = read_outside();
+    const int votes = votes_for(outside, most - offset_, least - offset_) -
+                      votes_for(outside, least - offset_, most - offset_);
+    if (votes != 0) offset = votes > 0 ? most : least;
   }
-  readings.push_back({self_, own_offset()});
-  co_return readings;
-}
-
-// One other node is enough if no more answer, and it ran through the time that it has gained. A gain or a
-// loss counts only as far as that node's wall clock bears it out.
-void ClusterClock::make_up_for_standstill(const std::vector<Reading>& readings, size_t asked) {
-  std::vector<Duration> losses;
-  Timestamp from;
-  size_t parted = 0;
-  bool are_leaps = true;
-  for (const Reading& reading : readings) {
-    if (!reading.gain) continue;
-    const Duration ahead = reading.offset - offset_;
-    losses.push_back(std::clamp(*reading.gain, std::min<Duration>(ahead, 0s), std::max<Duration>(ahead, 0s)));
-    if (abs(losses.back()) <= kLargeClockStep) continue;
-    from = std::max(from, reading.last_read);
-    are_leaps &= reading.is_leap;
-    ++parted;
+  move_to(offset, round);
+  if (has_changed()) {
+    ++reading_.version;
+    reading_.least = lead_of(least);
+    reading_.most = lead_of(most);
+    spdlog::warn("the middle clocks of the {} nodes that answer lead the cluster's time by {} s and {} s",
+                 round.size(), to_seconds(reading_.least), to_seconds(reading_.most));
   }
-  if (!checked_ || losses.empty()) return;
-  const Duration lost = median_of(std::move(losses));
-  if (abs(lost) > kLargeClockStep && are_leaps && parted * 2 <= asked) {
-    spdlog::warn("two nodes' clocks have parted by {}, and either may be right",
-                 format_rough_duration(abs(lost)));
-    backed_by_most_ = false;
-    dispute_ = -lost;
-    doubted_from_ = doubted_from_.value_or(from);
-    doubted_at_ = now();
-    return;
+  dispute_ = {};
+  if (reading_.least != 0s || reading_.most != 0s) {
+    const Duration own = round.at(self_).offset;
+    dispute_ =
+        own - std::ranges::max(offsets_in(round), {}, [&](Duration other) { return abs(own - other); });
   }
-  if (lost <= kLargeClockStep) return;
-  spdlog::warn("this machine's clocks have stood still for {}", format_rough_duration(lost));
-  for (Duration* offset : {&offset_, &surveyed_offset_, &lost_}) *offset += lost;
-  note_standstill(from);
 }
 
-void ClusterClock::note_standstill(Timestamp from) {
-  if (standstills_.size() == kStandstillsKept) standstills_.erase(standstills_.begin());
-  // No later record is labelled earlier than its end.
-  standstills_.push_back({from, time() - kLargestNudge});
-}
-
-// The store decides between two clocks that a leap has parted, if they are far enough apart for it to tell.
-bool ClusterClock::does_store_end_doubt() const {
-  const std::optional<Duration> lead = read().store_lead;
-  return doubted_from_ && dispute_ && abs(*dispute_) > kDiffersFromStore && lead &&
-         abs(*lead) < kAgreesWithStore && store_clock_.heard_at() > doubted_at_;
-}
-
-// Returns whether they bear the time out.
-Task<bool> ClusterClock::nudge_by_witnesses() {
-  std::vector<Duration> offsets;
-  for (const Reading& reading : co_await read_clocks(witnesses_)) offsets.push_back(reading.offset);
-  if (!backed_by_most_ || offsets.size() * 2 <= witnesses_.size() + 1) co_return false;
-  if (offsets.size() % 2 == 0) offsets.push_back(offset_);
-  const Duration median = median_of(std::move(offsets));
-  if (std::chrono::abs(median - surveyed_offset_) > kLargestNudge) co_return false;
-  move_to(median);
-  co_return true;
-}
-
-Task<> ClusterClock::survey() {
-  const std::vector<NodeName> nodes = directory_.sample(SIZE_MAX);
-  std::vector<Reading> readings = co_await read_clocks(nodes);
-  const size_t listed = std::max(nodes.size(), readings.size());
-  if (readings.size() == 1) co_return;
-
-  std::vector<Duration> offsets;
-  for (const Reading& reading : readings) offsets.push_back(reading.offset);
-  // Silent nodes and ties count for a time that most have backed, so only most of all nodes can move it.
-  if (backed_by_most_) offsets.resize(listed | 1, offset_);
-  const Duration median = median_of(std::move(offsets));
-  const auto agrees = [&](const Reading& one) { return abs(one.offset - median) < kLargeClockStep; };
-  const size_t agreeing = std::ranges::count_if(readings, agrees);
-  backed_by_most_ |= agreeing * 2 > listed;
-  const Duration patience = std::min(static_cast<int>(listed) * kWaitForEachNode, kLongestWait);
-  if (!backed_by_most_ && readings.size() < listed && now() - started_ < patience) co_return;
-
-  const Duration moved = median - offset_;
-  move_to(median);
-  if (doubted_from_ && moved > kLargeClockStep) note_standstill(*doubted_from_);
-  surveyed_offset_ = offset_;
-  dispute_.reset();
-  if (!backed_by_most_ && agreeing * 2 <= readings.size()) {
-    const auto distance = [own = own_offset()](const Reading& other) { return abs(own - other.offset); };
-    dispute_ = own_offset() - std::ranges::max(readings, {}, distance).offset;
+// A move within what the last round trip left open only sharpens the time.
+void ClusterClock::move_to(Duration offset, const Round& round) {
+  Duration round_trip{};
+  for (const auto& [node, peer] : round) round_trip = std::max(round_trip, peer.round_trip);
+  const Duration own = peers_.at(self_).offset;
+  const bool is_own = abs(own - offset) <= kAgreement;
+  const Duration move = (is_own ? own : offset) - offset_;
+  const bool is_step = abs(move) > kTimeTolerance + margin_;
+  if (is_step && answered_ != 0) {
+    spdlog::warn("{} by {}",
+                 has_parted_ ? "this machine's clocks were off" : "most nodes' clocks have stepped",
+                 format_rough_duration(abs(move)));
+    if (!has_parted_) confirmed_ = time();  // Labels kept to the old clocks until now.
+    note_event();
+    (has_parted_ ? reading_.lost : reading_.stepped) += move;
+    // Nothing was labelled after a leap, nor after a pause that every frame would have shown.
+    if (!has_parted_ || (move > 0s ? blindness_ >= move : !has_leapt_)) {
+      error_version_ = reading_.version;
+      error_after_ = confirmed_;
+    }
+    has_parted_ = false;
+    confirmed_ = time() + move;
   }
-  if (does_store_end_doubt()) {
-    backed_by_most_ = true;
-    dispute_.reset();
+  offset_ += move;
+  margin_ = is_own ? 0s : is_step ? round_trip : std::min(margin_, round_trip);
+}
+
+// The nodes' clocks read otherwise now.
+void ClusterClock::note_event() {
+  ++reading_.version;
+  reading_.after = confirmed_;
+  reading_.outside = {};
+  event_at_ = now();
+  false_alarms_.clear();
+}
+
+// Any answer has a date.
+Task<> ClusterClock::ask_store() {
+  if (store_ == nullptr) co_return;
+  try {
+    co_await with_timeout(kLongestUsefulReading, "asking the store",
+                          store_->get("clock", Urgency::kMetadata));
+  } catch (const Error&) {  // The other clocks decide.
   }
-  if (!dispute_) doubted_from_.reset();
-  readings.pop_back();
-  choose_witnesses(std::move(readings));
-  checked_ = true;
-  adjusted_.notify();
 }
 
-// They stay the same until the next survey, so that a node keeps few connections for its clock.
-void ClusterClock::choose_witnesses(std::vector<Reading> readings) {
-  for (size_t left = readings.size(); left > 1; --left)
-    std::swap(readings[left - 1], readings[runtime().random() % left]);
-  std::ranges::stable_sort(
-      readings, {}, [&](const Reading& one) { return std::chrono::abs(one.offset - offset_) / kAgreement; });
-  readings.resize(std::min(readings.size(), kWitnesses));
-  witnesses_.clear();
-  for (const Reading& reading : readings) witnesses_.push_back(reading.node);
+OutsideLeads ClusterClock::read_outside() {
+  OutsideLeads leads{.hosts = hosts_.lead(offset_, event_at_)};
+  const std::optional<StoreDate> date = store_ != nullptr ? store_->last_date() : std::nullopt;
+  if (date && date->at >= event_at_ && now() - date->at < kDateLasts)
+    leads.store = offset_of(date->time, date->at) - offset_;
+  return leads;
 }
 
-void ClusterClock::move_to(Duration offset) {
-  const Timestamp before = time();
-  const Duration own = own_offset();
-  offset_ = std::chrono::abs(own - offset) <= kAgreement ? own : offset;
-  if (abs(time() - before) <= kLargeClockStep) return;
-  leads_.clear();  // The step may have made up for a standstill.
-  if (checked_) last_step_ = ClockStep{before, time()};
+void ClusterClock::note_outside() {
+  const OutsideLeads read = read_outside();
+  const bool may_change = now() - outside_noted_at_ >= kBetweenOutsideNews;
+  const auto note = [&](std::optional<Duration>& noted, std::optional<Duration> lead, Duration resolution) {
+    if (!lead || (noted && (!may_change || abs(*lead - *noted) < resolution * 3 / 4))) return;
+    if (noted) {
+      reading_.after = time() - kSlowestOutsideNews;
+      outside_noted_at_ = now();
+    }
+    noted = lead;
+    ++reading_.version;
+  };
+  note(reading_.outside.store, read.store, kStoreResolution);
+  note(reading_.outside.hosts, read.hosts, kHostResolution);
 }
 
-ClockReading ClusterClock::read() const {
-  ClockReading reading{.time = time(),
-                       .is_disputed = dispute_.has_value(),
-                       .standstills = standstills_,
-                       .store_agreed_at = store_agreed_at_,
-                       .doubted_from = doubted_from_};
-  if (const auto offset = store_clock_.offset()) reading.store_lead = *offset - offset_;
+bool ClusterClock::has_news_for(const GroupState& log) const {
+  const auto& readings = log.clock_readings;
+  return readings.empty() || readings.back().life != reading_.life ||
+         readings.back().version != reading_.version;
+}
+
+ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const {
+  ClockReading reading = reading_;
+  reading.time = time;
+  reading.clock = this->time();
+  if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {
+    reading.after = log.time;
+    return reading;
+  }
+  const ClockReading& last = log.clock_readings.back();
+  reading.ends_error = last.version < error_version_;
+  reading.after = std::clamp(reading.ends_error ? error_after_ : reading.after, last.time, time);
   return reading;
 }
 
-ClockReading ClusterClock::read_since(Duration& offset) const {
-  const Duration moved = this->offset() - std::exchange(offset, this->offset());
-  ClockReading reading = read();
-  if (abs(moved) > kLargeClockStep) reading.step = {reading.time - moved, reading.time};
-  // An idle log hears of it late.
-  if (moved > kLargeClockStep && last_step_ &&
-      abs(last_step_->to - last_step_->from - moved) < kLargeClockStep)
-    reading.step = last_step_;
-  return reading;
-}
-
-ClockReading ClusterClock::read_after(Timestamp last_record) const {
-  ClockReading reading = read();
-  reading.steady_from = start_time();
-  if (last_step_) reading.steady_from = std::max({*reading.steady_from, last_step_->from, last_step_->to});
-  if (last_step_ && last_record < last_step_->to - kLargeClockStep &&
-      reading.time >= last_step_->to - kLargeClockStep)
-    reading.step = last_step_;
-  return reading;
-}
-
-Duration ClusterClock::own_error() const { return dispute_.value_or(own_offset() - offset_); }
+Duration ClusterClock::own_error() const { return dispute_ != 0s ? dispute_ : own_offset() - offset_; }
 
 }  // namespace varve

@@ -1,99 +1,97 @@
-// The time that labels records: what most nodes' wall clocks say, carried between readings on the monotonic
-// clock. A minority of wrong clocks, this node's included, does not move it.
-//
-// A few witnesses are read each second, and may only nudge it. It steps once most of all nodes prove that.
-//
-// The monotonic clock of a machine that is paused stands still. Those of the other nodes show for how long.
-// But a clock that has leapt may be the wrong one, so without a majority that is a dispute.
+// The time that labels records: the median of the nodes' wall clocks, carried between rounds of readings on
+// the monotonic clock. It judges no label. It says what the clocks read, and logs keep that for their readers
+// (stored/format/clock_readings.h). See docs/design/time.md.
 #pragma once
 
 #include "clients/net/rpc.h"
-#include "node/log/mistiming.h"
-#include "node/log/store_clock.h"
+#include "clients/s3/object_store.h"
+#include "node/log/host_clocks.h"
 #include "protocol/directory.h"
-#include "protocol/health.h"
+#include "stored/format/group_state.h"
 
 namespace varve {
 
 class ClusterClock {
  public:
-  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, const ObjectStore* store = nullptr);
+  ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store = nullptr);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
 
-  // Returns once other nodes' clocks have been compared. Until then time() is this node's word alone.
+  // If not, time() is this node's word alone, and must label nothing: the node has just started, or its
+  // machine may have stood still or leapt.
+  bool is_checked() const;
   Task<> wait_until_checked();
 
-  // From the monotonic clock, had that never stood still.
-  Duration offset() const { return offset_ - lost_; }
+  // Most of all nodes have borne it out, and none of those that answer disputes it.
+  bool is_agreed() const;
 
-  // For a log whose last record this node made, at `offset`. It brings that up to date.
-  ClockReading read_since(Duration& offset) const;
+  // Call it before a host's frame is labelled. No write is made after its label, so a host's clock that has
+  // gained shows a pause of this machine, or a step of its own.
+  void hear(const std::string& host, Timestamp sent);
 
-  // For one that it takes over.
-  ClockReading read_after(Timestamp last_record) const;
+  // Whether `log` lacks the present reading.
+  bool has_news_for(const GroupState& log) const;
 
-  // If not, this node was down for some of the time since, and may have missed a step.
-  bool has_run_since(Timestamp moment) const { return start_time() <= moment; }
+  // The present reading, for the next record of `log`, which is labelled `time`.
+  ClockReading read_for(const GroupState& log, Timestamp time) const;
 
-  // How far the monotonic clock has gone while this process did not run. A stall and a jump look alike.
-  Duration leapt() const;
+  // Notified after each round.
+  Signal& compared() { return compared_; }
 
   // This node's wall clock, less the cluster's. In a dispute, less the one that is furthest from it.
   Duration own_error() const;
 
  private:
-  struct Reading {
-    NodeName node;
-    Duration offset;
-    std::optional<Duration> gain;  // At least, of its monotonic clock on ours, since it was last read.
-    Timestamp last_read;
-    bool is_leap = false;  // Most of the gain or loss is a leap of the clock that went further.
-  };
-
-  // Of another node's monotonic clock.
-  struct Lead {
+  // A node's wall clock.
+  struct Peer {
+    Duration offset{};  // From our monotonic clock. It stays until a round trip rules it out.
+    Duration round_trip{};
     uint64_t life = 0;
-    Duration most{};  // Over ours, had that never stood still.
-    Timestamp read_at;
-    Duration leapt{};
-    Duration own_leapt{};
+    Duration over_steady{};  // From its own monotonic clock. Only a step changes that.
   };
+  using Round = std::map<NodeName, Peer>;
 
-  Timestamp start_time() const { return time() - (now() - started_) - lost_; }
   Task<> run();
   Task<> watch();
-  Task<std::vector<Reading>> read_clocks(std::vector<NodeName> nodes);
-  void make_up_for_standstill(const std::vector<Reading>& readings, size_t asked);
-  void note_standstill(Timestamp from);
-  bool does_store_end_doubt() const;
-  ClockReading read() const;
-  Task<bool> nudge_by_witnesses();
-  Task<> survey();
-  void choose_witnesses(std::vector<Reading> readings);
-  void move_to(Duration offset);
+  Task<Round> read_clocks(std::vector<NodeName> nodes);
+  Peer update(const NodeName& node, Peer read, Duration earliest);
+  Task<> compare(Round round, size_t listed);
+  Task<> ask_store();
+  OutsideLeads read_outside();
+  void move_to(Duration offset, const Round& round);
+  void note_event();
+  void note_outside();
 
   NodeName self_;
   Directory& directory_;
   RpcClient& rpc_;
-  StoreClock store_clock_;
+  ObjectStore* store_;
   Duration offset_;
-  Duration surveyed_offset_{};
+  Duration margin_{};  // How far a round trip may have left `offset_` off.
   Instant started_ = now();
-  bool checked_ = false;
+  Instant awake_ = now();
   bool backed_by_most_ = false;  // Most of the listed nodes have once agreed with it.
-  std::vector<NodeName> witnesses_;
-  std::optional<ClockStep> last_step_;  // Of the large ones.
-  std::optional<Duration> dispute_;     // See own_error().
-  std::map<NodeName, Lead> leads_;
-  Duration lost_{};  // By the monotonic clock, in all standstills.
-  std::vector<Outage> standstills_;
-  Instant last_awake_ = now();
-  Duration leapt_{};                       // Until then.
-  std::optional<Timestamp> doubted_from_;  // A leap after this began the dispute.
-  Instant doubted_at_;                     // When that was found.
-  std::optional<Timestamp> store_agreed_at_;
-  Signal adjusted_;
+  bool has_time_ = false;        // `offset_` is more than its own clock's word.
+  uint64_t alarms_ = 1;          // Each is answered by a round that begins after it.
+  uint64_t answered_ = 0;
+  Round peers_;
+  HostClocks hosts_;
+  std::map<std::string, Instant> false_alarms_;  // By host.
+  Duration dispute_{};                           // See own_error().
+
+  // Since the last round that changed nothing:
+  Timestamp confirmed_;      // When that began.
+  bool has_parted_ = false;  // Another node's monotonic clock has gained or lost on ours.
+  bool has_leapt_ = false;
+  Duration blindness_{};  // The longest pause that some host's frame would have hidden.
+
+  ClockReading reading_;
+  Instant event_at_ = Instant::min();  // The last move or dispute. Outside clocks must be read again then.
+  Instant outside_noted_at_;
+  uint64_t error_version_ = 0;  // The last reading that ended an error, and when that may have begun.
+  Timestamp error_after_;
+  Signal alarmed_;
+  Signal compared_;
   Scope tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include "node/log/choose_nodes.h"
 #include "node/log/log_notes.h"
 #include "protocol/timeouts.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -47,12 +48,10 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
                         const ClusterClock& clock) {
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
-  const ClockReading reading = clock.read_after(end_time);
-  const Timestamp cluster_time = reading.time;
-  const std::vector<Outage> mistimed = state.mistimed;
-  const bool was_unwatched = state.first_point && !clock.has_run_since(end_time);
-  note_clock_of_new_epoch(state, reading, end.from_disks || was_unwatched);
+  const Timestamp cluster_time = clock.time();
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
+  const std::vector<Outage> unplaced = unplaced_times(state);
+  if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
   if (end.doubt != Doubt::kNone) {
     cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
@@ -62,7 +61,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   state.position = std::max(state.position, placement.open.first) + (unusual ? kPositionJump : 1);
   state.time = time;
   state.attachments = placement.attachments;
-  if (unusual || state.mistimed != mistimed) state.last_news = state.position;
+  if (unusual || unplaced_times(state) != unplaced) state.last_news = state.position;
   if (end.cut_short) state.lose_history(end_time);
   if (loss) state.lose_history(loss->after);
 
@@ -183,7 +182,6 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
 
   NewEpoch next;
   const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock);
-  next.clock_offset = context.clock.offset();
   LogSpan open{.epoch = epoch_after(last_epoch(old.value)),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};

@@ -38,7 +38,6 @@ struct NewEpoch {
   GroupState released;
   std::map<NodeName, uint64_t> lives;  // Of the copies.
   bool continues = false;              // Every record of stop_leading() kept its place.
-  Duration clock_offset{};             // Of the cluster's clock, at the opening snapshot.
 };
 
 // Throws kNotLeader if the log has moved on, and kUnavailable if it should be tried again.

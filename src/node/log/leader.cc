@@ -4,6 +4,7 @@
 
 #include "node/log/log_notes.h"
 #include "node/log/read_span.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -48,6 +49,16 @@ Record make_news(GroupState state) {
 Leader::Leader(LogContext& context, GroupInfo group, const NewEpoch& first)
     : context_(context), group_(std::move(group)), term_(first.placement.open.epoch) {
   resume(first);
+  tasks_.spawn(follow_clock());
+}
+
+// An idle log notes a reading too, so that its next leader and the store have it.
+Task<> Leader::follow_clock() {
+  while (true) {
+    co_await context_.clock.compared().wait();
+    if (has_room_within(kMaxUncommittedBytes)) read_clock();
+    note_progress();
+  }
 }
 
 void Leader::resume(const NewEpoch& next) {
@@ -57,7 +68,6 @@ void Leader::resume(const NewEpoch& next) {
   stopped_tail_.clear();
   loss_.reset();
   laps_at_release_.clear();
-  clock_offset_ = next.clock_offset;
   reader_.forget_read_ahead();
   since_snapshot_ = 0;
   epoch_began_ = now();
@@ -112,7 +122,7 @@ bool Leader::has_room_within(uint64_t bytes) const {
   // What full journals refuse would be copied, as a tail, into the room that opens epochs.
   return replicator_ &&
          replicator_->uncommitted_bytes() <= std::min(bytes, context_.journal.capacity() / 32) &&
-         !is_out_of_room_;
+         !is_out_of_room_ && context_.clock.is_checked();
 }
 
 bool Leader::can_commit() const {
@@ -133,11 +143,15 @@ Task<> Leader::wait_for_room(Instant deadline) {
   }
 }
 
-void Leader::sequence(Record record, Timestamp clock) {
+Timestamp Leader::next_time(Timestamp clock) const {
   // Whole microseconds take fewer bits in a timeline.
   const Timestamp time = std::chrono::floor<std::chrono::microseconds>(clock);
+  return std::max(time, head_.time + 1ns);
+}
+
+void Leader::sequence(Record record, Timestamp clock) {
   record.position = head_.position + 1;
-  record.time = std::max(time, head_.time + 1ns);
+  record.time = next_time(clock);
   record.uncommitted = static_cast<uint32_t>(head_.position - committed_.position);
   if (record.kind == RecordKind::kWrite)
     record.texture = textures_[record.volume].measure(record, head_.volumes.at(record.volume).size);
@@ -150,16 +164,16 @@ void Leader::sequence(Record record, Timestamp clock) {
   replicator_->append(std::move(record));
 }
 
-// The news of a wrong clock comes before the first record that it labels, so no log ends between them.
+// A reading comes before the first record that it speaks for, so no log ends between them.
 Timestamp Leader::read_clock() {
   invariant(replicator_ != nullptr, "an epoch is open");
-  const ClockReading clock = context_.clock.read_since(clock_offset_);
-  if (!is_clock_news(head_, clock)) return clock.time;
-  if (clock.step) spdlog::warn("{}: most clocks have stepped, so the times between are refused", group_.name);
+  const Timestamp clock = context_.clock.time();
+  if (!context_.clock.has_news_for(head_)) return clock;
   GroupState state = head_;
-  note_clock(state, clock);
-  sequence(make_news(std::move(state)), clock.time);
-  return clock.time;
+  add_reading(state, context_.clock.read_for(state, next_time(clock)));
+  const bool is_news = unplaced_times(state) != unplaced_times(head_);
+  sequence(is_news ? make_news(std::move(state)) : make_record(RecordKind::kSnapshot, encode(state)), clock);
+  return clock;
 }
 
 Position Leader::append(Record record, bool is_in_step) {

@@ -83,8 +83,10 @@ class Leader : public GroupLog {
  private:
   Task<bool> is_open_on_every_copy();
   bool has_room_within(uint64_t bytes) const;
+  Timestamp next_time(Timestamp clock) const;
   void sequence(Record record, Timestamp clock);
   Timestamp read_clock();
+  Task<> follow_clock();
   void note_progress();
   void require_leading() const;
   void require_unreleased(Position position) const;
@@ -114,7 +116,6 @@ class Leader : public GroupLog {
   std::vector<Record> stopped_tail_;
   std::map<VolumeId, TextureMeter> textures_;
   uint64_t since_snapshot_ = 0;
-  Duration clock_offset_{};  // Of the cluster's clock, at the last record.
   Instant epoch_began_;
   RateMeter written_{10s};
   RateMeter just_written_{2s};

@@ -51,6 +51,8 @@ class RunningLogService : public LogService {
 
   Timestamp cluster_time() const override { return context_.clock.time(); }
 
+  bool is_time_agreed() const override { return context_.clock.is_agreed(); }
+
   void watch_store(StoreAccess& store) override { context_.store = &store; }
 
   Task<> continue_group(GroupInfo group, GroupState shipped, uint32_t era, KvTransaction also) override {
@@ -232,8 +234,7 @@ class RunningLogService : public LogService {
             .etcd = context_.etcd_contact(),
             .store = context_.store_contact(),
             .last_release_age = context_.copies.last_release_age(),
-            .steady_time = now().time_since_epoch(),
-            .leapt = context_.clock.leapt()};
+            .steady_time = now().time_since_epoch()};
   }
 
   Task<Location> locate(Identity caller, LocateRequest request) {

@@ -27,6 +27,9 @@ class LogService : public LedLogs {
 
   static std::unique_ptr<LogService> start(Parts parts);
 
+  // Whether most nodes' clocks bear cluster_time() out. Nothing may be deleted by a time that they do not.
+  virtual bool is_time_agreed() const = 0;
+
   // Without it, the node never hands its logs over for lack of the store. It must last while the loop runs.
   virtual void watch_store(StoreAccess& store) = 0;
 

@@ -62,6 +62,7 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
     return refuse({link, frame}, head.volume, verdict);
   }
 
+  context_.clock.hear(link.peer().name, head.wall_time);
   Feed& feed = feeds_[head.volume];
   if (head.session != feed.head.session || frame.channel > feed.back.channel()) {
     if (head.session != feed.head.session)

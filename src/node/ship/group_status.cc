@@ -1,6 +1,7 @@
 // What callers ask of a GroupShipper: the lag, and to wait until it is over.
 #include "base/util/units.h"
 #include "node/ship/group_shipper.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -59,7 +60,7 @@ std::optional<Duration> GroupShipper::lag() const {
   if (*oldest == Timestamp{}) return std::nullopt;
   const Duration by_the_log = std::max(shared_.catalogue.logs.cluster_time(), state.time) - *oldest;
   const auto is_since = [&](const Outage& stretch) { return !stretch.to || *stretch.to > *oldest; };
-  if (std::ranges::none_of(state.mistimed, is_since)) return by_the_log;
+  if (std::ranges::none_of(unplaced_times(state), is_since)) return by_the_log;
   const std::optional<Duration> waited = ages_.age(published->state.position, now());
   if (!waited || oldest != queue_.oldest_change()) return std::nullopt;
   return std::max(by_the_log, *waited);

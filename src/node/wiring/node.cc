@@ -44,7 +44,7 @@ class WiredNode : public Node {
         catalogues_(kv_, *directory_, parts.bucket, server_),
         history_({link_.store(Purpose::kRestore), parts.bucket.key}, cluster_, server_, parts.scratch,
                  parts.index_disk),
-        drills_(kv_, *directory_, server_),
+        drills_(kv_, *directory_, server_, [this] { return logs_->cluster_time(); }),
         store_watch_({name_, kv_, *directory_, parts.bucket, parts.trend_period > 0s}, server_),
         uploads_(store_watch_, parts.index_disk, parts.upload_cache, server_),
         shipper_(Shipper::start({name_,
@@ -68,7 +68,9 @@ class WiredNode : public Node {
         collector_(Collector::start(
             {name_, kv_, *directory_, *logs_, *journal_, parts.bucket, link_, rpc_, server_, parts.collect})),
         roll_call_(kv_, *directory_, parts.bucket.store),
-        credentials_(kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); }),
+        credentials_(
+            kv_, server_, rpc_, *directory_, [this] { return logs_->cluster_time(); },
+            [this] { return logs_->is_time_agreed(); }),
         audit_(name_, kv_, parts.journal_disk, server_),
         trend_(name_, parts.trend_period, kv_, *directory_, cluster_, server_),
         admin_({kv_, *directory_, *logs_, catalogues_, parts.bucket}, server_),

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/util/defer.h"
+#include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -122,10 +123,7 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
       const Timestamp checked = was_cut_off ? volume.silent_from : volume.clean_at;
       const Timestamp earliest = checked - (change->while_away ? 0s : kLongestUnchecked);
       from = std::min(from, std::max(change->after, earliest));
-      for (const ClockUpset& upset : state.clock_upsets) {
-        if (change->is_counted_on && upset.kind == ClockUpset::Kind::kBack && upset.from >= earliest)
-          from = std::min(from, upset.from);
-      }
+      if (change->is_counted_on) from = std::min(from, first_step_back(state, earliest).value_or(from));
       if (change->unseen_since) suspect_before_gap(state, volume, *change->unseen_since, from);
     }
     if (details.forestalls_comparison && volume.compared_at <= from) {
@@ -145,12 +143,6 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
   }
   volume.end_doubt();
   volume.awaits_repair = false;
-}
-
-std::chrono::seconds lead_of(Timestamp host, Timestamp log) {
-  using std::chrono::seconds;
-  constexpr seconds kMost = std::chrono::years(50);
-  return std::clamp(floor<seconds>(host) - floor<seconds>(log), -kMost, kMost);
 }
 
 Lapse lapse_of(const Record& record) {
@@ -328,7 +320,6 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       const auto checked = decode<Checked>(record.payload);
       volume.noted = checked.noted;
       volume.unacknowledged.hear(checked.acknowledged.value_or(Acknowledged{record.write}));
-      if (checked.host_time) volume.host_lead = lead_of(*checked.host_time, record.time);
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
       return false;

@@ -86,10 +86,10 @@ struct VolumeState {
   std::string former_host;   // The volume was moved from it, and no splitter has spoken since.
   bool is_replaced = false;  // As in the last Detach, until the next attachment.
   Unused succession;
-  Timestamp silent_from;             // Its splitter's last silence that was long enough to matter,
-  Timestamp silent_until;            // between two of its records.
-  Timestamp withdrawn_until;         // The latest of any Checked.
-  std::chrono::seconds host_lead{};  // Its host's clock less the log's, as of the last Checked.
+  Timestamp silent_from;      // Its splitter's last silence that was long enough to matter,
+  Timestamp silent_until;     // between two of its records.
+  Timestamp withdrawn_until;  // The latest of any Checked.
+  Unused host_lead;
   Unacknowledged unacknowledged;
   std::vector<Divergence> divergences;  // The oldest first.
 
@@ -129,34 +129,27 @@ struct Outage {
   bool operator==(const Outage&) const = default;
 };
 
-// No longer written or used, but stored states have it.
-struct NotedClockStep {
-  Timestamp from;
-  Timestamp to;
-  Timestamp last_right;
-  std::vector<Outage> mistimed_before;
+// The store's clock and the median of the hosts', each less the cluster's, if they have been heard.
+struct OutsideLeads {
+  std::optional<Duration> store;
+  std::optional<Duration> hosts;
+  bool operator==(const OutsideLeads&) const = default;
 };
 
-// Something that may have put the clocks wrong. The numbers are stored.
-struct ClockUpset {
-  enum class Kind : uint8_t { kRestart, kForward, kBack };
-  Kind kind = Kind::kRestart;
-  Timestamp from;     // The log's times up to here are from before it.
-  Timestamp expires;  // By the log's time.
-};
-
-// The clock has gone back over times that the log had reached.
-struct ClockSetback {
-  Outage over;
-  std::vector<Outage> mistimed_anyway;
-};
-
-// The cluster's clock and the store's differ.
-struct ClockOdds {
-  Timestamp since;
-  Duration store_lead{};
-  // The cluster's may have moved then, and the store has not been heard since.
-  std::optional<Timestamp> may_be_mended;
+// What the clocks read, from one record until the next reading. clock_readings.h judges these.
+struct ClockReading {
+  Timestamp after;          // The last reading held until then at least.
+  Timestamp time;           // Of that record.
+  Timestamp clock;          // The cluster's time then. It is earlier if the log is ahead of it.
+  bool ends_error = false;  // The cluster's time has just been moved, and labels since `after` may be off.
+  uint64_t life = 0;        // Names the process that read it. The next three count within that.
+  uint64_t version = 0;
+  Duration stepped{};  // How far steps of the nodes' wall clocks have moved the cluster's time.
+  Duration lost{};     // How far pauses and leaps of the leader's own machine have.
+  Duration least{};    // The two middle ones of the nodes' clocks that answer, less the cluster's time.
+  Duration most{};
+  OutsideLeads outside;
+  bool operator==(const ClockReading&) const = default;
 };
 
 // The one of `outages`, which are in order and disjoint, that contains `time`; or null.
@@ -182,7 +175,7 @@ struct GroupState {
   std::optional<Timestamp> first_point;  // When the first copies first ended. Nothing before is a point.
   std::vector<Outage> gaps;              // In order, and disjoint.
   std::vector<Outage> first_copies;      // Later ones, of volumes that were added, and rollbacks.
-  std::vector<Outage> mistimed;  // The clock stepped over these. They hold points, but no time can name one.
+  std::vector<Outage> mistimed;          // Verdicts on readings that are gone. Ask unplaced_times().
   std::vector<Outage> suspect;   // Restorable, but a primary may have held bytes then that history lacks.
   uint64_t last_rollback = 0;    // Its token.
   std::vector<Outage> unproven;  // Those of unproven_stretches() that will never be proved.
@@ -197,16 +190,16 @@ struct GroupState {
   std::vector<FirstCopy> copying;
   std::map<std::string, Timestamp> retired;  // When each of the last names to be retired was.
 
-  std::optional<NotedClockStep> unused_clock_step;
-  std::optional<Outage> unused_restart;
-
-  // These three are what a later step of the clock is judged by: see node/log/mistiming.h.
-  std::vector<ClockUpset> clock_upsets;
-  std::optional<ClockSetback> clock_setback;
-  std::optional<ClockOdds> clock_odds;
+  Unused unused_clock_step;
+  Unused unused_restart;
+  Unused clock_upsets;
+  Unused clock_setback;
+  Unused clock_odds;
 
   uint64_t hash = 0;  // Of the records at `position` and at `last_news`.
   uint64_t news_hash = 0;
+
+  std::vector<ClockReading> clock_readings;  // In order.
 
   LogMark mark() const { return {position, hash}; }
 

@@ -162,7 +162,7 @@ struct Checked {
   Position unused_synced;
   Timestamp withdrawn_until;  // It takes back its promises to rollbacks whose deadlines are no later.
   Unused overwritten;
-  std::optional<Timestamp> host_time;
+  Unused host_time;
   std::optional<Acknowledged> acknowledged;  // A splitter before 0.4.0 does not say.
 };
 

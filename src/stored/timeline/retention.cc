@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "stored/format/clock_readings.h"
 #include "stored/timeline/objects.h"
 
 namespace varve {
@@ -12,9 +13,12 @@ constexpr Duration kUnsettledAreKept = 30s;
 
 Timestamp start_of_period(Timestamp time, Duration every) { return time - (time.time_since_epoch() % every); }
 
-const Outage* obstacle_at(Timestamp time, const GroupState& state, Naming naming) {
-  const Outage* outage = state.outage_at(time);
-  return outage == nullptr && naming == Naming::kByTime ? find_outage(state.mistimed, time) : outage;
+std::optional<Outage> obstacle_at(Timestamp time, const GroupState& state, Naming naming) {
+  if (const Outage* outage = state.outage_at(time)) return *outage;
+  const std::vector<Outage> unplaced =
+      naming == Naming::kByTime ? unplaced_times(state) : std::vector<Outage>();
+  const Outage* stretch = find_outage(unplaced, time);
+  return stretch != nullptr ? std::optional(*stretch) : std::nullopt;
 }
 
 // A period's point stays until the whole period is too old.
@@ -54,7 +58,7 @@ std::optional<Timestamp> point_at_or_before(Timestamp time, const GroupState& st
                                             Naming naming) {
   time = std::min(time, state.settled_until());
   while (state.first_point && time >= *state.first_point) {
-    if (const Outage* outage = obstacle_at(time, state, naming)) {
+    if (const auto outage = obstacle_at(time, state, naming)) {
       time = outage->from;
     } else if (kept.keeps(time)) {
       return time;
@@ -72,7 +76,7 @@ std::optional<Timestamp> point_at_or_after(Timestamp time, const GroupState& sta
   if (!state.first_point) return std::nullopt;
   time = std::max(time, *state.first_point);
   for (const Timestamp settled = state.settled_until(); time <= settled;) {
-    if (const Outage* outage = obstacle_at(time, state, naming)) {
+    if (const auto outage = obstacle_at(time, state, naming)) {
       if (!outage->to) break;
       time = *outage->to;
     } else if (kept.keeps(time)) {

@@ -18,12 +18,7 @@ struct Retention {
 
 Task<Retention> load_retention(Bucket bucket, Timeline timeline);
 
-// The clocks have stepped back, so the log's time measures no silence until they have caught up.
-inline bool time_stands_still(const GroupState& state) {
-  return find_outage(state.mistimed, state.time) != nullptr;
-}
-
-// A bookmark or `latest` may name a moment that the clock stepped over, but a time may not.
+// A bookmark or `latest` may name a moment that the clocks cannot place, but a time may not.
 enum class Naming : uint8_t { kAny, kByTime };
 
 // The nearest moments that are both retained and restorable: at or before `time`, and at or after it.

@@ -1,6 +1,6 @@
 // A log keeps the time that most nodes agree on.
 #include "log_cluster.h"
-#include "world/known_issue.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -65,7 +65,7 @@ TEST(Log, AMinorityOfWrongClocksMovesNoLog) {
           }
           const GroupState state = (co_await cluster.status()).state;
           EXPECT_LT(std::chrono::abs(state.time - cluster.world.true_time()), 10ms);
-          EXPECT_TRUE(state.mistimed.empty());
+          EXPECT_TRUE(unplaced_times(state).empty());
         },
         2);
   }
@@ -77,15 +77,18 @@ TEST(Log, TimesThatMostClocksSteppedOverAreRecorded) {
     TestHost host(cluster);
     co_await host.attach();
     const Timestamp began = cluster.world.true_time();
+    co_await sleep_for(5s);
     for (const Duration step : {10min, -10min}) {
       for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
-      co_await sleep_for(30s);
-      co_await host.write();
+      for (int second = 0; second < 30; ++second) {
+        co_await sleep_for(1s);
+        co_await host.write();
+      }
     }
-    const auto mistimed = (co_await cluster.status()).state.mistimed;
+    const auto mistimed = unplaced_times((co_await cluster.status()).state);
     EXPECT_EQ(mistimed.size(), 1);
     EXPECT_FALSE(mistimed.at(0).contains(began));
-    for (const Duration later : {3s, 45s, 620s}) EXPECT_TRUE(mistimed.at(0).contains(began + later));
+    for (const Duration later : {8s, 45s, 625s}) EXPECT_TRUE(mistimed.at(0).contains(began + later));
     EXPECT_FALSE(mistimed.at(0).contains(began + 11min));
   });
 }
@@ -100,10 +103,12 @@ TEST(Log, ClocksThatGoBackAndReturnLeaveEarlierTimesUsable) {
     co_await host.write();
     for (const Duration step : {-24h, 24h}) {
       for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
-      co_await sleep_for(30s);
-      co_await host.write();
+      for (int second = 0; second < 30; ++second) {
+        co_await sleep_for(1s);
+        co_await host.write();
+      }
     }
-    const auto mistimed = (co_await cluster.status()).state.mistimed;
+    const auto mistimed = unplaced_times((co_await cluster.status()).state);
     EXPECT_EQ(find_outage(mistimed, began), nullptr);
     EXPECT_NE(find_outage(mistimed, began + 20s), nullptr);
   });
@@ -124,11 +129,33 @@ struct Spells {
   Task<Timestamp> pass() {
     Timestamp middle;
     for (int second = 0; second < 30; ++second) {
-      co_await host.write();
+      co_await write();
       if (second == 15) middle = cluster.world.true_time() + 500ms;
       co_await sleep_for(1s);
     }
     co_return middle;
+  }
+
+  Task<> write() {
+    const Timestamp sent = cluster.world.true_time();
+    co_await host.write();
+    writes[host.sent] = {sent, cluster.world.true_time()};
+  }
+
+  // No time that is served gives a write before it was sent, or lacks one that had been acknowledged.
+  Task<> expect_true_labels() {
+    const std::vector<Outage> unplaced = unplaced_times((co_await cluster.status()).state);
+    uint64_t number = 0;
+    for (const Record& record : co_await cluster.read_all()) {
+      if (record.kind != RecordKind::kWrite || !writes.contains(++number)) continue;
+      const auto [sent, acknowledged] = writes.at(number);
+      const Timestamp from = std::min(record.time, acknowledged + kTimeTolerance);
+      const Timestamp to = std::max(record.time, sent - kTimeTolerance);
+      const Outage* refused = find_outage(unplaced, from);
+      EXPECT_TRUE(from == to || (refused != nullptr && refused->contains(to - 1ns)))
+          << "write " << number << " is labelled " << to_seconds(record.time - sent)
+          << " s after it was sent";
+    }
   }
 
   Task<Timestamp> step(Duration by) {
@@ -145,13 +172,14 @@ struct Spells {
   }
 
   Task<bool> refuses(Timestamp time) {
-    co_return find_outage((co_await cluster.status()).state.mistimed, time) != nullptr;
+    co_return find_outage(unplaced_times((co_await cluster.status()).state), time) != nullptr;
   }
 
   LogCluster& cluster;
   TestHost host;
   std::vector<NodeName> nodes = {"n1", "n2", "n3"};
   Timestamp before;
+  std::map<uint64_t, std::pair<Timestamp, Timestamp>> writes;
 };
 
 void with_spells(const std::function<Task<>(Spells&)>& body, uint64_t seeds = 2) {
@@ -184,7 +212,7 @@ TEST(Log, ClocksThatARestartMendsAreRefusedUntilThen) {
       const Timestamp right = co_await test.restart(-error);
       EXPECT_TRUE(co_await test.refuses(wrong));
       EXPECT_EQ(co_await test.refuses(right), error > 0s);
-      EXPECT_EQ(co_await test.refuses(test.before), error == -10min);
+      EXPECT_FALSE(co_await test.refuses(test.before));
     });
   }
 }
@@ -226,7 +254,7 @@ TEST(Log, AGroupThatIsMadeUnderWrongClocksIsToldOfTheirStep) {
       const Timestamp wrong = co_await test.pass();
       co_await test.step(-error);
       co_await host.write();
-      EXPECT_NE(find_outage((co_await test.cluster.status("new")).state.mistimed, wrong), nullptr);
+      EXPECT_NE(find_outage(unplaced_times((co_await test.cluster.status("new")).state), wrong), nullptr);
     });
   }
 }
@@ -251,7 +279,8 @@ TEST(Log, SlowClocksThatRebootsMendAreRefusedWhoeverLeadsNext) {
   }
 }
 
-TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
+// With one node down, the host's clock is the third.
+TEST(Log, TheHostsClockDecidesBetweenTheOnlyTwoNodes) {
   for (const Duration error : {Duration(-20s), Duration(-1000 * 24h), Duration(1000 * 24h), Duration(0s)}) {
     SCOPED_TRACE(to_seconds(error));
     with_spells([&](Spells& test) -> Task<> {
@@ -260,18 +289,31 @@ TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
       test.cluster.machine("n2").process.shift_wall_clock(error);
       co_await test.restart(0s, 20s);
       const Timestamp disputed = co_await test.pass();
-      const Timestamp labelled = (co_await test.cluster.status()).state.time;
-      EXPECT_EQ(co_await test.refuses(labelled), error != 0s);
       for (const NodeName& node : test.nodes) {
         const NodeHealth health = co_await test.cluster.admin_rpc.call(node + ":1", HealthRequest{}, 1s);
         EXPECT_EQ(abs(health.clock_error) > 1s, error != 0s);
       }
+      for (const Timestamp time : {test.before, disputed}) EXPECT_FALSE(co_await test.refuses(time));
       co_await test.cluster.start("n3");
       co_await test.pass();
+      for (const Timestamp time : {test.before, disputed}) EXPECT_FALSE(co_await test.refuses(time));
+      co_await test.expect_true_labels();
+    });
+  }
+}
+
+// The two are too close for the host to tell.
+TEST(Log, ADisputeRefusesTimesUntilAThirdNodeShowsThatTheyWereRight) {
+  for (const bool is_leaders : {false, true}) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      test.nodes = {((co_await test.cluster.status()).leader == "n1") == is_leaders ? "n1" : "n2"};
+      const Timestamp disputed = co_await test.step(100ms);
+      EXPECT_TRUE(co_await test.refuses(disputed));
+      co_await test.cluster.start("n3");
       co_await test.pass();
-      EXPECT_FALSE(co_await test.refuses(co_await test.pass()));
-      EXPECT_EQ(co_await test.refuses(disputed), error != 0s);
-      EXPECT_FALSE(co_await test.refuses(test.before));
+      EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+      co_await test.expect_true_labels();
     });
   }
 }
@@ -284,109 +326,86 @@ Task<> stand_still(sim::Process& process, Duration span) {
   process.resume();
 }
 
-// The leader's machine stands still for 15 s.
-Task<> write_as_leader_wakes(Spells& test) {
+// A write is sent just before the leader's machine wakes.
+Task<> write_as_leader_wakes(Spells& test, Duration span) {
   const NodeName leader = (co_await test.cluster.status()).leader;
   sim::Process& follower = test.cluster.machine(leader == "n1" ? "n2" : "n1").process;
   co_await parallel_for(3, 3, [&](size_t part) -> Task<> {
-    if (part == 0) co_return co_await stand_still(test.cluster.machine(leader).process, 15s);
-    co_await sleep_for(14900ms);
-    if (part == 1) co_return co_await test.host.write();
+    if (part == 0) co_return co_await stand_still(test.cluster.machine(leader).process, span);
+    co_await sleep_for(span - 10ms);
+    if (part == 1) co_return co_await test.write();
     follower.pause();  // So the write arrives before its clock is read.
-    co_await sleep_for(500ms);
+    co_await sleep_for(200ms);
     follower.resume();
   });
 }
 
-Task<bool> has_write_in_pause(Spells& test, Timestamp paused) {
-  const std::vector<Record> records = co_await test.cluster.read_all();
-  co_return std::ranges::any_of(records, [&](const Record& record) {
-    return record.kind == RecordKind::kWrite && record.time > paused - 1ms && record.time < paused + 14s;
-  });
+TEST(Log, APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime) {
+  for (const Duration span : {20ms, 300ms, 3000ms}) {
+    SCOPED_TRACE(to_seconds(span));
+    with_spells([&](Spells& test) -> Task<> {
+      co_await write_as_leader_wakes(test, span);
+      co_await test.pass();
+      EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+      co_await test.expect_true_labels();
+    });
+  }
 }
 
-TEST(Log, ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly) {
-  int early_labels = 0;  // It may find out before the write arrives.
-  with_spells([&](Spells& test) -> Task<> {
-    test.cluster.kill("n3");
-    const Timestamp earlier = co_await test.pass();
-    const Timestamp paused = test.cluster.world.true_time();
-    co_await write_as_leader_wakes(test);
-    const Timestamp later = co_await test.pass();
-    EXPECT_LT(std::chrono::abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()),
-              20ms);
-    const bool has_early_label = co_await has_write_in_pause(test, paused);
-    early_labels += has_early_label ? 1 : 0;
-    for (const Duration into : {Duration(200ms), Duration(3s), Duration(14s)}) {
-      const bool is_refused = co_await test.refuses(paused + into);
-      EXPECT_TRUE(is_refused || !has_early_label);
-    }
-    for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
-  });
-  EXPECT_GT(early_labels, 0);
-}
-
-TEST(KnownIssue, PausedMachineMislabelsHistory) {
-  constexpr uint64_t kSeeds = 8;  // In some, the leader finds out before the write arrives.
-  expect_known_issue("gives a later write", [](bool loses_log) {
+TEST(Log, APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce) {
+  for (const bool loses_log : {false, true}) {
     with_spells(
         [&](Spells& test) -> Task<> {
           test.cluster.kill("n3");
-          co_await test.pass();
+          const Timestamp earlier = co_await test.pass();
           const NodeName leader = (co_await test.cluster.status()).leader;
-          const Timestamp paused = test.cluster.world.true_time();
-          co_await write_as_leader_wakes(test);
+          co_await write_as_leader_wakes(test, 15s);
           if (loses_log) {
             test.cluster.kill(leader);
             test.cluster.machine(leader).process.shift_wall_clock(15s);
             co_await test.cluster.start(leader);
           }
-          co_await test.pass();
-          const bool has_early_label = co_await has_write_in_pause(test, paused);
-          const bool is_refused = co_await test.refuses(paused + 3s);
-          EXPECT_TRUE(is_refused || !has_early_label) << "a time in the pause gives a later write";
+          const Timestamp later = co_await test.pass();
+          for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+          co_await test.expect_true_labels();
         },
-        kSeeds);
+        8);
+  }
+}
+
+TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {
+  with_spells(
+      [&](Spells& test) -> Task<> {
+        test.cluster.kill("n3");
+        const Timestamp earlier = co_await test.pass();
+        const NodeName leader = (co_await test.cluster.status()).leader;
+        const NodeName follower = leader == "n1" ? "n2" : "n1";
+        test.cluster.kill(follower);
+        co_await stand_still(test.cluster.machine(leader).process, 3s);
+        co_await test.cluster.start(follower);
+        const Timestamp later = co_await test.pass();
+        for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+        co_await test.expect_true_labels();
+      },
+      4);
+}
+
+TEST(Log, APausedFollowerAndAStalledLeaderCostNoTime) {
+  with_spells([&](Spells& test) -> Task<> {
+    test.cluster.kill("n3");
+    co_await test.pass();
+    const NodeName leader = (co_await test.cluster.status()).leader;
+    sim::Process& process = test.cluster.machine(leader).process;
+    process.pause();
+    co_await stand_still(test.cluster.machine(leader == "n1" ? "n2" : "n1").process, 10s);
+    process.resume();
+    co_await test.pass();
+    EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+    co_await test.expect_true_labels();
   });
 }
 
-TEST(KnownIssue, PausedLeaderBesideARestartedNodeMislabelsHistory) {
-  constexpr uint64_t kSeeds = 4;  // The restarted node may win the log.
-  expect_known_issue("gives a later write", [](bool is_restarted) {
-    with_spells(
-        [&](Spells& test) -> Task<> {
-          test.cluster.kill("n3");
-          co_await test.pass();
-          const NodeName leader = (co_await test.cluster.status()).leader;
-          const NodeName follower = leader == "n1" ? "n2" : "n1";
-          if (is_restarted) test.cluster.kill(follower);
-          co_await stand_still(test.cluster.machine(leader).process, 3s);
-          if (is_restarted) co_await test.cluster.start(follower);
-          const bool is_refused = co_await test.refuses(co_await test.pass());
-          const Timestamp label = (co_await test.cluster.status()).state.time;
-          EXPECT_TRUE(is_refused || test.cluster.world.true_time() - label < 1s)
-              << "a time after the pause gives a later write";
-        },
-        kSeeds);
-  });
-}
-
-TEST(KnownIssue, PausedFollowerAndAStalledLeaderRefuseRightTimes) {
-  expect_known_issue("a time after the pause is refused", [](bool does_leader_stall) {
-    with_spells([&](Spells& test) -> Task<> {
-      test.cluster.kill("n3");
-      co_await test.pass();
-      const NodeName leader = (co_await test.cluster.status()).leader;
-      sim::Process& process = test.cluster.machine(leader).process;
-      if (does_leader_stall) process.pause();
-      co_await stand_still(test.cluster.machine(leader == "n1" ? "n2" : "n1").process, 10s);
-      if (does_leader_stall) process.resume();
-      EXPECT_FALSE(co_await test.refuses(co_await test.pass())) << "a time after the pause is refused";
-    });
-  });
-}
-
-TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
+TEST(Log, MachinesThatArePausedInTurnCostNoTime) {
   with_spells([](Spells& test) -> Task<> {
     for (const NodeName& node : test.nodes) {
       co_await stand_still(test.cluster.machine(node).process, 4s);
@@ -394,29 +413,63 @@ TEST(Log, AMachineThatWasPausedTellsNoLaterGroupOfAStep) {
       test.cluster.machine(node).process.shift_wall_clock(4s);
       co_await sleep_for(3s);
     }
-    co_await test.cluster.add_group("new");
-    EXPECT_TRUE((co_await test.cluster.status("new")).state.clock_upsets.empty());
-    EXPECT_TRUE((co_await test.cluster.status()).state.mistimed.empty());
+    co_await test.pass();
+    EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+    co_await test.expect_true_labels();
   });
 }
 
-TEST(Log, ALeapOfOneOfTheOnlyTwoClocksIsADispute) {
-  for (const bool is_leaders : {false, true}) {
-    with_spells([&](Spells& test) -> Task<> {
-      test.cluster.kill("n3");
-      const Timestamp earlier = co_await test.pass();
-      const bool does_n1_lead = (co_await test.cluster.status()).leader == "n1";
-      sim::Process& process = test.cluster.machine(does_n1_lead == is_leaders ? "n1" : "n2").process;
-      process.hold_steady_clock_back(-10s);
-      process.shift_wall_clock(10s);
-      EXPECT_TRUE(co_await test.refuses(co_await test.pass()));
-      EXPECT_LT(abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()), 20ms);
-      co_await test.cluster.start("n3");
-      co_await test.pass();
-      const Timestamp later = co_await test.pass();
-      for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
-    });
+TEST(Log, ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt) {
+  for (const Duration leap : {Duration(10s), Duration(1h)}) {
+    for (const bool is_leaders : {false, true}) {
+      with_spells([&](Spells& test) -> Task<> {
+        test.cluster.kill("n3");
+        const Timestamp earlier = co_await test.pass();
+        const bool does_n1_lead = (co_await test.cluster.status()).leader == "n1";
+        sim::Process& process = test.cluster.machine(does_n1_lead == is_leaders ? "n1" : "n2").process;
+        process.hold_steady_clock_back(-leap);
+        process.shift_wall_clock(leap);
+        const Timestamp later = co_await test.pass();
+        EXPECT_LT(abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()), 20ms);
+        for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
+        co_await test.expect_true_labels();
+      });
+    }
   }
+}
+
+// As on a loaded machine, where a message waits far longer than times are exact to.
+TEST(Log, SlowMessagesCostNoTimeAndNoReadings) {
+  with_spells([](Spells& test) -> Task<> {
+    test.host.keep_writing(20ms);
+    for (int stall = 0; stall < 300; ++stall) {
+      sim::Process& process = test.cluster.machine(test.nodes[test.cluster.world.below(3)]).process;
+      process.pause();
+      co_await sleep_for(test.cluster.world.between(5ms, stall % 30 == 0 ? 2s : 300ms));
+      process.resume();
+      co_await sleep_for(10ms);
+    }
+    co_await test.host.stop();
+    co_await test.pass();
+    const GroupState state = (co_await test.cluster.status()).state;
+    EXPECT_TRUE(unplaced_times(state).empty());
+    EXPECT_LE(state.clock_readings.size(), 4);
+  });
+}
+
+TEST(Log, AHostWhoseClockRacesOrIsAbsurdCostsNoTime) {
+  with_spells([](Spells& test) -> Task<> {
+    auto& host = dynamic_cast<sim::Process&>(runtime());
+    for (const Duration step : {Duration(10ms), Duration(-200 * 24h), Duration(300 * 24h)}) {
+      for (int write = 0; write < 200; ++write) {
+        host.shift_wall_clock(step);
+        co_await test.write();
+        co_await sleep_for(100ms);
+      }
+    }
+    EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+    co_await test.expect_true_labels();
+  });
 }
 
 class ClusterOf : public testing::TestWithParam<size_t> {};

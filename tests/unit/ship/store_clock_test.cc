@@ -1,6 +1,6 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
+#include "stored/format/clock_readings.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -20,6 +20,7 @@ class Witnesses {
   void step_to(Errors errors) {
     for (auto& [name, machine] : site_.machines)
       machine.process.shift_wall_clock(errors.nodes - errors_.nodes);
+    dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(errors.host - errors_.host);
     errors_ = errors;
   }
 
@@ -49,14 +50,33 @@ class Witnesses {
     for (auto& [name, machine] : site_.machines) machine.process.resume();
   }
 
+  Task<> check_while_nodes_stall(Duration span) {
+    for (auto& [name, machine] : site_.machines) machine.process.pause();
+    co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+      if (part == 0) co_return co_await site_.save("g", make_record(RecordKind::kChecked, encode(Checked{})));
+      co_await sleep_for(span);
+      for (auto& [name, machine] : site_.machines) machine.process.resume();
+    });
+  }
+
+  // The node that has no copy is killed. Later, both clocks of the leader jump ahead.
+  Task<> leap_beside_one_node(Duration leap) {
+    const LogStatus status = co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience);
+    for (const auto& [name, machine] : site_.machines) {
+      if (std::ranges::count(status.copies, name) == 0) site_.kill(name);
+    }
+    co_await work();
+    sim::Process& leader = site_.machines.at(status.leader).process;
+    leader.hold_steady_clock_back(-leap);
+    leader.shift_wall_clock(leap);
+  }
+
   // Returns the true time in the middle of it.
   Task<Timestamp> work(Duration span = 40s) {
     const Timestamp began = world_.true_time();
     while (world_.true_time() < began + span) {
       co_await site_.write("g", 0, noise(100, runtime().random()));
-      const Checked checked{.host_time = world_.true_time() + errors_.host};
-      co_await site_.save("g", make_record(RecordKind::kChecked, encode(checked)));
-      co_await sleep_for(2s);
+      co_await sleep_for(1s);
     }
     co_return began + span / 2;
   }
@@ -64,7 +84,9 @@ class Witnesses {
   Task<GroupState> state() {
     co_return (co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience)).state;
   }
-  Task<bool> refuses(Timestamp time) { co_return find_outage((co_await state()).mistimed, time) != nullptr; }
+  Task<bool> refuses(Timestamp time) {
+    co_return find_outage(unplaced_times(co_await state()), time) != nullptr;
+  }
 
   // The nodes start with these clocks, and the group is made under them.
   Task<> begin(Errors errors = {}) {
@@ -137,12 +159,11 @@ TEST(StoreClock, ThatIsMendedJustBeforeAMoveRefusesNothing) {
       co_await test.work(90s);
       test.step_to({.store = error, .host = error});
       co_await test.work(60s);
-      EXPECT_TRUE((co_await test.state()).clock_odds);
       test.step_to({.host = error});
       co_await test.work(8s);
       co_await test.move_log();
       co_await test.work();
-      EXPECT_TRUE((co_await test.state()).mistimed.empty());
+      EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
     });
   }
 }
@@ -164,38 +185,71 @@ TEST(StoreClock, ThatIsMendedBeforeTheNodesShowsTheirWholeSpell) {
   }
 }
 
-TEST(KnownIssue, SecondPauseRefusesAllSinceTheFirst) {
-  expect_known_issue("a right time is refused", [](bool has_first_pause) {
+TEST(StoreClock, AndAHostsRefuseASpellOfEveryNodeWhileItLasts) {
+  for (const Duration error : {3s, -3s}) {
     with_witnesses([&](Witnesses& test) -> Task<> {
       co_await test.begin();
-      co_await test.work(90s);
-      if (has_first_pause) co_await test.pause_machines(6s);
-      test.step_to({});
-      const Timestamp between = co_await test.work(90s);
-      co_await test.pause_machines(6s);
-      const Timestamp wrong = co_await test.work(20s);
-      co_await test.work(25s);
-      test.step_to({});
-      co_await test.work();
-      EXPECT_TRUE(co_await test.refuses(wrong));
-      EXPECT_FALSE(co_await test.refuses(between)) << "a right time is refused";
+      const Timestamp before = co_await test.work();
+      co_await test.restart_with({.nodes = error});
+      EXPECT_TRUE(co_await test.refuses(co_await test.work()));
+      EXPECT_FALSE(co_await test.refuses(before));
     });
+  }
+}
+
+TEST(StoreClock, TwoPausesOfEveryMachineLeaveTheTimesBetween) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.work(90s);
+    co_await test.pause_machines(6s);
+    test.step_to({});
+    const Timestamp between = co_await test.work(90s);
+    co_await test.pause_machines(6s);
+    const Timestamp wrong = co_await test.work(20s);
+    co_await test.work(25s);
+    test.step_to({});
+    co_await test.work();
+    EXPECT_TRUE(co_await test.refuses(wrong));
+    EXPECT_FALSE(co_await test.refuses(between));
   });
 }
 
-TEST(KnownIssue, MendedStoreAndAFailoverRefuseRightTimes) {
-  expect_known_issue("a right time is refused", [](bool is_host_wrong) {
-    with_witnesses([&](Witnesses& test) -> Task<> {
-      const Duration host = is_host_wrong ? 10s : 0s;
-      co_await test.begin();
-      co_await test.work(90s);
-      test.step_to({.store = 10s, .host = host});
-      const Timestamp right = co_await test.work(90s);
-      co_await test.restart_with({.host = host});
-      co_await test.work();
-      EXPECT_FALSE(co_await test.refuses(right)) << "a right time is refused";
-    });
+TEST(StoreClock, ThatIsMendedInAnOutageRefusesNothingBesideAWrongHost) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.work(90s);
+    test.step_to({.store = 10s, .host = 10s});
+    co_await test.work(90s);
+    co_await test.restart_with({.host = 10s});
+    co_await test.work();
+    EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
   });
+}
+
+// The host's last record waits as long as the store is slow, and the host is not heard for a while.
+TEST(StoreClock, ThatIsMendedInAnOutageRefusesNothingAfterALateRecord) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.work(90s);
+    test.step_to({.store = -6s});
+    co_await test.work(90s);
+    co_await test.check_while_nodes_stall(6s);
+    co_await test.restart_with({});
+    co_await sleep_for(40s);
+    co_await test.work();
+    EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
+  });
+}
+
+TEST(StoreClock, KeepsALeaderThatLeapsBesideOneNodeFromCostingAnyTime) {
+  for (const Duration leap : {Duration(10s), Duration(1h)}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      co_await test.leap_beside_one_node(leap);
+      co_await test.work();
+      EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
+    });
+  }
 }
 
 TEST(StoreClock, ThatIsWrongRefusesNothingAndNorDoesAHosts) {
@@ -214,9 +268,7 @@ TEST(StoreClock, ThatIsWrongRefusesNothingAndNorDoesAHosts) {
     co_await test.work();
     test.step_to({});  // The nodes run on, so it is not their clocks that have moved.
     co_await test.work();
-    const GroupState state = co_await test.state();
-    EXPECT_TRUE(state.mistimed.empty());
-    EXPECT_FALSE(state.clock_odds);
+    EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
   });
 }
 

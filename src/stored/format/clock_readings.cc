@@ -1,0 +1,226 @@
+#include "stored/format/clock_readings.h"
+
+#include <span>
+
+#include "stored/format/outages.h"
+
+namespace varve {
+namespace {
+
+using Readings = std::span<const ClockReading>;
+
+// Past these, the oldest reading is judged once and for all, and the two oldest such verdicts become one.
+constexpr size_t kMaxReadings = 32;
+constexpr size_t kMaxMistimed = 100;
+
+bool is_near(Duration one, Duration other, Duration distance) {
+  return abs(one - other) <= abs(distance) / 3;
+}
+
+bool is_disputed(const ClockReading& reading) {
+  return std::max(-reading.least, reading.most) > kTimeTolerance;
+}
+
+// One node labelled both, and its time ran evenly from the one to the other.
+bool runs_on(const ClockReading& earlier, const ClockReading& later) {
+  return earlier.life == later.life && earlier.stepped == later.stepped && earlier.lost == later.lost;
+}
+
+// How far the nodes' clocks stepped between two readings. A new leader cannot say, but a step shows if both
+// outside clocks seem to have moved alike.
+Duration step_between(const ClockReading& earlier, const ClockReading& later) {
+  if (earlier.life == later.life) return later.stepped - earlier.stepped;
+  const auto& [store_before, hosts_before] = earlier.outside;
+  const auto& [store, hosts] = later.outside;
+  if (!store_before || !hosts_before || !store || !hosts) return 0s;
+  const Duration step = *hosts_before - *hosts;
+  return abs(step) > kStoreResolution && is_near(*store_before - *store, step, step) ? step : 0s;
+}
+
+bool is_unchanged(std::optional<Duration> before, std::optional<Duration> after, Duration resolution) {
+  return before && after && abs(*before - *after) < resolution;
+}
+
+// An outside clock that comes over to a log which ran evenly was wrong itself. Across a change of leader, the
+// other outside clock shows that it ran evenly.
+OutsideLeads outside_at(Readings readings, size_t index) {
+  OutsideLeads leads = readings[index].outside;
+  for (size_t i = index + 1; i < readings.size(); ++i) {
+    const ClockReading& before = readings[i - 1];
+    const auto& [store, hosts] = readings[i].outside;
+    const bool is_even = before.life == readings[i].life
+                             ? runs_on(before, readings[i])
+                             : is_unchanged(before.outside.store, store, kStoreResolution) ||
+                                   is_unchanged(before.outside.hosts, hosts, kHostResolution);
+    if (!is_even) break;
+    if (store && abs(*store) < kStoreResolution) leads.store = store;
+    if (hosts && abs(*hosts) < kHostResolution) leads.hosts = hosts;
+  }
+  return leads;
+}
+
+// The same for nodes: a dispute that ends while the log runs evenly was another clock's error. But one that
+// dwindles may be this node's, whose time service is slewing it.
+bool ends_in_agreement(Readings readings, size_t index) {
+  const auto width = [&](size_t i) { return readings[i].most - readings[i].least; };
+  for (size_t i = index + 1; i < readings.size() && runs_on(readings[i - 1], readings[i]); ++i) {
+    if (!is_disputed(readings[i])) return true;
+    if (width(i) < width(i - 1) && width(i) > width(i - 1) / 2) return false;
+  }
+  return false;
+}
+
+bool is_left_in_dispute(Readings readings, size_t index) {
+  const ClockReading& reading = readings[index];
+  if (!is_disputed(reading) || ends_in_agreement(readings, index)) return false;
+  const OutsideLeads outside = outside_at(readings, index);
+  return std::ranges::any_of(std::array{reading.least, reading.most}, [&](Duration rival) {
+    return abs(rival) > kTimeTolerance && votes_for(outside, 0s, rival) <= votes_for(outside, rival, 0s);
+  });
+}
+
+// The store and the hosts together outvote the nodes. And when the nodes' clocks step, they were wrong before
+// or are wrong after. So their other readings, carried over the steps, are rivals, and the outside clocks
+// decide. A tie goes to a later rival that has any support, since clocks are more often mended than broken.
+bool is_outvoted(Readings readings, std::span<const Duration> stepped, size_t index) {
+  const OutsideLeads outside = outside_at(readings, index);
+  if (outside.hosts && votes_for(outside, *outside.hosts, 0s) == 2) return true;
+  for (size_t other = 0; other < readings.size(); ++other) {
+    const Duration lead = stepped[other] - stepped[index];
+    const int against = votes_for(outside, lead, 0s);
+    const int behind = votes_for(outside, 0s, lead);
+    if (against > behind) return true;
+    if (abs(lead) <= kTimeTolerance || other < index || against < behind) continue;
+    const auto agrees = [&](Duration earlier) { return is_near(earlier, stepped[other], lead); };
+    if (against > 0 || std::ranges::any_of(stepped.first(index), agrees)) return true;
+  }
+  return false;
+}
+
+// The times that `readings` refuse on account of the first `count` of them.
+std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> unplaced = {}) {
+  std::vector<Duration> stepped(readings.size());
+  for (size_t i = 1; i < readings.size(); ++i)
+    stepped[i] = stepped[i - 1] + step_between(readings[i - 1], readings[i]);
+  const auto refuse = [&](Timestamp from, std::optional<Timestamp> to) {
+    if (!to || from + 1ns < *to) insert_stretch(unplaced, {from, to});
+  };
+  for (size_t i = 0; i < count; ++i) {
+    const ClockReading& reading = readings[i];
+    const ClockReading* next = i + 1 < readings.size() ? &readings[i + 1] : nullptr;
+    const bool is_wrong = is_outvoted(readings, stepped, i);
+    if (reading.ends_error) refuse(reading.after, reading.time);
+    if (is_wrong || is_left_in_dispute(readings, i))
+      refuse(reading.after, next != nullptr ? std::optional(next->time) : std::nullopt);
+
+    // A log that is ahead of the clock moves on by a nanosecond for each record, until that has caught up.
+    const Duration ahead = reading.time - reading.clock;
+    if (ahead <= kTimeTolerance) continue;
+    const Timestamp caught_up = reading.time + std::min<Duration>(ahead / 1000, 1s);
+    refuse(reading.time - 1ns, caught_up);
+    // Meanwhile the clock shows times that earlier records have.
+    Timestamp shown = caught_up;
+    if (next != nullptr && next->life == reading.life)
+      shown = std::min(shown, next->clock - (next->stepped - reading.stepped) - (next->lost - reading.lost));
+    if (!is_wrong) refuse(reading.clock, shown);
+  }
+  return unplaced;
+}
+
+std::vector<Outage> judge(Readings readings) { return judge(readings, readings.size()); }
+
+bool are_alike(const OutsideLeads& one, const OutsideLeads& other) {
+  return (one.store == other.store || is_unchanged(one.store, other.store, kStoreResolution)) &&
+         (one.hosts == other.hosts || is_unchanged(one.hosts, other.hosts, kHostResolution));
+}
+
+// Drops the oldest reading that no verdict needs. The newest may yet be needed, and so may each that shows a
+// step or other outside clocks than the one before, unless room must be made.
+bool drop_one(std::vector<ClockReading>& readings) {
+  const std::vector<Outage> verdict = judge(readings);
+  for (size_t i = 1; i + 1 < readings.size(); ++i) {
+    const auto& [before, reading, after] = std::tie(readings[i - 1], readings[i], readings[i + 1]);
+    const bool is_heard = reading.outside.hosts.has_value();
+    if (is_disputed(before) || step_between(before, reading) != 0s ||
+        step_between(reading, after) != step_between(before, after) ||
+        (is_heard && !are_alike(before.outside, reading.outside) && readings.size() <= kMaxReadings))
+      continue;
+    std::vector<ClockReading> rest = readings;
+    rest.erase(rest.begin() + static_cast<ptrdiff_t>(i));
+    if (judge(rest) != verdict) continue;
+    readings = std::move(rest);
+    return true;
+  }
+  return false;
+}
+
+// Whether `later` only adds outside clocks that had not been heard.
+bool completes(const ClockReading& earlier, const ClockReading& later) {
+  const auto& [store, hosts] = earlier.outside;
+  return runs_on(earlier, later) && earlier.least == later.least && earlier.most == later.most &&
+         (!store || store == later.outside.store) && (!hosts || hosts == later.outside.hosts);
+}
+
+}  // namespace
+
+int votes_for(const OutsideLeads& outside, Duration lead, Duration other) {
+  const auto shows = [&](std::optional<Duration> seen, Duration resolution) {
+    return seen && abs(lead - other) > resolution && is_near(*seen, lead, lead - other) ? 1 : 0;
+  };
+  return shows(outside.store, kStoreResolution) + shows(outside.hosts, kHostResolution);
+}
+
+std::vector<Outage> unplaced_times(const GroupState& log) {
+  return judge(log.clock_readings, log.clock_readings.size(), log.mistimed);
+}
+
+void add_reading(GroupState& log, ClockReading reading) {
+  std::vector<ClockReading>& readings = log.clock_readings;
+  // A leader that gave way before it had heard a host would hide a step between those around it.
+  if (const size_t count = readings.size(); count > 1) {
+    const ClockReading& last = readings.back();
+    if (last.life != reading.life && last.life != readings[count - 2].life && !last.outside.hosts &&
+        !is_disputed(last) && last.time - last.clock <= kTimeTolerance) {
+      reading.after = last.after;
+      readings.pop_back();
+    }
+  }
+  if (!readings.empty() && completes(readings.back(), reading)) {
+    readings.back().outside = reading.outside;
+    readings.back().version = reading.version;
+  } else {
+    readings.push_back(reading);
+  }
+  while (drop_one(readings)) {
+  }
+  if (readings.size() <= kMaxReadings) return;
+  // A verdict on a later reading may rest on the oldest too.
+  const std::vector<Outage> verdict = judge(readings);
+  readings.erase(readings.begin());
+  const std::vector<Outage> left = judge(readings);
+  for (const Outage& stretch : verdict) {
+    const Timestamp to = stretch.to.value_or(readings.back().time);
+    if (stretch.from < to && std::ranges::count(left, stretch) == 0)
+      insert_stretch(log.mistimed, {stretch.from, to});
+  }
+  while (log.mistimed.size() > kMaxMistimed)
+    insert_stretch(log.mistimed, {log.mistimed[0].from, log.mistimed[1].to});
+}
+
+bool time_stands_still(const GroupState& log) {
+  if (log.clock_readings.empty()) return false;
+  const ClockReading& last = log.clock_readings.back();
+  return last.time - last.clock > 1s && log.time < last.time + 1s;
+}
+
+std::optional<Timestamp> first_step_back(const GroupState& log, Timestamp since) {
+  const auto& readings = log.clock_readings;
+  for (size_t i = 1; i < readings.size(); ++i) {
+    const bool is_back =
+        step_between(readings[i - 1], readings[i]) < 0s || readings[i].time - readings[i].clock > 1s;
+    if (is_back && readings[i].time >= since) return std::max(readings[i].after, since);
+  }
+  return std::nullopt;
+}
+
+}  // namespace varve

@@ -1,0 +1,32 @@
+// Which times say when a write was made. The log keeps what the clocks read, and readers judge that. So later
+// readings can lift a refusal, and the store alone gives the same answer. See docs/design/time.md.
+#pragma once
+
+#include "stored/format/group_state.h"
+
+namespace varve {
+
+// A time is served only if the clocks place it this well.
+constexpr Duration kTimeTolerance = 3ms;
+
+// The store's clock and the hosts' cannot tell two times apart that are closer than this.
+constexpr Duration kStoreResolution = 2s;
+constexpr Duration kHostResolution = 500ms;
+
+// How many of the two outside clocks show this lead, and clearly not that one.
+int votes_for(const OutsideLeads& outside, Duration lead, Duration other);
+
+// The times that name no position. They hold points, but only a bookmark, a position or `latest` names those.
+// In order, and disjoint.
+std::vector<Outage> unplaced_times(const GroupState& log);
+
+// Appends `reading`, and drops those that no longer tell anything.
+void add_reading(GroupState& log, ClockReading reading);
+
+// The clocks have stepped back, so the log's time measures no silence until they have caught up.
+bool time_stands_still(const GroupState& log);
+
+// The log's time before the first step back since `since`, or nothing.
+std::optional<Timestamp> first_step_back(const GroupState& log, Timestamp since);
+
+}  // namespace varve
