@@ -36,6 +36,7 @@ Each record has a hash of itself and of the hash before it. Wherever one party t
 
 The double has the real memory of the whole node: its shipper, caches and object ids too. Both runs must agree, which a random draw at the snapshot checks, so the simulator now supplies the cipher's nonces.
 A quarter of the seeds draw it, and take up to a third longer. Of the first 120 seeds, four failed, all by refusing times: the double's steady clock was behind, as a paused machine's is. Only seeds with wild clocks now leave it so.
+One seed of the next 200 took its snapshot of a process whose journal had failed, and nobody restarted that double. No snapshot is now taken then.
 The fault comes after the others, since a copy that goes back while the rest are silent is what the fix leaves.
 
 `models/snapshots.pml` has the rules and nine planted bugs. It is a model of its own because `failover.pml` gives each epoch one log.

@@ -69,7 +69,7 @@ Task<> Nemesis::run() {
     co_await sleep_for(world_.chance(0.3) ? spread(world_, 100us, 100ms) : world_.between({}, longest_calm));
     estate_.trouble_ahead.notify();
     co_await sleep_for(world_.between({}, 6 * plan.latency));
-    if (plan.snapshots && world_.chance(0.05)) take_snapshot(estate_);
+    if (plan.snapshots && world_.chance(0.05) && broken_ == 0) take_snapshot(estate_);
     ++estate_.tally.faults;
     faults.spawn((this->*pick(world_, kinds))());
   }

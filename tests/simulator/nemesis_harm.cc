@@ -49,6 +49,7 @@ Task<> Nemesis::break_disk() {
   NodeMachine& node = victim();
   const bool reads_too = world_.chance(0.3);
   spdlog::info("FAULT: syncs {}fail on {}", reads_too ? "and reads " : "", node.name());
+  ++broken_;
   node.disk.fail_syncs(true);
   node.disk.fail_reads(reads_too);
   co_await linger();
@@ -56,6 +57,7 @@ Task<> Nemesis::break_disk() {
   node.disk.fail_reads(false);
   while (node.claimed) co_await sleep_for(100ms);
   co_await take_down({&node}, false);
+  --broken_;
 }
 
 Task<> Nemesis::remove_node() {

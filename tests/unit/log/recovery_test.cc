@@ -347,6 +347,32 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
 // Earlier releases gave a placement no era.
 TEST(Recovery, NorDoesItInALogThatAnEarlierReleaseAdopted) { fail_over_to_a_disk_from_before_an_adoption(0); }
 
+TEST(Recovery, WhatAnEarlierReleaseNotedStillShowsALoss) {
+  for (const bool is_lost : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(2);
+      TestHost host(cluster);
+      co_await host.attach();
+      co_await host.write();
+      host.attachment.reset();
+      const LogStatus last = co_await cluster.status();
+      for (const NodeName& node : last.copies) cluster.kill(node);
+      co_await sleep_for(1s);
+      const std::string key = placement_key(last.group.id);
+      Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+      placement.opened = {};
+      const Served served{last.state.position + (is_lost ? 100 : 0), last.state.time + 1h};
+      co_await cluster.kv->commit({.changes = {{key, encode(placement)},
+                                               {notes_key(last.leader)},
+                                               {served_key(last.group.id), encode(served)}}});
+      for (const NodeName& node : last.copies) co_await cluster.start(node);
+      const GroupState state = (co_await cluster.status()).state;
+      EXPECT_EQ(!state.gaps.empty(), is_lost);
+      EXPECT_GT(state.time, served.time);
+    });
+  }
+}
+
 TEST(Recovery, ATimeThatWasServedIsNotUsedAgainWhenEveryClockIsBehind) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(2);
