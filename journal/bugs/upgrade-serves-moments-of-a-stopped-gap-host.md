@@ -1,6 +1,6 @@
 # In the upgrade, moments of a host that writes alone are served
 
-Found by a model tester that followed the upgrade as an operator. It is open, and the upgrade's steps avoid it.
+Found by a model tester that followed the upgrade as an operator. It is fixed.
 
 ## How it shows
 
@@ -16,9 +16,14 @@ It is [an earlier bug](stopped-gap-host-writes-alone.md), whose fix has a stop s
 | Option | |
 | --- | --- |
 | Read an old stop as a hold | It changes what a stored record means, and refuses bookmarks that 0.2.0 has served |
-| This release's first epoch logs a hold for each stopped volume that may start alone | It needs a new record. It also misses the writes from before that epoch, as in this case, unless it reaches back over moments that were served. Not built |
-| **The upgrade masks the splitter's unit until its host is upgraded** | No old splitter starts. It does not help one that something else starts |
+| The upgrade masks the splitter's unit until its host is upgraded | What 0.3.0 did. It does not help a splitter that something else starts |
+| **A new epoch's snapshot holds each such volume, from the end of the old log** | We had thought that this needs a new record, and must reach back over moments that were served. It needs neither: a snapshot carries any state, and nothing was served while the nodes were down |
 
-## Test
+What 0.2.0 itself served after the stop stays as it was, with its warning.
 
-[The case](../../tests/known_issues/wrong/upgrade-serves-moments-of-a-stopped-gap-host.py) is expected to fail. It needs the programs of 0.2.0, and gives no verdict without them.
+The upgrade from 0.3.0 does not bring the kind back. That release's stop holds later moments, and [the switch](../upgrade-without-a-stop.md) waits for a host that may start alone.
+
+## Tests
+
+- `Upgrade.AStopThatAnEarlierReleaseLoggedHoldsBackTheMomentsAfterTheNodesStopped` logs a stop as 0.2.0 did. It replaces the case that needed the programs of 0.2.0, which are no longer built.
+- `test_no_moment_is_served_of_a_stopped_gap_host_that_writes_alone_on_the_old_release`, in `tests/system/test_upgrade.py`, has the real programs of 0.3.0.

@@ -44,6 +44,15 @@ void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& pla
   }
 }
 
+// A stopped splitter that may start alone holds back its group's later moments. Up to release 0.2.0 its stop
+// did not say so, and it may have started while the nodes were down.
+void hold_for_old_stops(GroupState& state, Timestamp served_until) {
+  for (auto& [id, volume] : state.volumes) {
+    if (volume.may_start_alone && !volume.vouched_until)
+      volume.vouched_until = std::max(state.time, served_until);
+  }
+}
+
 Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<LostTail>& loss,
                         const ClusterClock& clock) {
   GroupState state = state_at_end(end.tail);
@@ -56,6 +65,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
     cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
   }
+  hold_for_old_stops(state, end.served_until);
 
   const bool unusual = end.from_disks || loss.has_value();
   state.position = std::max(state.position, placement.open.first) + (unusual ? kPositionJump : 1);

@@ -186,6 +186,24 @@ TEST(Upgrade, ANodeEndsAtTheNextSwitchAndDoesNotStartAgain) {
   });
 }
 
+TEST(Upgrade, AStopThatAnEarlierReleaseLoggedHoldsBackTheMomentsAfterTheNodesStopped) {
+  simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
+    co_await site.create("g", {.on_overload = OverloadPolicy::kGap});
+    const KnownPoint before = co_await site.fill("g", 1);
+    co_await site.save("g", make_record(RecordKind::kVouch, encode(Vouch{before.time})));
+    co_await site.save("g", make_record(RecordKind::kDetach));
+    const Timestamp served = (co_await site.ship("g")).time;
+    for (auto& [name, machine] : site.machines) site.kill(name);
+    co_await sleep_for(10s);
+    const Timestamp written_alone = runtime().wall_time();
+    for (auto& [name, machine] : site.machines) site.start(name);
+    const GroupState state = (co_await site.admin.call_leader("g", LogStatusRequest{}, kPatience)).state;
+    EXPECT_GE(state.settled_until(), served);
+    EXPECT_LT(state.settled_until(), written_alone);
+    co_await site.expect_exact(before);
+  });
+}
+
 TEST(Upgrade, ANodeOfAnotherReleaseCountsAsDown) {
   simulate([](Site& site, sim::SimStore&, sim::World&) -> Task<> {
     co_await site.create("g");
