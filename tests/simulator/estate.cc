@@ -45,6 +45,7 @@ void NodeMachine::live_as(NodeMachine& past) {
   }
   past.process.shift_wall_clock(process.wall_time() - past.process.wall_time());
   if (!estate_.plan.wild_clocks) past.process.hold_steady_clock_back(past.process.now() - process.now());
+  past.process.set_step_time({});
   past.process.resume();
   past.start();
   process.enter([&] {
