@@ -22,7 +22,7 @@ constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for ru
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
 
-constexpr std::string_view kPositionPrefix = "position:";
+constexpr std::string_view kPositionLabel = "position:";
 
 std::string nearest_points(Timestamp time, const GroupState& state, const Retention& kept) {
   const auto before = point_at_or_before(time, state, kept, Naming::kByTime);
@@ -42,7 +42,7 @@ Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& s
                              point_at_or_after(time, state, kept, Naming::kByTime)}) {
       if (point)
         found.push_back(
-            fmt::format("{}{}", kPositionPrefix, (co_await last_change(source, {*point})).position));
+            fmt::format("{}{}", kPositionLabel, (co_await last_change(source, {*point})).position));
     }
     positions = std::move(found);
   };
@@ -265,7 +265,7 @@ Task<Timestamp> time_of(Source& source, Position position) {
   try {
     if (position > state.position) {
       throw Error(ErrorCode::kNotRetained, "{} ends at {}{}",
-                  is_in_journals ? "the log" : "what the store has", kPositionPrefix, state.position);
+                  is_in_journals ? "the log" : "what the store has", kPositionLabel, state.position);
     }
     const Mark change = co_await last_change(source, {.position = position});
     if (point_at_or_after(change.time, state, {catalogue->timeline.all_since}) == change.time)
@@ -276,7 +276,7 @@ Task<Timestamp> time_of(Source& source, Position position) {
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotRetained && error.code() != ErrorCode::kInGap) throw;
     throw Error(error.code(), "{0}@{1}{2} cannot be restored: {3}. `varve group show {0}` lists the points.",
-                source.group(), kPositionPrefix, position, error.what());
+                source.group(), kPositionLabel, position, error.what());
   }
 }
 
@@ -339,7 +339,7 @@ Task<Timestamp> resolve_in_cluster(Source& source, const Point& point) {
 Point parse_point(std::string_view text) {
   if (text == "latest") return Latest{};
   if (text.starts_with('-')) return parse_duration(text.substr(1));
-  if (text.starts_with(kPositionPrefix)) return parse_position(text.substr(kPositionPrefix.size()));
+  if (text.starts_with(kPositionLabel)) return parse_position(text.substr(kPositionLabel.size()));
   if (text.find(':') != std::string_view::npos) return parse_time(text);
   check_name("bookmark", text);
   return std::string(text);

@@ -40,7 +40,9 @@ class Desk {
         self_(std::move(self)),
         rpc_(network),
         directory_(kv),
-        credentials_(kv, unused_server_, rpc_, directory_, [] { return runtime().wall_time(); }) {
+        credentials_(
+            kv, unused_server_, rpc_, directory_, [] { return runtime().wall_time(); },
+            [] { return false; }) {
     serve<StandByRequest>({Role::kHost}, std::bind_front(&Desk::hear, this));
     serve<UpgradeRequest>({Role::kAdmin}, [this](auto, auto request) { return advance(std::move(request)); });
     serve<DescribeUpgradeRequest>(kViewersAndUp, [this](auto, auto) { return describe(); });
