@@ -53,8 +53,16 @@ No request is made for it. A store whose clock has jumped has no say for 30 s, s
 The `StoreClock` tests run real nodes through both kinds of spell, and through wrong stores and hosts that must refuse nothing. `Mistiming.TheStoresClockShowsASpellOfOverADay` has the long one.
 It costs a field in `GroupState`, one in each volume's state, and the host's time in each check.
 
-## What is left
+## What that left
 
 - An error of under about 5 s, since a `Date` has whole seconds.
 - A spell in which the store's clock was wrong too, or the store was never reached. One that reboots ended also needs a host that ran, with a right clock. Without those, each observation is the same as with right nodes and one other clock that is wrong.
 - The times of a spell are refused only once it has ended, and the store has answered.
+
+## The fix by design
+
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The store and the hosts together now outvote the nodes, from 2 s of error on, while the spell lasts and however long it is. That had been rejected because a refusal was for good.
+
+What is left is a limit. Take nodes that are wrong by E from a start to a stop, with a store that is wrong by E too, and right hosts. Every reading is the same as with right nodes, a right store and hosts that are off by -E, and one wrong clock must cost no time. So no design can refuse the one and serve the other. The same holds with the store and the hosts swapped, and for an error that the store's whole seconds cannot show.
+
+Tested by `StoreClock.AndAHostsRefuseASpellOfEveryNodeWhileItLasts`.

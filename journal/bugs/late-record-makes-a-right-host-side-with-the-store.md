@@ -1,6 +1,6 @@
 # A late record makes a right host side with a wrong store
 
-**Found by** a model tester of the fixes. **State:** fixed in part.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [clocks that are wrong across a restart](clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -22,3 +22,9 @@ The first version still failed the case: it asked that the leader had run since 
 ## Test and cost
 
 `StoreClock.ThatIsMendedJustBeforeAMoveRefusesNothing` has a store that is 6 s slow, and a host whose lead stays at that. It costs nothing.
+
+## The fix by design
+
+[Clocks as evidence](../clock-readings.md) replaced the rules above. A host's lead is the greatest that its frames have shown over some seconds, so a late one changes nothing.
+
+Tested by `StoreClock.ThatIsMendedInAnOutageRefusesNothingAfterALateRecord`.

@@ -1,6 +1,6 @@
 # A mended store and a failover refuse right times
 
-**Found by** a model tester of the fixes. **State:** fixed in part.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [clocks that are wrong across a restart](clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -28,4 +28,10 @@ A step forward cannot be larger than the time from the log's last record to the 
 `StoreClock.ThatIsMendedJustBeforeAMoveRefusesNothing`, in simulated time, so it always hits the window. It costs nothing.
 
 If a step could be hidden, as in an outage that is about as long as the store was fast, two clocks still outvote the nodes'. The log then looks just as it does after a real spell.
-`KnownIssue.MendedStoreAndAFailoverRefuseRightTimes` shows that.
+A test showed it.
+
+## The fix by design
+
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The hosts' clock is read again after the outage. If it has not moved against the log's, the store's has, and the refusal is lifted. If the store and the hosts were wrong alike and are both mended in one outage of every node, the readings are exactly those of wrong nodes that a restart mended, and the times stay refused.
+
+Tested by `StoreClock.ThatIsMendedInAnOutageRefusesNothingBesideAWrongHost`.

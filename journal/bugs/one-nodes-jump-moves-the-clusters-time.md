@@ -1,6 +1,6 @@
 # One node's jump moves the cluster's time
 
-**Found by** a model tester of the fixes. **State:** fixed in part.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [a paused machine](paused-machine-mislabels-history.md).
 
@@ -31,3 +31,9 @@ until most clocks agree, or the store's does and the two are over 4 s apart.
 
 `Log.ALeapOfOneOfTheOnlyTwoClocksIsADispute`, for a follower and for the leader. One more field in a node's health. The times of the dispute are refused for good, [even if the leader was right](paused-follower-and-a-stalled-leader-refuse-right-times.md).
 A leader that jumps an hour still leaves its log an hour ahead if it labels a record first. A jump that comes with a longer pause of the other machine, between the same two readings, is taken for part of the pause.
+
+## The fix by design
+
+[Clocks as evidence](../clock-readings.md) replaced the rules above. A node that has not run for 750 ms labels nothing until it has read the others. In a tie it asks the store, and then the hosts decide. No node's monotonic clock moves another's time any more.
+
+Tested by `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` and `StoreClock.KeepsALeaderThatLeapsBesideOneNodeFromCostingAnyTime`.

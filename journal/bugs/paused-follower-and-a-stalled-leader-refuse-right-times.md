@@ -1,6 +1,6 @@
 # A paused follower and a stalled leader refuse right times
 
-**Found by** a model tester of the clocks. **State:** open.
+**Found by** a model tester of the clocks. **State:** fixed.
 
 It came with the fix of [one node's jump](one-nodes-jump-moves-the-clusters-time.md), which was a wrong answer.
 
@@ -23,6 +23,8 @@ By the code, the step back is also an upset, so the refusal reaches back to a re
 | Undo that fix | The wrong answer would return |
 | Compare the store's clock with both before moving | Not tried. A follower seldom hears the store, and it cannot tell clocks that are under 4 s apart |
 
-## Test
+## The fix by design
 
-`KnownIssue.PausedFollowerAndAStalledLeaderRefuseRightTimes` is expected to fail.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The leader keeps its time in a tie, and a dispute is only a reading. The outside clocks or its end show that the labels were right.
+
+Tested by `Log.APausedFollowerAndAStalledLeaderCostNoTime`.

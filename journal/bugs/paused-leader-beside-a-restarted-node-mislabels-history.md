@@ -1,6 +1,6 @@
 # A paused leader beside a restarted node mislabels history
 
-**Found by** a model tester of the clocks. **State:** open.
+**Found by** a model tester of the clocks. **State:** fixed.
 
 ## How it shows
 
@@ -23,6 +23,8 @@ In `survey` the silent node then counts for the leader's time. The restarted nod
 
 Neither has been tried.
 
-## Test
+## The fix by design
 
-`KnownIssue.PausedLeaderBesideARestartedNodeMislabelsHistory` is expected to fail.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame shows the pause before a write is labelled, and needs no earlier reading of another node. The store's clock or the hosts' then decides between the two nodes. Until one does, the times are refused.
+
+Tested by `Log.APausedLeaderBesideARestartedNodeMislabelsNothing`.

@@ -24,11 +24,17 @@ A node that finds the others' monotonic clocks over a second further on than whe
 one clock that jumps moves nobody while a third node answers. That is a *standstill*, and no step: it mends nothing, and says nothing about other nodes' labels. A log whose last record lies between the
 reading before and the correction refuses that stretch. Any other log refuses nothing.
 
-## What is left
+## What that left
 
 The node finds out with its next reading, within about a second. If it labels a write in that second, and loses the log before it has noted the stretch, that label stays.
-`KnownIssue.PausedMachineMislabelsHistory` shows it. No fix has been tried. The next leader would have to hear of the standstill from another node.
+A test showed it. The next leader would have to hear of the standstill from another node.
 
 ## Test and cost
 
 `Log.ALeaderWhoseMachineWasPausedRefusesWhatItLabelledTooEarly`. One more field in a node's health.
+
+## The fix by design
+
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame carries its wall clock, so the leader finds out before it labels a write. If it then cannot tell which clock is right, that reading goes into the log ahead of the write, so a successor has it.
+
+Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and `Log.APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime`.

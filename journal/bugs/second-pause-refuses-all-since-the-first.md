@@ -1,6 +1,6 @@
 # A second pause refuses all since the first
 
-**Found by** a model tester of the fixes. **State:** open.
+**Found by** a model tester of the fixes. **State:** fixed.
 
 It came with the fix of [clocks that are wrong across a restart](clocks-wrong-across-a-restart-mislabel-history.md).
 
@@ -22,6 +22,8 @@ The machines of all nodes are paused for 6 s, and their clocks are mended at onc
 
 One part stayed. With no upset, a parting used to be dated when it was noticed, which is 30 s after a pause. It is now dated from the last agreement, up to two minutes back.
 
-## Test
+## The fix by design
 
-`KnownIssue.SecondPauseRefusesAllSinceTheFirst` is expected to fail.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. Each reading is judged by the outside clocks of its own time, so nothing reaches back to an earlier pause.
+
+Tested by `StoreClock.TwoPausesOfEveryMachineLeaveTheTimesBetween`.
