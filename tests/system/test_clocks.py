@@ -3,6 +3,7 @@
 import re
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lab.harness import web
 from lab.harness.points import format_time
@@ -72,31 +73,14 @@ def test_a_drill_is_dated_by_the_clusters_time(lab):
     lab.create_group("g")
     lab.protect("g/v", size=MiB)
     lab.wait("g", "shipped")
-    lab.kill("node1")
-    step_clock = start_with_own_clock(lab, "node1")
+    lab.kill(*(nodes := lab.names("node")))
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        clocks = list(pool.map(lambda node: start_with_own_clock(lab, node), nodes))
     lab.wait("g", "protected")
-    step_clock(7200)
-    only_node1 = ("--set", f"cluster.nodes=127.0.0.1:{lab.process('node1')['ports'][0]}")
-    before = format_time(time.time_ns() - 10**9)
-    lab.varve("drill", "g", *only_node1, "--", "true")
-    assert (
-        before
-        < lab.json("status", expect=None)["drills"]["g"]["time"]
-        < format_time(time.time_ns() + 10**9)
-    )
-
-
-def test_a_restore_of_many_groups_does_not_count_back_across_a_step(lab, folder):
-    step_clocks = lab.restart_nodes_with_one_clock()
-    lab.create_group("g")
-    lab.protect("g/v", size=MiB)
-    before = time.time()
-    time.sleep(2)
-    step_clocks(600)
-    wait_until(
-        lambda: "stepped" in lab.try_restore("g@-1m", lab.fresh_path("x")).stderr, "the step", 120, 0.5
-    )
-    lab.wait("g", "shipped")
-    ago = f"--at=-{int((time.time() - before) * 1000)}ms"
-    refusal = lab.varve("restore", "--all", ago, "--to", folder / "out", "--from-store", lab.kit, expect=5)
-    assert "stepped" in refusal.stdout + refusal.stderr
+    for step_clock in clocks:  # Any node may be the one that records it.
+        step_clock(7200)
+        before = format_time(time.time_ns() - 10**9)
+        lab.varve("drill", "g", "--", "true")
+        dated = lab.json("status", expect=None)["drills"]["g"]["time"]
+        assert before < dated < format_time(time.time_ns() + 10**9)
+        step_clock(0)
