@@ -3,7 +3,8 @@
     /usr/bin/python3 -m bench.storm [--lose rack]
 
 Under a small, skewed load the nodes are held to a few cores, and some are killed for good. Then the rest get
-their cores back. Each group has two volumes on two hosts. All files are in memory, unless --scratch is given.
+their cores back. The hosts, etcd and the store run on the cores that the nodes do not have, and need about as
+many. A group's volumes are on different hosts. All files are in memory, unless --scratch is given.
 At the end every group is restored and compared with its primaries, and the busiest are also restored at a
 moment of the shortage, which is judged against the record of the load.
 """
@@ -33,6 +34,7 @@ from lab.harness.programs import KiB
 RACKS = 3
 GROUPS_TO_JUDGE = 20
 RECOVERY_LIMIT = 60
+SLOW_IS_DOWN = r" is down: .* did not answer in time"
 
 
 def say(text: str) -> None:
@@ -89,7 +91,7 @@ def start_load(lab: Lab, groups: list[str], args: argparse.Namespace) -> tuple[L
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lab.create_group, groups))
         say("the groups exist")
-        volumes = [f"{group}/{name}" for group in groups for name in "ab"]
+        volumes = [f"{group}/v{number}" for group in groups for number in range(args.volumes)]
         shares = [volumes[first :: args.hosts] for first in range(args.hosts)]
         hosts = list(pool.map(lambda share: lab.protect(*share, size=64 * KiB, wait=False), shares))
     say("the splitters run")
@@ -105,8 +107,8 @@ def start_load(lab: Lab, groups: list[str], args: argparse.Namespace) -> tuple[L
 def count_wrong_restores(lab: Lab, groups: list[str], moments: list[Point], load: Load) -> int:
     images = lab.fresh_path("restore")
     lab.varve("restore", "--all", "--at", "latest", "--to", images, timeout=900)
-    volumes = [f"{group}/{name}" for group in groups for name in "ab"]
-    differ = sum(not filecmp.cmp(lab.primary(v), images / f"{v}.img", shallow=False) for v in volumes)
+    primaries = [path for group in groups for path in lab.primary(f"{group}/v0").parent.iterdir()]
+    differ = sum(not filecmp.cmp(p, images / p.parent.name / p.name, shallow=False) for p in primaries)
     return differ + sum(bool(violations(point, lab.restore(point), [load.record])) for point in moments)
 
 
@@ -115,6 +117,7 @@ def main() -> int:
     parser.add_argument("--lose", choices=["node", "rack"], default="node")
     parser.add_argument("--nodes", type=int, default=12, help="in three racks (12)")
     parser.add_argument("--groups", type=int, default=2000, help="(2000)")
+    parser.add_argument("--volumes", type=int, default=2, help="in each group (2)")
     parser.add_argument("--hosts", type=int, default=100, help="(100)")
     parser.add_argument("--rate", default="3MB/s", help="of all hosts (3MB/s)")
     parser.add_argument("--cores", type=int, default=5, help="that the nodes share (5)")
@@ -125,6 +128,7 @@ def main() -> int:
     args = parser.parse_args()
     score = Scorecard()
     cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[args.cores :] or cores)
     groups = [f"g{number}" for number in range(args.groups)]
     settings = ["node.disk_cache=0", "node.upload_cache=0"]
     options = {"nodes": args.nodes, "journal_size": "512MiB", "set": settings}
@@ -155,10 +159,11 @@ def main() -> int:
             took = time_until_protected(lab, len(groups), args.patience)
             score.add("until all groups are protected", took, "s", most=RECOVERY_LIMIT)
             score.add("epoch changes for each group", (count_epochs(lab) - epochs) / len(groups))
-            score.add("times that a node called another down", count_in_logs(lab, r" is down: "))
+            score.add("times that a slow node was called down", count_in_logs(lab, SLOW_IS_DOWN))
             if took == math.inf:
                 return 1
             load.finish()
+        os.sched_setaffinity(0, cores)
         writes = load.writes()
         score.add("longest wait of a write", float(np.max(writes["ended"] - writes["sent"])) / SECOND, "s")
         moments = [Point.at(group, ended - SECOND) for group in busiest]

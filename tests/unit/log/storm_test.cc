@@ -144,6 +144,58 @@ TEST(Storm, AHostWithManyGroupsAsksLittleWhileNoneHasALeader) {
       1);
 }
 
+TEST(Storm, NoLogMovesWhileAllNodesAreSlowAndADeadOneIsStillReplaced) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await begin_with_groups(cluster, 30);
+    const auto opened = count_calls(cluster, "copy.open");
+    cluster.network.set_latency(300ms, 400ms);
+    co_await sleep_for(15s);
+    EXPECT_EQ(*opened, 0);
+    cluster.machine("n6").process.pause();
+    co_await with_timeout(20s, "replacing n6", wait_until_no_group_is_on(cluster, "n6"));
+  });
+}
+
+TEST(Storm, AHostThatStallsDoesNotBlameItsLeader) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    sim::Process& host = cluster.world.add_process("host");
+    const Location at{.group = {.name = "g"}, .leader = "n1:1", .copies = {"n1:1", "n2:1"}};
+    size_t stalls = 0;
+    size_t complaints = 0;
+    Scope stalling;
+    std::vector<std::unique_ptr<Network>> links;
+    std::list<RpcServer> servers;
+    for (const Address& node : at.copies) {
+      RpcServer& server = servers.emplace_back();
+      server.handle<LocateRequest>(kEveryone, [&](Identity, LocateRequest request) -> Task<Location> {
+        complaints += request.unreachable.empty() ? 0 : 1;
+        if (node != at.leader) co_return at;
+        co_await sleep_for(10ms);
+        stalling.spawn([&]() -> Task<> {
+          ++stalls;
+          host.pause();
+          co_await sleep_for(900ms);
+          host.resume();
+        });
+        co_await sleep_for(700ms);  // As a real loop may, the host then sees its timer before the answer.
+        co_return at;
+      });
+      server.start(
+          links.emplace_back(cluster.network.attach({Role::kNode, node.substr(0, 2)}))->listen(node));
+    }
+    Scope searching;
+    host.enter([&] {
+      searching.spawn([&]() -> Task<> {
+        const auto link = cluster.network.attach({Role::kHost, "host"});
+        RpcClient rpc(*link);
+        co_await ClusterClient(rpc, at.copies).await_successor(at);
+      });
+    });
+    while (stalls < 10) co_await sleep_for(100ms);
+    EXPECT_EQ(complaints, 0);
+  });
+}
+
 // The nodes never get their speed back, so only what they leave undone can end it.
 TEST(Storm, NodesWithSlowProcessorsRecoverFromALossWithFewWastedChanges) {
   simulate(
