@@ -215,7 +215,7 @@ TEST(Storm, NodesWithSlowProcessorsRecoverFromALossWithFewWastedChanges) {
         cluster.kill("n6");
         for (ManyVolumes& host : hosts) co_await with_timeout(30s, "recovering", host.write_to_all());
         co_await sleep_for(5s);
-        EXPECT_LE(*opened, lost + (lost / 2));  // Hosts that have waited long set a few rivals going.
+        EXPECT_LE(*opened, lost + (lost / 10));
       },
       1);
 }
