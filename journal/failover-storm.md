@@ -4,7 +4,7 @@
 
 With 2,000 groups on 12 nodes, 15 s of too little CPU and one dead node began failovers that never ended. A model tester saw it three times, and
 found 64% of the nodes' CPU in answering `HealthRequest`. `bench.storm` is that recipe. On its first run at `6edc5e47`, two minutes after the cores were back,
-`status` showed no protected group. The nodes had called a live peer down over 500 times, and had logged over 9,000 tries that failed because etcd did not answer in time.
+`status` still failed or showed no protected group. The nodes had called a live peer down over 500 times, and had logged over 9,000 tries that failed because etcd did not answer in time.
 
 A slow node looks dead, and replacing it costs CPU. Each of these turned delay into more work:
 
@@ -55,7 +55,7 @@ One run each, beside builds. A lost node needs 0.17 changes for each group.
 | And late timeouts | About 1 | 0.23 | 1,861 |
 
 None of these met the target. That estate used all six cores before any fault, so it never had its cores back. Its hosts also shared one session, among which
-Linux divided a single process's share, and `status` kept finding some of them silent. [The published runs](../docs/performance/failover.md#overload) have half the volumes,
+Linux divided a single process's share, which is the likely reason why `status` kept finding some of them silent. [The published runs](../docs/performance/failover.md#overload) have half the volumes,
 and keep the nodes' cores apart from the rest, as the tester did.
 
 ## Wrong guesses
