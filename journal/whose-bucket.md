@@ -32,6 +32,11 @@ one look, one stamp from each bucket makes two, and a second replacement goes as
 So etcd takes a new stamp only once a second look has found all three, as was already so for the first ones. The model takes one look to meet one disk, and checks the rest without that second look: no error
 in 18 million states, with two nodes of two rounds each. A store that deals requests out at random between two disks defeats this, and also loses the packs that it acknowledges.
 
+## What the simulator corrected
+
+A node that lost the race first deleted its own stamps, to be tidy. In one seed of some 400, the winner's machine went back to a snapshot with its memory. It tried its compare-and-set once more, lost to itself, and deleted the stamps that etcd named, so shipping stopped.
+No stamp is deleted now. A first start leaves up to three objects of 50 bytes for each node.
+
 ## The limit
 
 An empty bucket into which two stamps are delivered a second time is the same, request for request, as the real one after losing everything else. A rule that survives the loss of one proof of n falls to n − 1 such deliveries.
@@ -59,7 +64,7 @@ Done plainly, that made a backlog's commits take three round trips in place of t
 
 ## Size and cost
 
-The code that says whose bucket it is and which catalogue is newest had 1,888 lines, and has 1,950. The special cases are fewer, but the lines are not: the function that weighed the labels is now four short ones.
+The code that says whose bucket it is and which catalogue is newest had 1,888 lines, and has 1,923. The special cases are fewer, but the lines are not: the function that weighed the labels is now four short ones.
 We had hoped to delete the second looks of `bucket_proof.cc` too. They guard a commit's own objects, which no proof of the bucket speaks for, so they stay.
 
 A commit with new objects takes one more GET, and a node's confirmation, every 15 s or so, two more.

@@ -58,5 +58,5 @@ Varve gets the same answers in both, so it thins in both, and in the second no d
 
 ## Test and cost
 
-`Retention.APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo` and `Nearest.PassesOverAPointThatIsKnownToBeSpoiledAlsoFromTheStoreAlone`. `Damage.APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints` shows the listing, and `Damage.APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing` the rule.
+`Retention.APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo` and `Nearest.PassesOverAPointThatIsKnownToBeSpoiledAlsoFromTheStoreAlone`. `Damage.APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints` shows the listing, and `Damage.APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing` the rule. As first written, that test passed without the rule: the whole point was the last write, which is kept anyway.
 Each thinning lists the records of damage in etcd, and a collection asks for up to 128 objects that a late listing lacks.

@@ -173,10 +173,8 @@ Task<Owner> confirm_owner(Kv& kv, const Bucket& bucket) {
       next.labelled = true;
       next.stamps = co_await mend_signs(kv, bucket, owner, signs);
     }
-    if (encode(next) != encode(owner) && !co_await replace(kv, std::string(kOwnerKey), revision, next)) {
-      if (next.stamps != owner.stamps) co_await discard_stamps(bucket, next.stamps, signs.missing_stamps);
+    if (encode(next) != encode(owner) && !co_await replace(kv, std::string(kOwnerKey), revision, next))
       continue;
-    }
     if (trouble) throw Error(ErrorCode::kFailed, "{}", trouble->what);
     co_return next;
   }

@@ -1,7 +1,5 @@
 #include "node/catalogue/stamps.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/runtime/scope.h"
 #include "clients/s3/object_refused.h"
 
@@ -41,16 +39,6 @@ Task<Stamps> renew_stamps(const Bucket& bucket, uint64_t cluster, Stamps stamps,
     return write_label_at(bucket, key_of(stamps, places[index]), {cluster});
   });
   co_return stamps;
-}
-
-Task<> discard_stamps(const Bucket& bucket, const Stamps& stamps, const std::vector<size_t>& places) {
-  std::vector<std::string> keys(places.size());
-  std::ranges::transform(places, keys.begin(), std::bind_front(key_of, stamps));
-  try {
-    co_await with_timeout(3s, "deleting", bucket.store.remove(std::move(keys)));
-  } catch (const Error& error) {
-    spdlog::debug("unused stamps are left in the bucket: {}", error.what());
-  }
 }
 
 bool is_unreadable_label(const Error& error) {

@@ -2,9 +2,9 @@
 // the three stamps that etcd names.
 //
 // A stamp is an object with a random name, uploaded once, before etcd names it. So an upload that lands late
-// overwrites nothing, and proves nothing unless etcd has taken it. A lost stamp is replaced only while the
-// other two are there, so at most one that etcd names has gone to an empty bucket. They lie in three folders,
-// so that any one folder may be lost. See docs/design/shipping.md.
+// overwrites nothing, and proves nothing unless etcd has taken it. None is ever deleted. A lost stamp is
+// replaced only while the other two are there, so at most one that etcd names has gone to an empty bucket.
+// They lie in three folders, so that any one folder may be lost. See docs/design/shipping.md.
 #pragma once
 
 #include "base/util/error.h"
@@ -25,9 +25,6 @@ Task<bool> has_stamps(const Bucket& bucket, const Stamps& stamps);
 // Uploads a new stamp for each of `places`, and returns the stamps for etcd.
 Task<Stamps> renew_stamps(const Bucket& bucket, uint64_t cluster, Stamps stamps,
                           const std::vector<size_t>& places);
-
-// For new stamps that etcd has not taken. A store that deletes nothing may keep them.
-Task<> discard_stamps(const Bucket& bucket, const Stamps& stamps, const std::vector<size_t>& places);
 
 // Whether reading a label or a stamp failed for that object's sake, and not for the store's.
 bool is_unreadable_label(const Error& error);

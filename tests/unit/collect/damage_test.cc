@@ -100,7 +100,9 @@ TEST(Damage, APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing) {
       const Timestamp begun = runtime().wall_time() - 1s;
       for (const auto& [key, content] : lost) store.objects().erase(key);
       KnownPoint point = co_await site.fill("g", 2);
-      co_await sleep_for(kPeriod + 6min);
+      co_await sleep_for(kPeriod);
+      co_await site.write("g", 0, noise(kKiB, 3));  // The moment of the last write is kept in any case.
+      co_await sleep_for(6min);
       co_await site.ship("g");
       co_await failure_of(site.collect());
       co_await site.check();
