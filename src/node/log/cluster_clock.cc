@@ -107,11 +107,9 @@ Task<> ClusterClock::watch() {
 }
 
 void ClusterClock::hear(const std::string& host, Timestamp sent) {
-  const auto [gain, blindness] = hosts_.hear(host, offset_of(sent, now()), offset_);
-  blindness_ = std::max(blindness_, blindness);
-  if (gain <= kTimeTolerance + margin_) return;
+  if (hosts_.hear(host, offset_of(sent, now()), offset_) <= kTimeTolerance + margin_) return;
   Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
-  if (now() < heeded_from && answered_ == alarms_) blindness_ = Duration::max();
+  has_ignored_gain_ |= now() < heeded_from && answered_ == alarms_;
   if (now() < heeded_from) return;
   heeded_from = now() + kBetweenFalseAlarms;
   ++alarms_;
@@ -135,7 +133,7 @@ Task<> ClusterClock::run() {
         confirmed_ = began;
         has_parted_ &= dispute_ != 0s;
         has_leapt_ &= alarms != alarms_;
-        blindness_ = {};
+        has_ignored_gain_ = false;
       }
       answered_ = alarms;
       note_outside();
@@ -251,7 +249,10 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
     note_event();
     (has_parted_ ? reading_.lost : reading_.stepped) += move;
     // Nothing was labelled after a leap, nor after a pause that every frame would have shown.
-    if (!has_parted_ || (move > 0s ? blindness_ >= move : !has_leapt_)) {
+    const bool was_seen = move > 0s
+                              ? !has_ignored_gain_ && hosts_.blindness(now() - (time() - confirmed_)) < move
+                              : has_leapt_ || now() - awake_ > kShortestLeap;
+    if (!has_parted_ || !was_seen) {
       error_version_ = reading_.version;
       error_after_ = confirmed_;
     }

@@ -18,7 +18,7 @@ constexpr Duration kSlowNetwork = 50ms;
 
 }  // namespace
 
-HostClocks::Heard HostClocks::hear(const std::string& host, Duration offset, Duration own) {
+Duration HostClocks::hear(const std::string& host, Duration offset, Duration own) {
   const Instant instant = now();
   const auto [entry, is_new] = hosts_.try_emplace(host, Host{offset, offset, instant, instant});
   Host& clock = entry->second;
@@ -32,7 +32,16 @@ HostClocks::Heard HostClocks::hear(const std::string& host, Duration offset, Dur
   const Duration expected = is_new || (shown < own && shown > own - kSlowNetwork) ? own : shown;
   // A frame that seems later than a network makes it may be of a clock that has stepped back.
   const Duration gain = offset - expected;
-  return {gain, expected - (gain < -kSlowNetwork ? offset : std::max(shown, offset))};
+  clock.blindness = expected - (gain < -kSlowNetwork ? offset : std::max(shown, offset));
+  return gain;
+}
+
+Duration HostClocks::blindness(Instant since) const {
+  Duration longest{};
+  for (const auto& [name, clock] : hosts_) {
+    if (clock.heard >= since) longest = std::max(longest, clock.blindness);
+  }
+  return longest;
 }
 
 std::optional<Duration> HostClocks::lead(Duration own, Instant since) {

@@ -13,13 +13,12 @@ namespace varve {
 
 class HostClocks {
  public:
-  struct Heard {
-    Duration gain;       // Beyond what that host has shown lately.
-    Duration blindness;  // A pause of this node that was shorter might have given no gain.
-  };
+  // Returns how far `offset` is beyond what that host has shown lately. `own` stands in for a host that is
+  // new, or that seems only a little behind it.
+  Duration hear(const std::string& host, Duration offset, Duration own);
 
-  // `own` stands in for a host that is new, or that seems only a little behind it.
-  Heard hear(const std::string& host, Duration offset, Duration own);
+  // A shorter pause of this node might have given no gain, for some host that has been heard since.
+  Duration blindness(Instant since) const;
 
   // The median, less `own`, of those that have been heard for a while since `since`.
   std::optional<Duration> lead(Duration own, Instant since);
@@ -33,6 +32,7 @@ class HostClocks {
     Instant first_heard;
     Instant window_began;
     Instant heard;
+    Duration blindness{};  // As of its last frame.
   };
 
   std::map<std::string, Host> hosts_;
