@@ -3,6 +3,7 @@
 import filecmp
 import json
 import os
+import re
 import shutil
 import signal
 import threading
@@ -140,7 +141,8 @@ class Site:
         assert set(writes["outcome"]) == {ACKNOWLEDGED} and longest <= LONGEST_WAIT
         assert self.left_to_do() == {}
         for log in lab.dir.glob("*-new*.log"):
-            assert not [line for line in log.read_text().splitlines() if "cop" in line or "compar" in line]
+            # It may finish a comparison that a crash of the old splitter made due, but begins none.
+            assert not re.search("copy|copied|will be compared", log.read_text())
         for group in groups:
             lab.wait(group, "shipped")
             shown = lab.group(group)
