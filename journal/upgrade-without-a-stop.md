@@ -46,5 +46,8 @@ The longest wait of any write, with three nodes and two hosts as processes on on
 | No fault (three runs) | 0.7 s, 1.5 s, 2.5 s |
 | With a kill or a reboot | 0.7 to 3.2 s |
 | An attempt that is called off | 4.0 s |
+| All thirty tests, at a load average above 100 on 32 cores | 1.1 to 4.8 s |
+
+Twelve nodes and 100 hosts in 51 groups, one of them under pgbench, were upgraded once on that machine, at a load average above 100. None of the load's 10,707 writes failed, and the longest waited 6.6 s. No gap opened, every restore was exact, and PostgreSQL recovered from a bookmark after the switch. The waits of pgbench itself were not timed. We have no figure from an idle machine.
 
 A replacement that has to wait for the cluster still holds a `gap` group: [that bug](bugs/stall-during-a-replacement-holds-a-gap-group.md) is untouched.
