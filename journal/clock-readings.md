@@ -47,7 +47,7 @@ follows a step of most clocks within 10 s, and keeps a connection to each. That 
 
 | | Before | After |
 | --- | --- | --- |
-| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 777 lines |
+| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 787 lines |
 | Stored structs, and fields of the state | 4 and 7 | 2 and 2 |
 
 The aim was less code, and it was missed. The judge is 258 lines against 283 and holds no state, but the hosts' clocks are new.

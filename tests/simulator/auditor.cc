@@ -404,7 +404,10 @@ void Auditor::judge() const {
     const bool may_part =
         estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point);
     Windows common = intersect({restored.target.window}, {may_part ? Window{} : labelled});
-    Windows fitting = {may_part && !is_inside(unplaced_times(final_), restored.label) ? labelled : Window{}};
+    // Which labels are refused is known only once the cluster has been audited. It is judged again then.
+    const bool is_placed =
+        final_.position != Position{} && !is_inside(unplaced_times(final_), restored.label);
+    Windows fitting = {may_part && is_placed ? labelled : Window{}};
     std::string facts = "it should be the moment " + describe(common);
     for (const Application* volume : volumes_) {
       const Windows windows = when_it_was_so(*volume, restored.images);
