@@ -1,35 +1,43 @@
 # The journal
 
-Each file here tells of one design decision or one bug: what was tried, what was measured, and why it ended as it did.
-This page lists the bugs. [The known issues](../docs/known-issues.md) say how to avoid the open ones, and what is left of those that are fixed in part.
+Each file here tells of one design decision or one bug: what was tried, what was measured, and why it ended as it did. An entry describes its own time, and [the manual](../docs/design.md) the present.
 
-| Kind | Open | Fixed in part | Fixed |
-| --- | --- | --- | --- |
-| [Lost data](#lost-data) | 2 | 14 | 78 |
-| [Wrong answers](#wrong-answers) | 5 | 18 | 74 |
-| [Access](#access) | 1 | 7 | 21 |
-| [Hangs and outages](#hangs-and-outages) | 6 | 10 | 61 |
-| [The rest](#the-rest) | 6 | 6 | 49 |
+## Designs
+
+| On | Entries |
+| --- | --- |
+| Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md) |
+| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [clock-readings](clock-readings.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
+| etcd and upgrades | [etcd-barrier](etcd-barrier.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md) |
+| The bucket | [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
+| Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md) |
+| Reduction | [reduction](reduction.md), [folds](folds.md), [disk-cache](disk-cache.md), [index](index.md), [strips](strips.md) |
+| Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md) |
+| Speed | [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [coroutines](coroutines.md) |
+| Operating | [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
+| Testing | [simulator](simulator.md), [the-judge](the-judge.md), [judges](judges.md), [loosened-tests](loosened-tests.md), [leads](leads.md) |
+| Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
+
+## Bugs
+
+[The known issues](../docs/known-issues.md) say how to avoid what is open. Their counts differ from these, since a row there may join several bugs, or have only a design's entry.
+
+| Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
+| --- | --- | --- | --- | --- |
+| [Lost data](#lost-data) | 0 | 5 | 0 | 89 |
+| [Wrong answers](#wrong-answers) | 0 | 5 | 4 | 92 |
+| [Access](#access) | 0 | 6 | 0 | 23 |
+| [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
+| [The rest](#the-rest) | 0 | 3 | 2 | 56 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
-| [dd-after-rewritten-pages-is-rolled-forward-over](bugs/dd-after-rewritten-pages-is-rolled-forward-over.md) | Open |
-| [one-etcd-disk-lost-in-a-restart-loses-etcd](bugs/one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Open |
-| [device-put-back-with-dd-is-rolled-forward-over](bugs/device-put-back-with-dd-is-rolled-forward-over.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [fill-trusts-its-state-folder](bugs/fill-trusts-its-state-folder.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [hollowed-pack-goes-to-an-empty-store](bugs/hollowed-pack-goes-to-an-empty-store.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [pack-with-gzip-is-not-rebuilt](bugs/pack-with-gzip-is-not-rebuilt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [rebuilt-pack-goes-to-an-empty-store](bugs/rebuilt-pack-goes-to-an-empty-store.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [reverted-node-reuses-shipped-positions](bugs/reverted-node-reuses-shipped-positions.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [roll-forward-over-a-direct-write](bugs/roll-forward-over-a-direct-write.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [absent-base-loses-its-bases](bugs/absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bugs/added-volume-hides-saved-writes.md) | Fixed |
@@ -47,17 +55,20 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [clock-step-strands-a-fill](bugs/clock-step-strands-a-fill.md) | Fixed |
 | [copies-stay-in-one-rack](bugs/copies-stay-in-one-rack.md) | Fixed |
 | [crash-in-a-resize-hides-a-direct-write](bugs/crash-in-a-resize-hides-a-direct-write.md) | Fixed |
+| [dd-after-rewritten-pages-is-rolled-forward-over](bugs/dd-after-rewritten-pages-is-rolled-forward-over.md) | Fixed |
 | [dead-clients-late-proof-lands-over-a-standbys](bugs/dead-clients-late-proof-lands-over-a-standbys.md) | Fixed |
 | [dead-clients-write-lands-over-a-later-one](bugs/dead-clients-write-lands-over-a-later-one.md) | Fixed |
 | [dead-clients-write-lands-over-a-standbys-in-a-fill](bugs/dead-clients-write-lands-over-a-standbys-in-a-fill.md) | Fixed |
 | [dead-tcp-clients-write-lands-over-a-standbys](bugs/dead-tcp-clients-write-lands-over-a-standbys.md) | Fixed |
 | [default-export-becomes-another-volume](bugs/default-export-becomes-another-volume.md) | Fixed |
+| [device-put-back-with-dd-is-rolled-forward-over](bugs/device-put-back-with-dd-is-rolled-forward-over.md) | Fixed |
 | [disk-that-wrote-alone-is-called-stale](bugs/disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [etcd-recovery-takes-an-added-volume-away](bugs/etcd-recovery-takes-an-added-volume-away.md) | Fixed |
 | [failed-state-disk-drops-saved-writes](bugs/failed-state-disk-drops-saved-writes.md) | Fixed |
 | [failed-write-back-is-taken-for-an-outside-write](bugs/failed-write-back-is-taken-for-an-outside-write.md) | Fixed |
 | [fill-is-stranded-by-a-handover](bugs/fill-is-stranded-by-a-handover.md) | Fixed |
 | [fill-takes-the-old-disk-for-its-target](bugs/fill-takes-the-old-disk-for-its-target.md) | Fixed |
+| [fill-trusts-its-state-folder](bugs/fill-trusts-its-state-folder.md) | Fixed |
 | [fill-undoes-writes-of-a-client-that-reconnects](bugs/fill-undoes-writes-of-a-client-that-reconnects.md) | Fixed |
 | [filled-device-is-called-stale](bugs/disk-that-wrote-alone-is-called-stale.md) | Fixed |
 | [finished-fill-cuts-a-grown-volume](bugs/finished-fill-cuts-a-grown-volume.md) | Fixed |
@@ -65,12 +76,14 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [gc-takes-a-pinned-bookmark-behind-an-absent-segment](bugs/gc-takes-a-pinned-bookmark-behind-an-absent-segment.md) | Fixed |
 | [grown-device-is-not-rolled-forward](bugs/grown-device-is-not-rolled-forward.md) | Fixed |
 | [hold-ends-and-gc-deletes-a-needed-base](bugs/hold-ends-and-gc-deletes-a-needed-base.md) | Fixed |
+| [hollowed-pack-goes-to-an-empty-store](bugs/hollowed-pack-goes-to-an-empty-store.md) | Fixed |
 | [interrupted-unpin-undoes-an-operators-pin](bugs/interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bugs/io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bugs/late-adopt-as-of-hides-new-history.md) | Fixed |
 | [long-fill-goes-on-over-a-target-that-lost-writes](bugs/long-fill-goes-on-over-a-target-that-lost-writes.md) | Fixed |
 | [longer-keep-all-drops-thinned-points](bugs/longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bugs/lost-state-directory-drops-saved-writes.md) | Fixed |
+| [lost-write-on-a-known-page-stops-the-roll-forward](bugs/lost-write-on-a-known-page-stops-the-roll-forward.md) | Fixed |
 | [maintenance-page-is-taken-for-an-upload](bugs/maintenance-page-is-taken-for-an-upload.md) | Fixed |
 | [mount-replays-the-live-journal](bugs/mount-replays-the-live-journal.md) | Fixed |
 | [move-in-a-gap-group-voids-the-groups-history](bugs/move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
@@ -78,14 +91,17 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [node-left-on-the-old-release-erases-bookmarks](bugs/node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
 | [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-nodes-join-a-cluster-that-never-listed-them](bugs/old-nodes-join-a-cluster-that-never-listed-them.md) | Fixed |
+| [one-etcd-disk-lost-in-a-restart-loses-etcd](bugs/one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bugs/one-node-ships-to-the-old-bucket.md) | Fixed |
 | [onto-asks-before-it-warns](bugs/onto-asks-before-it-warns.md) | Fixed |
+| [pack-with-gzip-is-not-rebuilt](bugs/pack-with-gzip-is-not-rebuilt.md) | Fixed |
 | [paused-etcd-member-needs-no-witness](bugs/paused-etcd-member-needs-no-witness.md) | Fixed |
 | [paused-node-replays-an-old-command](bugs/paused-node-replays-an-old-command.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bugs/power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bugs/readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-deletes-a-sound-pack-that-the-store-withheld](bugs/rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed |
 | [rebuild-replaces-sound-pack-with-misfit](bugs/rebuild-replaces-sound-pack-with-misfit.md) | Fixed |
+| [rebuilt-pack-goes-to-an-empty-store](bugs/rebuilt-pack-goes-to-an-empty-store.md) | Fixed |
 | [refused-resize-blinds-the-next-start](bugs/refused-resize-blinds-the-next-start.md) | Fixed |
 | [relisted-points-drop-pinned-bookmark](bugs/relisted-points-drop-pinned-bookmark.md) | Fixed |
 | [remounted-primary-loses-saved-writes-while-the-store-is-down](bugs/remounted-primary-loses-saved-writes-while-the-store-is-down.md) | Fixed |
@@ -95,9 +111,12 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [restoring-a-host-voids-a-pinned-bookmark](bugs/restoring-a-host-voids-a-pinned-bookmark.md) | Fixed |
 | [retire-in-a-gap-group-drops-the-last-writes](bugs/retire-in-a-gap-group-drops-the-last-writes.md) | Fixed |
 | [retire-voids-other-hosts-shipped-writes](bugs/retire-voids-other-hosts-shipped-writes.md) | Fixed |
+| [reverted-node-reuses-shipped-positions](bugs/reverted-node-reuses-shipped-positions.md) | Fixed |
+| [roll-forward-over-a-direct-write](bugs/roll-forward-over-a-direct-write.md) | Fixed |
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bugs/rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
 | [rollback-loses-its-target-at-its-question](bugs/rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bugs/rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
+| [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed |
 | [shrink-beside-a-stopped-gap-host](bugs/shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-does-not-wait-for-a-comparison](bugs/shrink-does-not-wait-for-a-comparison.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bugs/shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
@@ -114,37 +133,28 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 
 | Bug | State |
 | --- | --- |
-| [copied-stale-disk-becomes-latest](bugs/copied-stale-disk-becomes-latest.md) | Open, [without a known fix](../docs/known-issues.md#without-a-known-fix) |
-| [paused-leader-beside-a-restarted-node-mislabels-history](bugs/paused-leader-beside-a-restarted-node-mislabels-history.md) | Open |
-| [returned-copy-hides-a-lost-catalogue](bugs/returned-copy-hides-a-lost-catalogue.md) | Open |
-| [stale-copy-passes-after-a-trim](bugs/stale-copy-passes-after-a-trim.md) | Open, [without a known fix](../docs/known-issues.md#without-a-known-fix) |
-| [upgrade-serves-moments-of-a-stopped-gap-host](bugs/upgrade-serves-moments-of-a-stopped-gap-host.md) | Open |
-| [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [deleted-groups-leader-answers-to-its-name](bugs/deleted-groups-leader-answers-to-its-name.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [killed-fill-is-rolled-forward-over](bugs/killed-fill-is-rolled-forward-over.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [lost-served-note-hides-a-loss](bugs/lost-served-note-hides-a-loss.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [relisted-points-bring-back-collected-moments](bugs/relisted-points-bring-back-collected-moments.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [restore-onto-a-thin-device-is-undone](bugs/restore-onto-a-thin-device-is-undone.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [restore-onto-after-a-kill-is-undone](bugs/restore-onto-after-a-kill-is-undone.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [restore-under-a-fast-clock-lets-a-stale-device-pass](bugs/restore-under-a-fast-clock-lets-a-stale-device-pass.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [rollback-ignores-a-known-writer](bugs/rollback-ignores-a-known-writer.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [stale-disk-passes-after-a-log-replay](bugs/stale-disk-passes-after-a-log-replay.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [thaw-outlives-its-crashed-splitter](bugs/thaw-outlives-its-crashed-splitter.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [touched-stale-disk-becomes-latest](bugs/touched-stale-disk-becomes-latest.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
+| [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [relisted-points-bring-back-collected-moments](bugs/relisted-points-bring-back-collected-moments.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [returned-copy-hides-a-lost-catalogue](bugs/returned-copy-hides-a-lost-catalogue.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [a-while-ago-counts-a-clock-correction](bugs/a-while-ago-counts-a-clock-correction.md) | Fixed |
+| [alarm-names-a-moment-of-the-first-copy](bugs/alarm-names-a-moment-of-the-first-copy.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bugs/bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bugs/bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bugs/bisect-names-a-moment-that-never-passed.md) | Fixed |
 | [change-in-the-upgrades-stop-opens-its-gap-too-late](bugs/change-in-the-upgrades-stop-opens-its-gap-too-late.md) | Fixed |
 | [clocks-wrong-in-two-steps-mislabel-history](bugs/clocks-wrong-in-two-steps-mislabel-history.md) | Fixed |
+| [console-downloads-a-remade-bookmark](bugs/console-downloads-a-remade-bookmark.md) | Fixed |
 | [console-picks-another-moment](bugs/console-picks-another-moment.md) | Fixed |
+| [copied-stale-disk-becomes-latest](bugs/copied-stale-disk-becomes-latest.md) | Fixed |
 | [dead-gap-host-goes-unseen-after-a-clock-correction](bugs/dead-gap-host-goes-unseen-after-a-clock-correction.md) | Fixed |
+| [deleted-group-returns-after-adopt](bugs/deleted-group-returns-after-adopt.md) | Fixed |
+| [deleted-groups-leader-answers-to-its-name](bugs/deleted-groups-leader-answers-to-its-name.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bugs/deposed-leader-hides-a-gap-from-readers.md) | Fixed |
 | [diff-leaves-out-ranges](bugs/diff-leaves-out-ranges.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bugs/drill-passes-as-its-brackets-are-dropped.md) | Fixed |
@@ -162,12 +172,14 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [group-made-under-slow-clocks-gives-later-writes](bugs/group-made-under-slow-clocks-gives-later-writes.md) | Fixed |
 | [grown-devices-last-page-parts-from-history](bugs/grown-devices-last-page-parts-from-history.md) | Fixed |
 | [half-rolled-back-primary-is-served](bugs/half-rolled-back-primary-is-served.md) | Fixed |
+| [killed-fill-is-rolled-forward-over](bugs/killed-fill-is-rolled-forward-over.md) | Fixed |
 | [lag-forgets-writes-lost-with-journals](bugs/lag-forgets-writes-lost-with-journals.md) | Fixed |
 | [lag-stays-zero-after-clocks-were-ahead](bugs/lag-stays-zero-after-clocks-were-ahead.md) | Fixed |
 | [latest-is-an-earlier-runs-moment](bugs/latest-is-an-earlier-runs-moment.md) | Fixed |
 | [live-leader-without-etcd-hides-its-gap](bugs/live-leader-without-etcd-hides-its-gap.md) | Fixed |
 | [lone-start-and-a-clock-step-hide-the-gap](bugs/lone-start-and-a-clock-step-hide-the-gap.md) | Fixed |
 | [lost-rollback-goes-to-another-moment](bugs/lost-rollback-goes-to-another-moment.md) | Fixed |
+| [lost-served-note-hides-a-loss](bugs/lost-served-note-hides-a-loss.md) | Fixed |
 | [moment-before-power-cut-called-lost](bugs/moment-before-power-cut-called-lost.md) | Fixed |
 | [mount-calls-damage-no-file-system](bugs/mount-calls-damage-no-file-system.md) | Fixed |
 | [mount-shows-a-dead-file-system-under-lvm](bugs/mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
@@ -177,7 +189,9 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [one-slow-clock-of-two-mislabels-history](bugs/one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bugs/outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
 | [outside-write-in-a-cut-gets-a-late-gap](bugs/outside-write-in-a-cut-gets-a-late-gap.md) | Fixed |
+| [paused-leader-beside-a-restarted-node-mislabels-history](bugs/paused-leader-beside-a-restarted-node-mislabels-history.md) | Fixed |
 | [paused-node-replays-a-passed-drill](bugs/paused-node-replays-a-passed-drill.md) | Fixed |
+| [plan-approves-what-does-not-fit](bugs/plan-approves-what-does-not-fit.md) | Fixed |
 | [point-served-without-etcd-changes-later](bugs/point-served-without-etcd-changes-later.md) | Fixed |
 | [qemu-copies-a-served-moment-wrongly](bugs/qemu-copies-a-served-moment-wrongly.md) | Fixed |
 | [readers-ignore-a-withheld-moment](bugs/readers-ignore-a-withheld-moment.md) | Fixed |
@@ -187,9 +201,13 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [restarted-tcp-client-reads-under-a-dead-ones-writes](bugs/restarted-tcp-client-reads-under-a-dead-ones-writes.md) | Fixed |
 | [restore-all-leaves-out-a-group](bugs/restore-all-leaves-out-a-group.md) | Fixed |
 | [restore-all-leaves-out-a-remade-group](bugs/restore-all-leaves-out-a-remade-group.md) | Fixed |
+| [restore-onto-a-thin-device-is-undone](bugs/restore-onto-a-thin-device-is-undone.md) | Fixed |
+| [restore-onto-after-a-kill-is-undone](bugs/restore-onto-after-a-kill-is-undone.md) | Fixed |
+| [restore-under-a-fast-clock-lets-a-stale-device-pass](bugs/restore-under-a-fast-clock-lets-a-stale-device-pass.md) | Fixed |
 | [resume-trusts-partial-image](bugs/resume-trusts-partial-image.md) | Fixed |
 | [reused-bookmark-name-gives-the-deleted-moment](bugs/reused-bookmark-name-gives-the-deleted-moment.md) | Fixed |
 | [rollback-does-not-wait-for-a-comparison](bugs/rollback-does-not-wait-for-a-comparison.md) | Fixed |
+| [rollback-ignores-a-known-writer](bugs/rollback-ignores-a-known-writer.md) | Fixed |
 | [rollback-keeps-a-regrown-devices-leftovers](bugs/rollback-keeps-a-regrown-devices-leftovers.md) | Fixed |
 | [rollback-keeps-foreign-bytes](bugs/rollback-keeps-foreign-bytes.md) | Fixed |
 | [rollback-tears-a-group](bugs/rollback-tears-a-group.md) | Fixed |
@@ -200,14 +218,19 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [skipped-rollback-leaves-a-torn-group-protected](bugs/skipped-rollback-leaves-a-torn-group-protected.md) | Fixed |
 | [slow-clocks-mended-by-a-reboot-give-later-writes](bugs/slow-clocks-mended-by-a-reboot-give-later-writes.md) | Fixed |
 | [slow-clocks-mended-by-two-reboots-give-later-writes](bugs/slow-clocks-mended-by-two-reboots-give-later-writes.md) | Fixed |
+| [stale-copy-passes-after-a-trim](bugs/stale-copy-passes-after-a-trim.md) | Fixed |
+| [stale-disk-passes-after-a-log-replay](bugs/stale-disk-passes-after-a-log-replay.md) | Fixed |
 | [stale-disk-passes-after-a-rollback](bugs/stale-disk-passes-after-a-rollback.md) | Fixed |
 | [stopped-gap-host-writes-alone](bugs/stopped-gap-host-writes-alone.md) | Fixed |
 | [store-3-s-off-hides-a-spell-of-slow-clocks](bugs/store-3-s-off-hides-a-spell-of-slow-clocks.md) | Fixed |
 | [store-check-cries-damage-after-gc](bugs/store-check-cries-damage-after-gc.md) | Fixed |
 | [store-mended-first-leaves-a-wrong-spell-restorable](bugs/store-mended-first-leaves-a-wrong-spell-restorable.md) | Fixed |
 | [store-restore-misses-a-gap](bugs/store-restore-misses-a-gap.md) | Fixed |
+| [thaw-outlives-its-crashed-splitter](bugs/thaw-outlives-its-crashed-splitter.md) | Fixed |
+| [touched-stale-disk-becomes-latest](bugs/touched-stale-disk-becomes-latest.md) | Fixed |
 | [unfinished-fill-goes-on-over-a-wiped-target](bugs/unfinished-fill-goes-on-over-a-wiped-target.md) | Fixed |
 | [unread-page-hides-the-age-of-a-change](bugs/unread-page-hides-the-age-of-a-change.md) | Fixed |
+| [upgrade-serves-moments-of-a-stopped-gap-host](bugs/upgrade-serves-moments-of-a-stopped-gap-host.md) | Fixed |
 | [waiting-client-is-told-of-an-empty-volume](bugs/waiting-client-is-told-of-an-empty-volume.md) | Fixed |
 | [write-through-the-whole-disk-goes-unseen](bugs/write-through-the-whole-disk-goes-unseen.md) | Fixed |
 | [writes-made-alone-lose-their-gap](bugs/writes-made-alone-lose-their-gap.md) | Fixed |
@@ -216,10 +239,8 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 
 | Bug | State |
 | --- | --- |
-| [restarted-fast-node-deletes-live-tokens](bugs/restarted-fast-node-deletes-live-tokens.md) | Open |
 | [etcd-member-without-its-companion-admits-the-revoked](bugs/etcd-member-without-its-companion-admits-the-revoked.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [failing-listings-stop-revocations](bugs/failing-listings-stop-revocations.md) | [Fixed in part](../docs/known-issues.md#access) |
-| [one-fast-clock-erases-everyones-tokens](bugs/one-fast-clock-erases-everyones-tokens.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [one-lost-object-forgets-every-revocation](bugs/one-lost-object-forgets-every-revocation.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [renewed-config-of-a-revoked-node-keeps-etcd](bugs/renewed-config-of-a-revoked-node-keeps-etcd.md) | [Fixed in part](../docs/known-issues.md#access) |
 | [revoked-node-keeps-etcd](bugs/revoked-node-keeps-etcd.md) | [Fixed in part](../docs/known-issues.md#access) |
@@ -235,10 +256,12 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [nbd-ignores-revoked-certificates](bugs/nbd-ignores-revoked-certificates.md) | Fixed |
 | [node-without-etcd-serves-the-revoked](bugs/node-without-etcd-serves-the-revoked.md) | Fixed |
 | [old-revocation-list-shuts-every-client-out](bugs/old-revocation-list-shuts-every-client-out.md) | Fixed |
+| [one-fast-clock-erases-everyones-tokens](bugs/one-fast-clock-erases-everyones-tokens.md) | Fixed |
 | [one-rotten-bit-in-audit-pending-breaks-varve-audit](bugs/one-rotten-bit-in-audit-pending-breaks-varve-audit.md) | Fixed |
 | [operator-deletes-bookmarks](bugs/operator-deletes-bookmarks.md) | Fixed |
 | [recovering-etcd-forgets-revocations](bugs/recovering-etcd-forgets-revocations.md) | Fixed |
 | [refused-revocation-list-stops-revoke-and-adopt](bugs/refused-revocation-list-stops-revoke-and-adopt.md) | Fixed |
+| [restarted-fast-node-deletes-live-tokens](bugs/restarted-fast-node-deletes-live-tokens.md) | Fixed |
 | [restore-spills-into-tmpdir](bugs/restore-spills-into-tmpdir.md) | Fixed |
 | [revocation-in-a-store-outage-is-forgotten](bugs/revocation-in-a-store-outage-is-forgotten.md) | Fixed |
 | [revocation-is-missed-after-a-firewall-forgets](bugs/revocation-is-missed-after-a-firewall-forgets.md) | Fixed |
@@ -250,22 +273,19 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 
 | Bug | State |
 | --- | --- |
-| [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | Open |
-| [restamped-labels-stop-a-new-cluster](bugs/restamped-labels-stop-a-new-cluster.md) | Open |
-| [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | Open |
-| [stall-drops-live-clients-that-said-goodbye](bugs/stall-drops-live-clients-that-said-goodbye.md) | Open |
-| [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | Open |
-| [tcp-clients-that-give-up-a-write-fill-the-splitter](bugs/tcp-clients-that-give-up-a-write-fill-the-splitter.md) | Open |
-| [absent-base-makes-a-collection-crawl](bugs/absent-base-makes-a-collection-crawl.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
-| [freeze-under-timeout-ends-after-its-thaw](bugs/freeze-under-timeout-ends-after-its-thaw.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [move-at-the-start-of-an-etcd-outage-stops-writes](bugs/move-at-the-start-of-an-etcd-outage-stops-writes.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [slow-disks-leave-etcd-leaderless](bugs/slow-disks-leave-etcd-leaderless.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [stall-drops-live-clients-that-said-goodbye](bugs/stall-drops-live-clients-that-said-goodbye.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [stall-during-a-replacement-holds-a-gap-group](bugs/stall-during-a-replacement-holds-a-gap-group.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
+| [tcp-clients-that-give-up-a-write-fill-the-splitter](bugs/tcp-clients-that-give-up-a-write-fill-the-splitter.md) | [Open](../docs/known-issues.md#hangs-and-outages) |
 | [gc-takes-minutes-under-faults](bugs/gc-takes-minutes-under-faults.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [half-closed-client-is-dropped-unanswered](bugs/half-closed-client-is-dropped-unanswered.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [large-writes-deadlock-two-logs](bugs/large-writes-deadlock-two-logs.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [leader-crashes-starve-shipping](bugs/leader-crashes-starve-shipping.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
-| [new-filled-device-is-called-stale](bugs/new-filled-device-is-called-stale.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [stop-waits-for-a-hung-primary](bugs/stop-waits-for-a-hung-primary.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [switch-to-gap-does-not-free-hosts](bugs/switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
+| [switch-to-gap-does-not-free-hosts](bugs/switch-to-gap-does-not-free-hosts.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
 | [three-copies-wait-for-one-hung-disk](bugs/three-copies-wait-for-one-hung-disk.md) | [Fixed in part](../docs/known-issues.md#hangs-and-outages) |
+| [stop-waits-for-a-hung-primary](bugs/stop-waits-for-a-hung-primary.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [absent-base-makes-a-collection-crawl](bugs/absent-base-makes-a-collection-crawl.md) | Fixed |
 | [adopt-refuses-a-rotten-label-without-its-spare](bugs/adopt-refuses-a-rotten-label-without-its-spare.md) | Fixed |
 | [bad-sector-wedges-a-rollback](bugs/bad-sector-wedges-a-rollback.md) | Fixed |
 | [client-of-a-starting-volume-is-dropped](bugs/client-of-a-starting-volume-is-dropped.md) | Fixed |
@@ -283,6 +303,7 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [fill-refuses-its-own-target-after-repeated-writes](bugs/fill-refuses-its-own-target-after-repeated-writes.md) | Fixed |
 | [freeze-ends-after-its-thaw](bugs/freeze-ends-after-its-thaw.md) | Fixed |
 | [freeze-outlives-its-crashed-splitter](bugs/freeze-outlives-its-crashed-splitter.md) | Fixed |
+| [freeze-under-timeout-ends-after-its-thaw](bugs/freeze-under-timeout-ends-after-its-thaw.md) | Fixed |
 | [full-primary-keeps-a-volume-from-starting](bugs/full-primary-keeps-a-volume-from-starting.md) | Fixed |
 | [full-state-disk-fails-writes-after-a-stall](bugs/full-state-disk-fails-writes-after-a-stall.md) | Fixed |
 | [gap-group-hangs-after-a-large-write](bugs/gap-group-hangs-after-a-large-write.md) | Fixed |
@@ -297,6 +318,7 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [leader-without-etcd-stops-at-a-followers-restart](bugs/leader-without-etcd-stops-at-a-followers-restart.md) | Fixed |
 | [lost-record-stops-shipping-for-good](bugs/lost-record-stops-shipping-for-good.md) | Fixed |
 | [move-after-healed-cut-stalls](bugs/move-after-healed-cut-stalls.md) | Fixed |
+| [new-filled-device-is-called-stale](bugs/new-filled-device-is-called-stale.md) | Fixed |
 | [new-group-waits-for-a-leader-without-etcd](bugs/new-group-waits-for-a-leader-without-etcd.md) | Fixed |
 | [no-restore-without-etcd-across-a-restart](bugs/no-restore-without-etcd-across-a-restart.md) | Fixed |
 | [one-bad-etcd-disk-keeps-cluster-down](bugs/one-bad-etcd-disk-keeps-cluster-down.md) | Fixed |
@@ -308,6 +330,7 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [replace-without-etcd-freezes-the-host](bugs/replace-without-etcd-freezes-the-host.md) | Fixed |
 | [replacement-drops-a-volume-whose-primary-answers](bugs/replacement-drops-a-volume-whose-primary-answers.md) | Fixed |
 | [replacement-hangs-on-a-hung-primary](bugs/replacement-hangs-on-a-hung-primary.md) | Fixed |
+| [restamped-labels-stop-a-new-cluster](bugs/restamped-labels-stop-a-new-cluster.md) | Fixed |
 | [retire-during-a-replacement-takes-the-disk](bugs/retire-during-a-replacement-takes-the-disk.md) | Fixed |
 | [retire-waits-for-a-successor-that-left-the-volume-out](bugs/retire-waits-for-a-successor-that-left-the-volume-out.md) | Fixed |
 | [second-rollback-is-undone-by-a-volume-it-left-out](bugs/second-rollback-is-undone-by-a-volume-it-left-out.md) | Fixed |
@@ -332,18 +355,11 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 
 | Bug | State |
 | --- | --- |
-| [fill-refuses-its-copy-after-a-trim](bugs/fill-refuses-its-copy-after-a-trim.md) | Open |
-| [late-reply-ages-a-restore-mark](bugs/late-reply-ages-a-restore-mark.md) | Open |
-| [one-wrong-clock-hides-an-overdue-drill](bugs/one-wrong-clock-hides-an-overdue-drill.md) | Open |
-| [paused-follower-and-a-stalled-leader-refuse-right-times](bugs/paused-follower-and-a-stalled-leader-refuse-right-times.md) | Open |
-| [second-pause-refuses-all-since-the-first](bugs/second-pause-refuses-all-since-the-first.md) | Open |
-| [slow-answer-leaves-a-change-undated](bugs/slow-answer-leaves-a-change-undated.md) | Open |
 | [fill-whose-sums-found-no-room-refuses-its-target](bugs/fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [late-record-makes-a-right-host-side-with-the-store](bugs/late-record-makes-a-right-host-side-with-the-store.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [mended-store-and-a-failover-refuse-right-times](bugs/mended-store-and-a-failover-refuse-right-times.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [no-memory-is-called-damage](bugs/no-memory-is-called-damage.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
-| [restored-device-makes-history-suspect](bugs/restored-device-makes-history-suspect.md) | [Fixed in part](../docs/known-issues.md#without-a-known-fix) |
+| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [one-wrong-clock-hides-an-overdue-drill](bugs/one-wrong-clock-hides-an-overdue-drill.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
+| [mended-store-and-a-failover-refuse-right-times](bugs/mended-store-and-a-failover-refuse-right-times.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [no-memory-is-called-damage](bugs/no-memory-is-called-damage.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [adopt-fails-on-a-refused-label](bugs/adopt-fails-on-a-refused-label.md) | Fixed |
 | [archived-packs-show-protected](bugs/archived-packs-show-protected.md) | Fixed |
 | [console-calls-a-spoiled-moment-restorable](bugs/console-calls-a-spoiled-moment-restorable.md) | Fixed |
@@ -356,10 +372,13 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [drill-from-store-needs-a-cluster](bugs/drill-from-store-needs-a-cluster.md) | Fixed |
 | [etcd-member-exits-at-a-quick-second-start](bugs/etcd-member-exits-at-a-quick-second-start.md) | Fixed |
 | [files-stop-at-128-volumes](bugs/files-stop-at-128-volumes.md) | Fixed |
+| [fill-refuses-its-copy-after-a-trim](bugs/fill-refuses-its-copy-after-a-trim.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bugs/full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bugs/gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
 | [hung-new-volume-shows-protected](bugs/hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bugs/idle-node-died-in-silence.md) | Fixed |
+| [late-record-makes-a-right-host-side-with-the-store](bugs/late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
+| [late-reply-ages-a-restore-mark](bugs/late-reply-ages-a-restore-mark.md) | Fixed |
 | [late-store-news-shows-green](bugs/late-store-news-shows-green.md) | Fixed |
 | [listed-thinned-points-are-refused](bugs/listed-thinned-points-are-refused.md) | Fixed |
 | [missing-volume-shows-protected](bugs/missing-volume-shows-protected.md) | Fixed |
@@ -368,6 +387,7 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [one-serve-stops-all-expiry](bugs/one-serve-stops-all-expiry.md) | Fixed |
 | [operators-fill-leaves-its-pin](bugs/operators-fill-leaves-its-pin.md) | Fixed |
 | [pack-from-an-empty-store-is-needed](bugs/pack-from-an-empty-store-is-needed.md) | Fixed |
+| [paused-follower-and-a-stalled-leader-refuse-right-times](bugs/paused-follower-and-a-stalled-leader-refuse-right-times.md) | Fixed |
 | [paused-machine-makes-a-later-groups-times-refused](bugs/paused-machine-makes-a-later-groups-times-refused.md) | Fixed |
 | [pinning-needs-the-store](bugs/pinning-needs-the-store.md) | Fixed |
 | [pins-at-once-refuse-each-other](bugs/pins-at-once-refuse-each-other.md) | Fixed |
@@ -383,12 +403,15 @@ This page lists the bugs. [The known issues](../docs/known-issues.md) say how to
 | [restore-all-without-etcd-fails-on-a-deleted-group](bugs/restore-all-without-etcd-fails-on-a-deleted-group.md) | Fixed |
 | [restore-killed-while-naming-cannot-go-on](bugs/restore-killed-while-naming-cannot-go-on.md) | Fixed |
 | [restore-onto-two-names-of-a-file-cuts-it](bugs/restore-onto-two-names-of-a-file-cuts-it.md) | Fixed |
+| [restored-device-makes-history-suspect](bugs/restored-device-makes-history-suspect.md) | Fixed |
 | [revoked-node-shows-healthy](bugs/revoked-node-shows-healthy.md) | Fixed |
 | [rollback-refused-after-a-device-grew](bugs/rollback-refused-after-a-device-grew.md) | Fixed |
 | [rollback-without-etcd-blames-the-store](bugs/rollback-without-etcd-blames-the-store.md) | Fixed |
 | [rotten-object-is-never-healed](bugs/rotten-object-is-never-healed.md) | Fixed |
 | [scheduled-bookmarks-fail-in-silence](bugs/scheduled-bookmarks-fail-in-silence.md) | Fixed |
+| [second-pause-refuses-all-since-the-first](bugs/second-pause-refuses-all-since-the-first.md) | Fixed |
 | [shipped-gap-needs-a-leader](bugs/shipped-gap-needs-a-leader.md) | Fixed |
+| [slow-answer-leaves-a-change-undated](bugs/slow-answer-leaves-a-change-undated.md) | Fixed |
 | [slow-opening-keeps-a-group-unprotected-after-a-retire](bugs/slow-opening-keeps-a-group-unprotected-after-a-retire.md) | Fixed |
 | [status-blames-etcd-for-one-nodes-link](bugs/status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bugs/untrue-words-in-the-manual.md) | Fixed |

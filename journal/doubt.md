@@ -45,3 +45,7 @@ A doubt that 0.1.0 let expire keeps its stored expiry. Its moments were served, 
 
 One case was left: every journal forgets its last writes, and the host loses them too, unflushed. The host now [keeps every acknowledged write](never-roll-forward.md), so the start or the comparison finds it, and a gap opens
 (`Blackout.AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed`). If the host's disk ignores syncs as well, no disk has the write, and the moments are only marked as unproven.
+
+## A second model's reading
+
+The row is closed: the test asserts both the primary's bytes and the gap. What is left is accepted as a limit. If every disk that had a write forgets it, nothing differs from a history without it.

@@ -159,3 +159,7 @@ The judge knows only stalls of a whole `--max-stall`. We read this from the seed
 
 This excuse stays, as a limit. The host of a `gap` group is cut off, writes alone, and goes back with all its disks to before that. Afterwards every disk, journal and key is what it would be had the host been silent and written nothing.
 No design can record a gap in one history and not in the other, and the writes are nowhere. Both are restored as unproven, which the judge requires.
+
+## A second model's reading
+
+The limit of a host that wrote alone and went back is accepted. The writes are on no disk, and every disk is as after a silence without writes. Only `--on-overload slow`, which makes no such writes, avoids it.

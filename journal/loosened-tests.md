@@ -89,3 +89,51 @@ Of the first table's mends, those for 43028, the simulated etcd and the kit have
 | The other disabled tests, which now run | Stricter. Those of open bugs must also pass without their trigger |
 | The cases `fill-whose-sums...` and `rollback-ignores-a-known-writer` | Each shows what a fix has left, as its row in the README says |
 | `Log.ALeaderWhoseMachineWasPaused...`, `PackQueue`, `Recovery`, `Sessions`, `RestoredOnto`, and the system tests of clocks and etcd's members | The set-up is shared, and the faults and assertions are the same |
+
+## A fifth reading
+
+Another model that had written none of them read the changes to tests, judges and promise checks from `6edc5e47` to `a355acdf`, but little more than the names of the rewritten tests of the upgrade. It ran nothing.
+
+| Weaker, and may hide a fault | Verdict | The mend |
+| --- | --- | --- |
+| The simulator accepts refused times beside one wrong clock, or a wrong minority of twelve | A minority used to excuse no refusal. Now any one dispute or step in the product's own readings excuses all of a run's. So nothing judges that one wrong clock costs no right time | No excuse for a minority. Otherwise only while a second node was down or cut off |
+| With one wrong clock it does not match gaps by time | Times are meant to be true there. Seeds in which any fault excuses any gap went from 15% to about 24% | Match them, with the longest pause as a margin |
+| With one wrong clock it judges a bookmark's label apart from its moment | It excuses a label that is too early, which is [open](bugs/paused-machine-mislabels-history.md) | Take it out with that bug |
+| `Proof.AWriteWhoseSyncFailedIsNotAcknowledgedAndIsNoOutsideWrite` | That the write fails follows the invariant. But the test no longer asks for no gap, which [the design](never-roll-forward.md) promises | `expect_no_gap` again |
+| `Leaderless` lost three tests, and expects a warning in their situation | They asked for a refusal, and no invariant changed that. It is [an open row](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | One of them as a `KnownIssue` |
+| `Log.TimesThatMostClocksSteppedOver...` and `Log.ClocksThatGoBack...` write each second; the first has its step 5 s later | The hosts' clock is evidence now. But no longer is a group idle across a step, nor is the time just before one asked for | Run both forms |
+
+| Weaker, with no fault in sight | Verdict |
+| --- | --- |
+| The simulator lets a start open a gap if a read of the primary has failed | A start cannot follow what it cannot read. But any failed read since the stop counts, and not only one where a write was under way |
+| Its memory snapshots come after the other faults | They are new, but that steps round [the open cases](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) |
+| `Restart.AfterAPowerCut...` may read half of its volume | That is 1 MiB, far more than the writes under way. `Blackout` allows no byte when idle, and `Lineage` a quarter of 16 MiB |
+| `Recovery.NorDoesItInALogThatAnEarlierReleaseAdopted` adopts the last state | That is what a real adoption does, but it [does not close its row](bugs/old-journal-opens-a-false-gap-after-adopt.md) |
+| `scripts/upgrade` runs only the programs of 0.3.0 | The manual still offers a way from 0.1.0 and 0.2.0. Only their fixtures test it, and the test of a stop that was shipped has no successor |
+| The upgrade's tests let a new splitter end a comparison | A crash of the old one makes one due. It must still begin none, and copy nothing, but that is now allowed in the runs without a crash too |
+| The simulator judges a bookmark's label beside one wrong clock only after the last audit | Until then it does not know which times are refused. A run that ends without that audit does not judge it |
+| The fixtures need not hold `etcd/members` or `catalogues/TAG/points` | Later releases must read both. Only their layouts are guarded |
+| `StartOver.WaitsForAHost...` lost its premise | A power cut now takes nothing, so it asserts a refusal whose reason is gone |
+
+| An invariant changed the step | Verdict |
+| --- | --- |
+| The simulator accepts part of an unacknowledged write | As documented. It is stricter besides: every acknowledged write after any crash, and no edit by a start |
+| The tests of the roll forward, of foreign bytes, of the kernel's count and of marks are deleted | Their situations are in `Crash`, `Divergence` and `test_durable_primary.py`, which ask for a primary that is unchanged, and for the pinned way back |
+| `Proof.PagesThatAnotherProgram...` waits 300 ms, and then for a comparison | A start no longer compares each recent page, so ten foreign bytes are found later than they were. The primary must still be kept, with one gap |
+| `Blackout.WithEveryDiskIntact...` idles first; `Blackout.OnceADiskIsSeenToBeOld...` kills first | The first then allows no read at all. In the second a report could rightly settle the moment |
+| `test_hosts.py` expects a gap after a primary was zeroed; two `Gap` tests of waiting are one of starting | That is now a disk that lied, and the rollback that it names must bring the bytes back |
+| Tests that protect a second disk give `--from` or `--supersede`; `Lineage` and `test_failing_back.py` are rewritten | Stricter: one byte anywhere is refused |
+| `Comparison.PrecedesTheCopy...` expects a refusal, where it had suspect points | As documented. What follows `--supersede` is [an open row](bugs/recopy-hides-an-outside-write.md) |
+| `WithoutEtcd` lost the tests of the store's notes, and asks for a warning where it had a gap | As documented: that moment is never called exact. One that was must still become a gap |
+| `Log` asks that times are served where two clocks disagree, and `Mistiming` is now `ClockReadings` | Stricter: each label is compared with the true time |
+| `adopt --fence`, `plan --downlink`, the stamps beside the label, and a terminal for an old fill | Each refusal has a test of its own. The other assertions are the same |
+
+| As strict, or stricter | Verdict |
+| --- | --- |
+| The judge of a gap before the first point (seed 7803) | The old one was wrong. It still needs a stall of that group |
+| `KnownIssue.HollowedPackGoesToAnEmptyStore` is replaced | The old one erased the only version. The new one swaps disks in 16 ways, and restores |
+| The other `KnownIssue` tests and cases that now must pass | Each keeps its fault and its assertion, or has a test that covers them. Only some were seen to fail at `6edc5e47` in their new form |
+| `LostTimelineObject.AFreshCheckpointIsRight...` accepts a wait | Only without a fallback, where the old outcome spoiled points |
+| `lab/promises` after a change to a primary; `Freeze`; `test_freezing.py`; `Nearest`; `EmptyBucket` | Stricter |
+| Six planted bugs of the roll forward are deleted | Six of the new rule replace them |
+| `.ci/run` runs its steps side by side | Each still fails the run |

@@ -80,3 +80,7 @@ Lines of `.h` and `.cc` files.
 | `recheck` and `verify`, which held the comparison before a copy | 574 | 496 |
 | New: the printed command, parsing `--from`, and a node's answer about a point | 0 | 170 |
 | In all | 1,199 | 977 |
+
+## A second model's reading
+
+The clone that keeps its UUID is not accepted as a limit, and stays open. Nothing tells it from a reverted host, but refusing every note that is out of date survives both, at the price of an operator after a revert. That is a choice between two promises.

@@ -68,3 +68,7 @@ The code that says whose bucket it is and which catalogue is newest had 1,888 li
 We had hoped to delete the second looks of `bucket_proof.cc` too. They guard a commit's own objects, which no proof of the bucket speaks for, so they stay.
 
 A commit with new objects takes one more GET, and a node's confirmation, every 15 s or so, two more.
+
+## A second model's reading
+
+Two stamps that are delivered again are not accepted as a limit, and are an open row. Requiring all three would refuse that bucket, and the options above call a conditional write airtight, so it is a trade-off. It is far narrower than the bug that it replaces, whose cases the tests assert.

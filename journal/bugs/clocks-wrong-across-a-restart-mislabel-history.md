@@ -66,3 +66,9 @@ It costs a field in `GroupState`, one in each volume's state, and the host's tim
 What is left is a limit. Take nodes that are wrong by E from a start to a stop, with a store that is wrong by E too, and right hosts. Every reading is the same as with right nodes, a right store and hosts that are off by -E, and one wrong clock must cost no time. So no design can refuse the one and serve the other. The same holds with the store and the hosts swapped, and for an error that the store's whole seconds cannot show.
 
 Tested by `StoreClock.AndAHostsRefuseASpellOfEveryNodeWhileItLasts`.
+
+## A second model's reading
+
+The limit is accepted for most nodes that are wrong together with the store or the hosts. Those readings are the ones of a single wrong clock.
+
+It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. No test shows it.

@@ -25,3 +25,7 @@ Packs and timeline objects do not name their groups, and orphans are normal. So 
 ## Test and cost
 
 `StoreCheck.NamesAGroupThatHasLostItsCataloguesAndChecksTheOthers`. Asking the store for an unknown group also reads the roster.
+
+## A second model's reading
+
+The limit is accepted. Release 0.2.0 wrote that bucket, so no design can add evidence to it now, and a name without a catalogue is lawful there. The store has destroyed the group's only roots. Listing such names would only be a warning.

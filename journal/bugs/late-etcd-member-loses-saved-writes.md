@@ -67,3 +67,8 @@ choose between starting in both histories and waiting for an operator in both. T
 
 Up to five calls to etcd and one small sync a second on each node, and a new file, `journal/etcd.seen`. While a member is missing, each commit takes two more calls and a synced file.
 Nodes that have never reached etcd are no witnesses. The way on is then to start the third member, on an empty disk if need be.
+
+## A second model's reading
+
+The limit is not accepted, and the row stays open for three members. It is true that the two disks cannot tell this from a dead machine. But waiting for the third survives it, with no loss and no operator, since the third is only late.
+The price is an operator after a power cut that kills a machine. That is a choice between two designs, and may be the right one. The test of five members does assert that the commit is kept.

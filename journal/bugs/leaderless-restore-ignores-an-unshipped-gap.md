@@ -53,3 +53,10 @@ Leaders no longer tell every node: see [etcd's note](../etcds-note.md). A reader
 
 It is a limit for a reader with only the recovery kit. The bucket is byte for byte what it would be had no gap been found, and a gap can be found at any later time for a moment at which a splitter was stopped.
 The moment has every saved write, and lacks only what another program wrote.
+
+## A second model's reading
+
+The limit is accepted for a reader who reaches nothing that has heard of the gap, or could have: the bucket is then a lawful one.
+
+It is not accepted for a reader who reaches a third node that ran all along. Release 0.3.0 refused that moment, with three tests, so a design can tell. Dropping that is a trade of safety for less code, which no invariant asks for. The row stays open.
+`Leaderless.AReaderWarnsIfAllThatCouldKnowOfAGapAreDown` now expects the warning there, and no test is expected to fail.

@@ -29,3 +29,7 @@ after uploading that commit's packs and timeline, and before its catalogue. That
 A reader of the store alone has nothing else to ask, so it must answer both alike. More objects for each commit only lengthen the list of those that must be lost.
 
 While the cluster lives, etcd has the catalogue, and the next commit, check or collection stores it again. After that the store has destroyed what no node has, which takes a second bucket.
+
+## A second model's reading
+
+The limit is accepted. Where nothing can be changed or deleted, a commit is only additions, and a store that loses them leaves a lawful bucket. No design could tell the two apart from the store alone, or bring the commit back.

@@ -52,3 +52,7 @@ The timeline's root has one more field. One more point is retained, and listed, 
 Until then each collection scans a part of one moment's map. While a large volume is copied again, its open span grows to four times its usual length.
 
 `LostTimelineObject.NoPointIsSpoiledForGoodHoweverLongTheNewestSegmentIsAway` shows the third.
+
+## A second model's reading
+
+The test asserts that no new point is spoiled. The row stays open for the points that an earlier release spoiled. Where their objects have been collected nothing can help, but no argument was made for a bucket that still has them all.

@@ -35,3 +35,7 @@ A test showed it.
 [Clocks as evidence](../clock-readings.md) replaced the rules above. The hosts' clock is read again after the outage. If it has not moved against the log's, the store's has, and the refusal is lifted. If the store and the hosts were wrong alike and are both mended in one outage of every node, the readings are exactly those of wrong nodes that a restart mended, and the times stay refused.
 
 Tested by `StoreClock.ThatIsMendedInAnOutageRefusesNothingBesideAWrongHost`.
+
+## A second model's reading
+
+The limit is accepted. With the store and the hosts wrong alike, and mended in one outage, every reading is that of wrong nodes, whose times would give other writes. Two of the three kinds of clock are wrong, so nothing is left to decide by.

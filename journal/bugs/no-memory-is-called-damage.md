@@ -22,3 +22,7 @@ the same way. Neither reports damage or gives an answer: the exit status is the 
 ## Test and cost
 
 `Column.WantOfMemoryIsNoDamage` expands a column in a process whose memory has run out. It is skipped under the sanitizers, which end such a process. `NoMemoryDeathTest` throws where nothing catches. It costs nothing.
+
+## A second model's reading
+
+The limit is accepted. No program outlasts SIGKILL. The command gives no answer, and so no wrong one.

@@ -37,3 +37,8 @@ One more call to each node when a command first gets a catalogue without etcd, a
 Take two histories. In one, etcd went down and nothing else happened. In the other, the nodes that answer were first cut off, the group was deleted and made again elsewhere, and the store has heard of neither.
 Every party that the reader can reach has the same bytes in both. So a rule that refuses the second refuses every restore by name while etcd is down. Never using a name again would not help, as the old group would still answer to it.
 What is given is the old group's own history. Its unshipped moments are [unproven](../etcds-note.md), and it saves no more writes, since [a deletion seals it first](deleted-groups-leader-answers-to-its-name.md).
+
+## A second model's reading
+
+The limit is not accepted, and the row stays open. The argument needs a store that has not heard of the deletion, and a design can rule that out.
+[`group delete` now marks the bucket](deleted-group-returns-after-adopt.md), and a name could stay taken until it has. A reader without etcd could then ask the store, which it needs for the data anyway. `ask_for_catalogue` asks only the nodes.

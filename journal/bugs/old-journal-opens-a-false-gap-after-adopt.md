@@ -36,3 +36,7 @@ Instead a stream counts as a successor only if it could be one. It must have pos
 So only the first epoch change after the upgrade can still be misled, and only by a journal that had a jump of its own that was never shipped.
 
 The test is `Recovery.NorDoesItInALogThatAnEarlierReleaseAdopted`. It used to adopt an empty state, which no adoption of a log with records does, and now adopts the last one.
+
+## A second model's reading
+
+The row is narrower, and not closed: by the last section the first failover after the upgrade can still open the gap. The test's input changed with the fix, and was not run in that form on 0.3.0. Its old journal is also written by today's code, so it has hashes, which a real one lacks.

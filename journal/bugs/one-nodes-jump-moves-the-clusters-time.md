@@ -37,3 +37,7 @@ A leader that jumps an hour still leaves its log an hour ahead if it labels a re
 [Clocks as evidence](../clock-readings.md) replaced the rules above. A node that has not run for 750 ms labels nothing until it has read the others. In a tie it asks the store, and then the hosts decide. No node's monotonic clock moves another's time any more.
 
 Tested by `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` and `StoreClock.KeepsALeaderThatLeapsBesideOneNodeFromCostingAnyTime`.
+
+## A second model's reading
+
+The tests assert leaps of 10 s and an hour. The row is not closed: a leap of under 750 ms still mislabels for up to a second, and no test has a jump during a longer pause of the other machine, which the row also named.

@@ -38,3 +38,7 @@ A test showed it. The next leader would have to hear of the standstill from anot
 [Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame carries its wall clock, so the leader finds out before it labels a write. If it then cannot tell which clock is right, that reading goes into the log ahead of the write, so a successor has it.
 
 Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and `Log.APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime`.
+
+## A second model's reading
+
+The tests assert true labels where the host's clock is right. The row is not closed, since [the design](../../docs/design/time.md#limits) admits a narrower form of it: a host's clock that is up to 50 ms slow, or has just stepped, hides a pause, and nothing is refused if the leader then dies. No test shows that.

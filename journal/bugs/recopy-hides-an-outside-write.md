@@ -35,3 +35,9 @@ That is the same as when the application overwrites the bytes first.
 What is left is a limit. Take two runs. In one, another program writes some bytes without a trace, and the application then overwrites them. In the other, nobody does. Afterwards the primary, the kernel's records and the log are the same in both, so nothing can tell them apart.
 Reading each range before it is overwritten would find some, at the price of a read and a checksum from history for every write. It would still miss a write that the other program undid, or made just after that read.
 A copy is the same case: it is of bytes that are expected to differ, and nothing recorded what they should be. The moments in between have every write that went through the splitter, which is all that they promise.
+
+## A second model's reading
+
+The limit is accepted only for a write that is gone again before any design could have read it. The row stays open for the rest. Reading a range before it is overwritten would find nearly all of them, and is rejected for its price, which is a trade-off.
+
+The row has also grown. After a lost state directory, 0.3.0 marked the earlier points as suspect if the disk differed. Now that start is refused, and `--supersede` marks nothing, though the difference was seen. No test shows either.

@@ -26,3 +26,7 @@ from a damaged one that was retained: dropping it would hide a loss, and free wh
 Such a moment is refused with exit code 6, and never gives wrong bytes.
 
 `ThinnedPoints.ALostListComesBackAsItWasThoughThePolicyHasChanged` shows it, and `ThinnedPoints.AListThatIsTooLongForEtcdComesBackAsItWas` the long list. It costs one key for each thinned group, and one GET and one write for each change of the list.
+
+## A second model's reading
+
+The limit is accepted, as a case of the store destroying what no node has. The list is the only record of which moments were kept, and another copy only lengthens what must be lost. The outcome is a refusal, never wrong bytes.

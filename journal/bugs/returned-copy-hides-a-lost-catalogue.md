@@ -29,3 +29,7 @@ If it is the copy of the very version before that is put back, and both objects 
 ## Tests
 
 `SeriesTest.ACopyThatHasReturnedDoesNotHideALostVersion`. `SeriesTest.NoCommitRaisesTheAlarmWhereverItsWriterDies` reads during 40 commits, and from every state that they pass through.
+
+## A second model's reading
+
+The limit is accepted. With that copy back and the newest version gone, the catalogues are those of a cluster that was lost just before its commit, where the older moment is the right `latest`. The store has destroyed what no node has. The test asserts the other cases.

@@ -28,3 +28,7 @@ What is left is a limit. A thread that sleeps uninterruptibly in a driver ends o
 A helper process for the primary's I/O would only move that thread. The splitter would seem gone, and a write of its own could still land. The lock on the primary must outlast that write, or it could land over the next splitter's.
 So no design can free the primary sooner. No data is at risk: that write was never acknowledged, and the next start follows the primary there.
 This is also why the primary is not written through io_uring, whose requests can outlive their process.
+
+## A second model's reading
+
+The limit is accepted. No program can end a call that the kernel will not interrupt, and the lock must outlast a write that may still land.

@@ -60,3 +60,8 @@ Varve gets the same answers in both, so it thins in both, and in the second no d
 
 `Retention.APeriodWhoseFirstPointIsSpoiledKeepsAWholeOneToo` and `Nearest.PassesOverAPointThatIsKnownToBeSpoiledAlsoFromTheStoreAlone`. `Damage.APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoints` shows the listing, and `Damage.APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing` the rule. As first written, that test passed without the rule: the whole point was the last write, which is kept anyway.
 Each thinning lists the records of damage in etcd, and a collection asks for up to 128 objects that a late listing lacks.
+
+## A second model's reading
+
+The limit is not accepted as it stands, and the row stays open. The argument holds for damage after the last look. But the last look at a pack's *bytes* can be a month before the thinning, and rot in that month can be both told and survived: read what the chosen point needs, and keep another if that fails.
+The table above rejects that for its downloads, which is a trade-off. It is also Varve, and not the store, that deletes the whole points. The tests do assert the loss since the last listing, and the nearest point. None shows the rot.
