@@ -34,11 +34,13 @@ Task<> rehearse_rollback(ClusterClient& cluster, std::string group, std::vector<
   const auto report = [&](const OrderStatus& status) {
     if (on_comparing && status.total > 0) on_comparing(status);
   };
-  const Round promised =
-      co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin), report);
+  const Promise<Round> settled;
+  Scope beside;
+  beside.spawn(deliver(order_all(cluster, group, volumes, {.kind = OrderKind::kSettle}, report), settled));
+  const Round promised = co_await order_all(cluster, group, volumes, order_for(OrderKind::kReserve, begin));
   co_await order_all(cluster, group, volumes, order_for(OrderKind::kRelease, begin));
   promised.rethrow();
-  (co_await order_all(cluster, group, volumes, {.kind = OrderKind::kSettle}, report)).rethrow();
+  (co_await settled.get()).rethrow();
 }
 
 Task<uint64_t> roll_volumes_back(ClusterClient& cluster, std::string group, std::vector<std::string> volumes,

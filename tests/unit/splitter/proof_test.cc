@@ -85,8 +85,7 @@ TEST(Proof, AWriteWhoseSyncFailedIsNotAcknowledgedAndIsNoOutsideWrite) {
     const Bytes left = host.primary->content();
     co_await host.start();
     EXPECT_TRUE(host.primary->content() == left);
-    co_await sleep_for(30s);
-    co_await host.expect_mirrored();
+    co_await story.expect_no_gap();
     EXPECT_THAT((co_await story.estate.state()).suspect, IsEmpty());
   };
   tell(body, {Kind::kFile});
