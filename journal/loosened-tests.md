@@ -99,7 +99,7 @@ Another model that had written none of them read the changes to tests, judges an
 | The simulator accepts refused times beside one wrong clock, or a wrong minority of twelve | A minority used to excuse no refusal. Now any one dispute or step in the product's own readings excuses all of a run's. So nothing judges that one wrong clock costs no right time | No excuse for a minority. Otherwise only while a second node was down or cut off |
 | With one wrong clock it does not match gaps by time | Times are meant to be true there. Seeds in which any fault excuses any gap went from 15% to about 24% | Match them, with the longest pause as a margin |
 | With one wrong clock it judges a bookmark's label apart from its moment | It excuses a label that is too early, which is [open](bugs/paused-machine-mislabels-history.md) | Take it out with that bug |
-| `Proof.AWriteWhoseSyncFailedIsNotAcknowledgedAndIsNoOutsideWrite` | That the write fails follows the invariant. But the test no longer asks for no gap, which [the design](never-roll-forward.md) promises | `expect_no_gap` again |
+| `Proof.AWriteWhoseSyncFailedIsNotAcknowledgedAndIsNoOutsideWrite` | That the write fails follows the invariant. But the test no longer asks for no gap, which [the design](never-roll-forward.md) promises | Made: it calls `expect_no_gap` again |
 | `Leaderless` lost three tests, and expects a warning in their situation | They asked for a refusal, and no invariant changed that. It is [an open row](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | One of them as a `KnownIssue` |
 | `Log.TimesThatMostClocksSteppedOver...` and `Log.ClocksThatGoBack...` write each second; the first has its step 5 s later | The hosts' clock is evidence now. But no longer is a group idle across a step, nor is the time just before one asked for | Run both forms |
 
