@@ -77,7 +77,7 @@ class Nemesis {
   Estate& estate_;
   size_t removed_ = 0;  // Nodes that are not admitted again yet.
   bool is_a_clock_wrong_ = false;
-  size_t broken_ = 0;   // Processes whose journal may have failed, and that are not restarted yet.
+  size_t broken_ = 0;  // Processes whose journal may have failed, and that are not restarted yet.
   World& world_;
   std::deque<HostMachine>& hosts_;
   Meddler meddler_{estate_, hosts_};

@@ -7,10 +7,11 @@ import shlex
 import shutil
 import subprocess
 import time
+from contextlib import ExitStack
 
 import pytest
 
-from lab.harness.programs import MiB, wait_until
+from lab.harness.programs import MiB, run, wait_until
 
 CONSENT = re.compile(r"--supersede ([^`]+)`")
 
@@ -202,3 +203,65 @@ def test_a_fill_prints_a_command_that_protects_its_writes_and_no_later_stale_dis
     assert target.read_bytes()[5000:5004] == b"mine"
     assert host.stop() == 0
     assert "looks stale" in refusal_of(lab, *arguments[:-1], f"g/v={lab.primary('g/v')}")
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs loop devices")
+@pytest.mark.parametrize("offset", [0, 4 * MiB], ids=["stale-file", "other-offset"])
+def test_another_disk_under_a_loop_device_is_refused(lab, folder, offset):
+    lab.create_group("g")
+    image, link = folder / "disk.img", lab.primary("g/v")
+    image.write_bytes(os.urandom(8 * MiB))
+    stale = shutil.copyfile(image, folder / "last-week.img")
+
+    def attach(stack, at):
+        device = run("losetup", "-f", "--show", "-o", at, "--sizelimit", 4 * MiB, image).stdout.strip()
+        stack.callback(run, "losetup", "--detach", device)
+        link.unlink(missing_ok=True)
+        link.symlink_to(device)
+
+    with ExitStack() as stack:
+        attach(stack, 0)
+        host = stack.enter_context(lab.protect("g/v"))
+        host.client("g/v").pwrite(b"this week's work", 0)
+        assert host.stop() == 0
+    if offset == 0:
+        stale.rename(image)
+    with ExitStack() as stack:
+        attach(stack, offset)
+        assert "looks stale" in run(*host.command, expect=2, timeout=60, **host.options).stderr
+
+
+def test_a_gap_host_does_not_start_alone_on_a_disk_that_it_knows_to_be_superseded(lab):
+    lab.create_group("g", on_overload="gap", max_stall="1s")
+    disk = lab.primary("g/v")
+    disk.write_bytes(os.urandom(4 * MiB))
+    old = lab.protect("g/v")
+    lab.wait("g", "shipped")
+    old.stop()
+    stale = disk.rename(disk.with_name("stale"))
+    old.command[old.command.index(f"g/v={disk}")] = f"g/v={stale}"
+    (lab.restore("g@latest") / "v.img").rename(disk)
+    work_and_stop(lab, lab.protect("g/v"))
+    lab.set_store(errors=1)
+    lab.kill(*(nodes := lab.names("node")))  # To empty their caches.
+    lab.start_together(*nodes)
+    wait_until(lambda: lab.group("g")["leader"], "a leader")
+
+    seen = len(old.log.read_text())
+    old.start(wait=False)
+    wait_until(lambda: "trying again" in old.log.read_text()[seen:], "its comparison to time out", 300)
+    lab.set_store(errors=0)
+    assert old.process.wait(120) == 2
+    assert "starting alone" not in old.log.read_text()
+
+
+def test_a_claim_that_cannot_be_checked_is_refused(lab):
+    lab.create_group("g")
+    work_and_stop(lab, lab.protect("g/v"))
+    *claim, volume = lab.json("restore", "g@latest", "--to", lab.dir / "back")["protect"]["arguments"]
+    lab.varve("volume", "retire", "g/v", "--yes")
+    assert "leave `--from` out" in refusal_of(lab, *claim, volume)
+    host = start(lab, volume)
+    lab.wait("g", "protected")
+    host.stop()
+    assert CONSENT.search(refusal_of(lab, *claim, volume))

@@ -68,10 +68,22 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   refuse_half_a_rollback(view);
   is_vetted_ = is_vetted_ || is_served;
   const bool is_present = is_known(view);
+  // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
+  if (!is_present && !is_served && std::exchange(note_.max_stall, std::nullopt))
+    co_await replica_.ledger.save();
   // A `--from` that was left on the command line speaks of the past.
-  const bool is_claimed = named_point() && has_points(view) && !is_served &&
-                          (!is_present || claim_sum() != note_.claim) &&
-                          co_await check_named_point(view, patience);
+  const bool has_claim = named_point() && !is_served && (!is_present || claim_sum() != note_.claim);
+  const bool is_claimed = has_claim && has_points(view) && co_await check_named_point(view, patience);
+  // A host may read only the history of its present volumes.
+  if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
+    throw Error(
+        ErrorCode::kUsage,
+        "`--from` cannot be checked, since the volume was retired at {}\nNothing was changed. To go on "
+        "from this disk as it is, {}: earlier points stay",
+        format_time(view.retired_at),
+        has_points(view) ? fmt::format("put `--supersede {}` in its place", format_time(view.time))
+                         : "leave `--from` out");
+  }
   const bool was_left_behind = note_.lineage != 0 && view.id != VolumeId{};
   const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
   if (!is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind))

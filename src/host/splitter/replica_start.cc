@@ -8,6 +8,8 @@ Task<> Replica::open() {
   co_await primary.wait_until_open();
   co_await ledger.load(primary.size());
   Note& note = ledger.note();
+  // Release 0.3.0 stored only the first line of an identity.
+  if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();
   if (!note.added_data.empty()) ledger.mark_dirty(note.added_data);
   LastLook look = co_await last_look_.open(host.state, fmt::format("{}@{}.look", name.group, name.volume));
   co_await path.sync();  // What is read from now on must outlast a power cut.

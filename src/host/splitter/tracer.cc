@@ -48,6 +48,10 @@ std::optional<uint64_t> count_sectors(const fs::path& device) {
   return counts ? std::optional(columns[kSectorsWritten] + columns[kSectorsDiscarded]) : std::nullopt;
 }
 
+std::string file_identity(const struct statx& facts) {
+  return fmt::format("file {} {}", facts.stx_ino, to_time(facts.stx_btime).time_since_epoch().count());
+}
+
 }  // namespace
 
 std::string boot_id() {
@@ -58,7 +62,7 @@ std::string boot_id() {
 Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
   const struct statx facts = inspect(file_);
   if (S_ISREG(facts.stx_mode)) {
-    identity_ = fmt::format("file {} {}", facts.stx_ino, to_time(facts.stx_btime).time_since_epoch().count());
+    identity_ = file_identity(facts);
     return;
   }
   if (!S_ISBLK(facts.stx_mode))
@@ -69,7 +73,15 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
   is_partition_ = !start.empty();
   identity_ = lasting_name_in(device_);
   if (identity_.empty()) identity_ = "device";
-  if (start.empty()) backing_file_ = first_line(disk / "loop/backing_file");
+  const std::string backing_file = first_line(disk / "loop/backing_file");
+  if (start.empty()) backing_file_ = backing_file;
+  // A path may come to name another file, and one file may hold several disks.
+  if (!backing_file.empty()) {
+    const auto backing = inspect(AT_FDCWD, backing_file);
+    identity_ +=
+        fmt::format("\n{} at {}", backing && S_ISREG(backing->stx_mode) ? file_identity(*backing) : "",
+                    first_line(disk / "loop/offset"));
+  }
 
   // A partition's count also begins anew when its table is read again, which gives it another folder.
   const auto folder = inspect(AT_FDCWD, device_);
