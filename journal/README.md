@@ -144,6 +144,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [returned-copy-hides-a-lost-catalogue](bugs/returned-copy-hides-a-lost-catalogue.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [a-while-ago-counts-a-clock-correction](bugs/a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [alarm-names-a-moment-of-the-first-copy](bugs/alarm-names-a-moment-of-the-first-copy.md) | Fixed |
+| [disks-pass-unchecked](bugs/disks-pass-unchecked.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bugs/bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bugs/bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bugs/bisect-names-a-moment-that-never-passed.md) | Fixed |

@@ -265,3 +265,17 @@ def test_a_claim_that_cannot_be_checked_is_refused(lab):
     lab.wait("g", "protected")
     host.stop()
     assert CONSENT.search(refusal_of(lab, *claim, volume))
+
+
+def test_a_claim_that_has_been_used_admits_no_other_disk(lab):
+    lab.create_group("g")
+    disk, state = lab.primary("g/v"), lab.fresh_path("host")
+    work_and_stop(lab, lab.protect("g/v", state=state))
+    old = disk.rename(disk.with_name("old"))
+    claim = lab.json("restore", "g@latest", "--to", disk.parent)["protect"]["arguments"][1]
+    host = lab.protect("g/v", state=state, holds=claim)
+    work_and_stop(lab, host)
+    present = disk.rename(disk.with_name("present"))
+    old.rename(disk)
+    assert "has used that `--from`" in run(*host.command, expect=2, timeout=120, **host.options).stderr
+    assert_latest_is(lab, present)

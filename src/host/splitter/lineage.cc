@@ -71,8 +71,9 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
   if (!is_present && !is_served && std::exchange(note_.max_stall, std::nullopt))
     co_await replica_.ledger.save();
-  // A `--from` that was left on the command line speaks of the past.
-  const bool has_claim = named_point() && !is_served && (!is_present || claim_sum() != note_.claim);
+  // A `--from` that was left on the command line spoke of the disk that an earlier process took.
+  const bool has_claim =
+      named_point() && !is_served && (claim_sum() != note_.claim || (!is_present && is_vetted_));
   const bool is_claimed = has_claim && has_points(view) && co_await check_named_point(view, patience);
   // A host may read only the history of its present volumes.
   if (has_claim && !is_claimed && view.retired_at != Timestamp{}) {
@@ -132,10 +133,13 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
   if (!difference) co_return;
   throw Error(ErrorCode::kUsage,
               "this disk looks stale. It is not known as the volume's present one, and is not shown to hold "
-              "{0}@latest: {1}\nNothing was changed. If it was restored, add the `--from {0}@POINT` that the "
-              "restore printed. If it has writes that history lacks, or to go on from it anyway, add "
+              "{0}@latest: {1}\nNothing was changed. If it was restored, {3}. If it has writes that history "
+              "lacks, or to go on from it anyway, add "
               "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest",
-              replica_.name.group, *difference, format_time(view.time));
+              replica_.name.group, *difference, format_time(view.time),
+              note_.claim != 0 && claim_sum() == note_.claim
+                  ? "use an empty state directory, since this one has used that `--from` before"
+                  : fmt::format("add the `--from {}@POINT` that the restore printed", replica_.name.group));
 }
 
 Task<> Lineage::confirm() {
