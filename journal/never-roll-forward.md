@@ -40,7 +40,7 @@ A position, or a time to the nanosecond, can also name a place inside a step. Th
 | io_uring on the loop | Not built. Its writes can outlive a killed process, and would land under the next start's reading. The tally's write would block the loop. Containers often forbid it |
 | **Direct writes through `io_submit` from a thread, one `fdatasync` a batch, four batches at a time** | Built. A process cannot end before these have. The thread that syncs also answers |
 
-Anything that is not whole blocks goes through the page cache, alone. `O_DIRECT` is turned on and off on the one locked descriptor, since closing a second one that can write looks like another program to the next splitter.
+Anything that is not whole blocks is made alone: in a file through the page cache, and on a device [around it](bugs/reader-beside-a-device-undoes-writes.md). `O_DIRECT` is turned on and off on the one locked descriptor, since closing a second one that can write looks like another program to the next splitter.
 A block device's cache is dropped when a direct write is submitted, and not when an asynchronous one ends. So devices are now read directly, and a reread no longer comes from the host's cache. Files are read as before.
 
 ## What it costs

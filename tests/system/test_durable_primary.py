@@ -4,8 +4,10 @@ import fcntl
 import os
 import random
 import re
+import shutil
 import struct
 import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -21,6 +23,16 @@ EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH = 0x8004587D, 2
 
 # Holds a mount in a namespace of its own, which others reach through its /proc/PID/root.
 HOLD = 'mount "$@" && echo mounted && exec cat'
+
+# Reads the first 64 KiB through the page cache, again and again.
+READ = """
+import mmap, os, sys
+file = os.open(sys.argv[1], os.O_RDONLY)
+mapped = mmap.mmap(file, 65536, prot=mmap.PROT_READ)
+print(flush=True)
+while True:
+    mapped[:] if sys.argv[2] == "mmap" else os.pread(file, 65536, 0)
+"""
 
 
 @pytest.fixture
@@ -64,9 +76,11 @@ def sparse(path, size=SIZE):
     return path
 
 
-def ext4(cleanup, folder):
-    run("mkfs.ext4", "-q", sparse(folder / "ext4", 64 * MiB))
-    return PrivateMount(cleanup, folder, "-o", "loop", folder / "ext4")
+def file_system(cleanup, folder, kind):
+    if not shutil.which(f"mkfs.{kind}") or kind not in Path("/proc/filesystems").read_text():
+        pytest.skip(f"this machine has no {kind}")
+    run(f"mkfs.{kind}", "-q", sparse(folder / kind, (64 if kind == "ext4" else 300) * MiB))
+    return PrivateMount(cleanup, folder, "-o", "loop", folder / kind)
 
 
 def loop_device(cleanup, folder, sector=512):
@@ -127,8 +141,43 @@ def test_deep_overlapping_changes_of_any_alignment_end_as_they_were_sent(shared_
     assert shared_lab.group(group)["gaps"] == []
 
 
+@pytest.mark.parametrize("how", ["pread", "mmap"])
+@pytest.mark.parametrize("kind", ["device", "4k-sectors", "ext4", "xfs", "btrfs", "tmpfs"])
+def test_a_program_that_reads_the_primary_undoes_no_write(shared_lab, cleanup, folder, kind, how):
+    if kind in ("device", "4k-sectors"):
+        path = loop_device(cleanup, folder, PAGE if kind == "4k-sectors" else 512)
+    elif kind == "tmpfs":
+        path = sparse(PrivateMount(cleanup, folder, "-t", kind, kind).link / "v.img")
+    else:
+        path = sparse(file_system(cleanup, folder, kind).link / "v.img")
+    group, host = protect_on(shared_lab, cleanup, path)
+    other = cleanup.enter_context(
+        subprocess.Popen([sys.executable, "-c", READ, path, how], stdout=subprocess.PIPE)
+    )
+    cleanup.callback(other.kill)
+    assert other.stdout.readline() == b"\n"
+    client, reader, span = host.client(f"{group}/v"), host.client(f"{group}/v"), 16 * PAGE
+    client.set_strict_mode(0)
+    for length, is_zeros in [(100, False), (512, False), (100, True), (512, True)] * 15:
+        right = bytearray(random.randbytes(span))
+        for at in range(0, span, PAGE):
+            send(client, right[at : at + PAGE], at)
+        while client.aio_in_flight():
+            reader.pread(span, 0)
+            client.poll(0)
+        assert reader.pread(span, 0) == right
+        for at in range(length, span, PAGE):
+            client.aio_trim(PAGE, SIZE - PAGE)
+            right[at : at + length] = data = bytes(length) if is_zeros else random.randbytes(length)
+            client.aio_zero(length, at) if is_zeros else send(client, data, at)
+        drain(client)
+        assert reader.pread(span, 0) == right
+    assert latest(shared_lab, group)[:span] == right
+    assert shared_lab.group(group)["gaps"] == []
+
+
 def test_a_power_cut_takes_no_acknowledged_write_and_opens_no_gap(shared_lab, cleanup, folder):
-    disk = ext4(cleanup, folder)
+    disk = file_system(cleanup, folder, "ext4")
     primary = sparse(disk.link / "v.img")
     group, host = protect_on(shared_lab, cleanup, primary)
     for length in (PAGE, 100, 16 * PAGE):

@@ -14,9 +14,9 @@ Bytes aligned_copy(const Chain& content) {
   return memory.share(0, size);
 }
 
-Bytes read_aligned(const Descriptor& file, uint64_t offset, size_t length) {
-  const size_t skipped = offset % kDirectAlignment;
-  const size_t size = (skipped + length + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+Bytes read_aligned(const Descriptor& file, uint64_t offset, size_t length, size_t unit) {
+  const size_t skipped = offset % unit;
+  const size_t size = (skipped + length + unit - 1) / unit * unit;
   Buffer buffer(size + kDirectAlignment);
   const size_t start = -reinterpret_cast<uintptr_t>(buffer.data()) % kDirectAlignment;
   const size_t count = file.read_into(buffer.span().subspan(start, size), offset - skipped);

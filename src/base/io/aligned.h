@@ -10,7 +10,7 @@ constexpr uint64_t kDirectAlignment = 4 * kKiB;
 // A copy that is fit for O_DIRECT. Any thread may call it.
 Bytes aligned_copy(const Chain& content);
 
-// Any range of a file that was opened with O_DIRECT.
-Bytes read_aligned(const Descriptor& file, uint64_t offset, size_t length);
+// Any range of a file that was opened with O_DIRECT. It is read in multiples of `unit`.
+Bytes read_aligned(const Descriptor& file, uint64_t offset, size_t length, size_t unit = kDirectAlignment);
 
 }  // namespace varve

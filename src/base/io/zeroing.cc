@@ -22,30 +22,30 @@ constexpr uint64_t kStride = kMiB;
 constexpr uint64_t kLargestFolio = 2 * kMiB;
 
 void write_zeros(const Descriptor& file, Range range) {
-  static const Bytes kZeros{std::vector<uint8_t>(kStride)};
+  alignas(kDirectAlignment) static std::array<uint8_t, kStride> zeros;
   for (uint64_t at = range.offset; at < range.end(); at += kStride)
-    file.write(at, {kZeros.slice(0, std::min(kStride, range.end() - at))});
+    file.write_from(std::span(zeros).first(std::min(kStride, range.end() - at)), at);
 }
 
 // Nothing if it cannot be read.
-std::optional<Bytes> try_to_read(const Descriptor& file, Range range, bool is_direct) {
+std::optional<Bytes> try_to_read(const Descriptor& file, Range range, uint64_t block) {
   try {
-    return is_direct ? read_aligned(file, range.offset, range.length) : file.read(range.offset, range.length);
+    return read_aligned(file, range.offset, range.length, block);
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
 // `direct` is the same file, opened to be read around the cache.
-void clear_what_is_there(const Descriptor& file, Range range, const Descriptor* direct = nullptr) {
+void clear_what_is_there(const Descriptor& file, Range range, uint64_t block,
+                         const Descriptor* direct = nullptr) {
   for (uint64_t at = range.offset; at < range.end(); at += kStride) {
     const Range stride = Range{at, kStride}.within(range);
-    const std::optional<Bytes> content =
-        try_to_read(direct != nullptr ? *direct : file, stride, direct != nullptr);
+    const std::optional<Bytes> content = try_to_read(direct != nullptr ? *direct : file, stride, block);
     const size_t count = content ? content->size() : stride.length;
     size_t clean_until = 0;
     for (size_t page = 0, step = 0; content && page < count; page += step) {
-      step = std::min(kPage - ((at + page) % kPage), count - page);
+      step = std::min(block - ((at + page) % block), count - page);
       if (!is_all_zero(content->view().subspan(page, step))) continue;
       write_zeros(file, Range::between(at + clean_until, at + page));
       clean_until = page + step;
@@ -59,7 +59,7 @@ void clear_what_is_there(const Descriptor& file, Range range, const Descriptor* 
 
 // Only a folio that reaches past an end of the range has stayed in the cache, so without a descriptor to
 // spare it will do to write the ends.
-void clear_behind_the_cache(const Descriptor& device, Range range) {
+void clear_behind_the_cache(const Descriptor& device, Range range, uint64_t block) {
   std::optional<Descriptor> direct;
   try {
     direct.emplace(fmt::format("/proc/self/fd/{}", device.number()), O_RDONLY | O_DIRECT);
@@ -68,7 +68,7 @@ void clear_behind_the_cache(const Descriptor& device, Range range) {
     write_zeros(device, {range.offset, end});
     write_zeros(device, Range::between(std::max(range.offset + end, range.end() - end), range.end()));
   }
-  clear_what_is_there(device, range, direct ? &*direct : nullptr);
+  clear_what_is_there(device, range, block, direct ? &*direct : nullptr);
 }
 
 // On other devices a discarded sector may read as zeros now, and as something else later.
@@ -107,7 +107,7 @@ void zero_range(const Descriptor& file, Range range, bool keep_allocated) {
   const uint64_t unit = is_device ? zeroing_unit(file) : 1;
   const Range whole = Range::between((range.offset + unit - 1) / unit * unit, range.end() / unit * unit);
   const auto by_hand = [&](Range part) {
-    keep_allocated ? write_zeros(file, part) : clear_what_is_there(file, part);
+    keep_allocated ? write_zeros(file, part) : clear_what_is_there(file, part, std::max(unit, kPage));
   };
   if (whole.empty()) {
     by_hand(range);
@@ -123,7 +123,7 @@ void zero_range(const Descriptor& file, Range range, bool keep_allocated) {
       const std::array<uint64_t, 2> span{whole.offset, whole.length};
       ::ioctl(file.number(), BLKDISCARD, span.data());  // What it leaves is cleared next.
     }
-    clear_behind_the_cache(file, whole);
+    clear_behind_the_cache(file, whole, unit);
   } else if (errno == EOPNOTSUPP) {  // A file system says that before it touches anything.
     by_hand(whole);
   } else {

@@ -5,27 +5,23 @@
 
 #include "base/io/aligned.h"
 #include "base/io/direct_writes.h"
-#include "base/io/pages.h"
 #include "base/io/zeroing.h"
 
 namespace varve::splitter {
 
 void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& size) {
   if (std::ranges::all_of(edits, std::bind_front(&DurableEditor::is_whole_blocks, this))) {
-    const std::shared_lock lock(cache_);
+    const std::shared_lock lock(alone_);
     if (set_direct(true)) {
       write_directly(edits);
       sync_with(::fdatasync);
       return;
     }
   }
-  const std::lock_guard lock(cache_);
-  if (!set_direct(false)) throw_errno("cannot write " + file_.path().string());
+  const std::lock_guard lock(alone_);
+  if (!set_direct(sector_size_.has_value())) throw_errno("cannot write " + file_.path().string());
   try {
-    for (const Edit& edit : edits) {
-      make_through_cache(edit);
-      if (edit.record.kind == RecordKind::kResize) size = edit.record.length;
-    }
+    sector_size_ ? make_on_device(edits, size) : make_through_cache(edits, size);
   } catch (const Error&) {
     sync_with(::fdatasync);
     throw;
@@ -34,7 +30,7 @@ void DurableEditor::make(std::span<const Edit> edits, std::atomic<uint64_t>& siz
 }
 
 void DurableEditor::sync() {
-  const std::shared_lock lock(cache_);
+  const std::shared_lock lock(alone_);
   sync_with(::fsync);
 }
 
@@ -67,34 +63,77 @@ void DurableEditor::write_directly(std::span<const Edit> edits) const {
   write_all_at_once(file_, writes);
 }
 
-void DurableEditor::make_through_cache(const Edit& edit) const {
-  const Record& record = edit.record;
-  if (record.kind == RecordKind::kResize) {
-    if (!sector_size_) file_.truncate(record.length);
-    return;
-  }
-  // Another program's read may have left a device's cache with bytes from before a direct write.
-  if (sector_size_) drop_cached({record.offset, record.length});
-  if (record.kind == RecordKind::kWrite) {
-    file_.write_from(record.payload, record.offset);
-  } else {
-    zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
+void DurableEditor::make_through_cache(std::span<const Edit> edits, std::atomic<uint64_t>& size) const {
+  for (const Edit& edit : edits) {
+    const Record& record = edit.record;
+    if (record.kind == RecordKind::kResize) {
+      file_.truncate(record.length);
+      size = record.length;
+    } else if (record.kind == RecordKind::kWrite) {
+      file_.write_from(record.payload, record.offset);
+    } else {
+      zero_range(file_, {record.offset, record.length}, edit.keep_allocated);
+    }
   }
 }
 
-// The kernel drops only whole folios. An empty range stands for everything.
-void DurableEditor::drop_cached(Range range) const {
-  const uint64_t begin = range.offset / kHugePage * kHugePage;
-  const uint64_t end = (range.end() + kHugePage - 1) / kHugePage * kHugePage;
-  ::posix_fadvise(file_.number(), static_cast<off_t>(begin), static_cast<off_t>(end - begin),
-                  POSIX_FADV_DONTNEED);
+void DurableEditor::make_on_device(std::span<const Edit> edits, std::atomic<uint64_t>& size) const {
+  while (true) {
+    const auto odd = std::ranges::find_if_not(edits, std::bind_front(&DurableEditor::is_whole_blocks, this));
+    write_directly({edits.begin(), odd});
+    if (odd == edits.end()) return;
+    if (odd->record.kind == RecordKind::kResize) {
+      size = odd->record.length;
+    } else {
+      make_in_sectors(*odd);
+    }
+    edits = {std::next(odd), edits.end()};
+  }
+}
+
+void DurableEditor::make_in_sectors(const Edit& edit) const {
+  const uint64_t sector = sector_size_.value();
+  const Record& record = edit.record;
+  for (Range rest{record.offset, record.length}; !rest.empty();) {
+    const Range first{rest.offset / sector * sector, sector};
+    Range part{rest.offset, rest.length / sector * sector};
+    if (first.within(rest) != first) {
+      part = first.within(rest);
+      patch_sector(first, edit);
+    } else if (record.kind == RecordKind::kWrite) {
+      const DirectWrite write{part.offset, record.payload.slice(part.offset - record.offset, part.length)};
+      write_all_at_once(file_, {&write, 1});
+    } else {
+      zero_range(file_, part, edit.keep_allocated);
+    }
+    rest = Range::between(part.end(), rest.end());
+  }
+}
+
+void DurableEditor::patch_sector(Range sector, const Edit& edit) const {
+  const Record& record = edit.record;
+  const Range part = sector.within({record.offset, record.length});
+  const Bytes before = read_aligned(file_, sector.offset, sector.length, sector.length);
+  if (before.size() < sector.length)
+    throw Error(ErrorCode::kFailed, "{} has been cut short", file_.path().string());
+  Buffer after(sector.length);
+  copy_bytes(before, after.data());
+  const std::span<uint8_t> room = after.span().subspan(part.offset - sector.offset, part.length);
+  if (record.kind == RecordKind::kWrite) {
+    copy_bytes(record.payload.slice(part.offset - record.offset, part.length), room.data());
+  } else {
+    if (!edit.keep_allocated && is_all_zero(room)) return;  // A thin device would give it space.
+    std::ranges::fill(room, 0);
+  }
+  const DirectWrite write{sector.offset, after.share()};
+  write_all_at_once(file_, {&write, 1});
 }
 
 // The kernel reports lost pages only once, and keeps them in the cache as if they were on the disk.
 void DurableEditor::sync_with(int (*call)(int)) {
   if (sync_errno_ == 0 && call(file_.number()) != 0) {
     sync_errno_ = errno;
-    drop_cached({});
+    ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED);
   }
   errno = sync_errno_;
   if (errno != 0) throw_errno("cannot sync " + file_.path().string());

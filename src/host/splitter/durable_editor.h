@@ -1,7 +1,8 @@
 // Makes edits durable on a file or a block device, from any number of threads at once.
 //
-// Whole blocks go around the page cache, many at a time. Anything else goes through it, and then no other
-// edit is under way, since the kernel cannot keep a dirty page and a direct write to it apart.
+// Whole blocks go around the page cache, many at a time. Anything else is made while no other edit is under
+// way, since it rewrites the rest of a block too. In a file that goes through the cache. Nothing on a device
+// does: any program that reads a device can leave its cache with bytes from before a direct write.
 #pragma once
 
 #include <atomic>
@@ -26,13 +27,15 @@ class DurableEditor {
   bool is_whole_blocks(const Edit& edit) const;
   bool set_direct(bool is_direct) const;
   void write_directly(std::span<const Edit> edits) const;
-  void make_through_cache(const Edit& edit) const;
-  void drop_cached(Range range) const;
+  void make_through_cache(std::span<const Edit> edits, std::atomic<uint64_t>& size) const;
+  void make_on_device(std::span<const Edit> edits, std::atomic<uint64_t>& size) const;
+  void make_in_sectors(const Edit& edit) const;
+  void patch_sector(Range sector, const Edit& edit) const;
   void sync_with(int (*call)(int));
 
   const Descriptor& file_;
   const std::optional<uint32_t> sector_size_;
-  std::shared_mutex cache_;  // Held alone while it has dirty pages of ours.
+  std::shared_mutex alone_;  // Shared by syncs, and by batches of whole blocks.
   std::atomic<int> sync_errno_ = 0;
 };
 

@@ -119,7 +119,7 @@ class OpenPrimary : public nbd::Source {
   }
 
   Bytes read_up_to(Range range) const {
-    return is_device_ ? read_aligned(reader_, range.offset, range.length)
+    return is_device_ ? read_aligned(reader_, range.offset, range.length, sector_size_)
                       : reader_.read(range.offset, range.length);
   }
 
