@@ -24,7 +24,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 5 | 0 | 89 |
+| [Lost data](#lost-data) | 0 | 5 | 0 | 91 |
 | [Wrong answers](#wrong-answers) | 0 | 5 | 4 | 92 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
@@ -45,6 +45,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [adopt-as-of-destroys-plain-bucket](bugs/adopt-as-of-destroys-plain-bucket.md) | Fixed |
 | [adopt-as-of-takes-older-history](bugs/adopt-as-of-takes-older-history.md) | Fixed |
 | [adopt-drops-group-whose-catalogues-are-away](bugs/adopt-drops-group-whose-catalogues-are-away.md) | Fixed |
+| [advice-after-an-older-crash-wipes-writes](bugs/advice-after-an-older-crash-wipes-writes.md) | Fixed |
 | [alarm-pin-expires-while-off](bugs/alarm-pin-expires-while-off.md) | Fixed |
 | [alarm-pins-a-moment-that-has-expired](bugs/alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bugs/attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
@@ -98,6 +99,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [paused-etcd-member-needs-no-witness](bugs/paused-etcd-member-needs-no-witness.md) | Fixed |
 | [paused-node-replays-an-old-command](bugs/paused-node-replays-an-old-command.md) | Fixed |
 | [power-cut-in-first-copy-loses-saved-writes](bugs/power-cut-in-first-copy-loses-saved-writes.md) | Fixed |
+| [reader-beside-a-device-undoes-writes](bugs/reader-beside-a-device-undoes-writes.md) | Fixed |
 | [readers-that-start-together-lose-their-moments](bugs/readers-that-start-together-lose-their-moments.md) | Fixed |
 | [rebuild-deletes-a-sound-pack-that-the-store-withheld](bugs/rebuild-deletes-a-sound-pack-that-the-store-withheld.md) | Fixed |
 | [rebuild-replaces-sound-pack-with-misfit](bugs/rebuild-replaces-sound-pack-with-misfit.md) | Fixed |

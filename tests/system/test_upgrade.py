@@ -373,6 +373,57 @@ def test_a_node_that_is_left_out_ends_and_cannot_start_on_the_old_release(make_s
     site.assert_nothing_was_lost(load, "slow", "gap")
 
 
+@pytest.mark.parametrize(
+    "case", ["slow", "slow-and-the-nodes-stop", "slow-and-a-peer-copies", "gap", "gap-and-a-peer-is-stopped"]
+)
+def test_the_advice_after_an_older_splitters_crash_loses_no_write_and_ends_the_refusal(make_site, case):
+    site = make_site(store_latency="2ms-10ms", store_list_delay="0s")
+    lab = site.lab
+    lab.create_group("g", **(GAP if case.startswith("gap") else {}))
+    host, primary = site.add_host("a", "g/a"), lab.primary("g/a")
+    if "peer" in case:
+        peer = site.add_host("b", "g/b")
+        peer.stop()
+    if "copies" in case:
+        lab.primary("g/b").write_bytes(os.urandom(4 * MiB))
+        peer.command.append("--copy-rate=10KB/s")
+        peer.start()
+    client, flushed, unflushed = host.client("g/a"), os.urandom(MiB), os.urandom(4096)
+    client.pwrite(flushed, 0)
+    client.flush()
+    client.pwrite(unflushed, 2 * MiB)
+    host.kill()
+    with primary.open("r+b") as file:  # As a power cut would.
+        os.pwrite(file.fileno(), bytes(len(unflushed)), 2 * MiB)
+    if "copies" in case:
+        peer.stop()
+
+    if case == "slow":
+        site.begin().kill()
+        site.reload_all(but=["a"])
+        site.finish(site.start_upgrade("--without", "a", "--yes"))
+    else:
+        site.installed = dict.fromkeys(site.installed, VARVE)
+        lab.kill(*site.installed, how=signal.SIGTERM)
+        site.use_new_commands()
+        wait_until(lambda: site.new("status", expect=None).returncode in (0, 1), "the cluster", 120, pause=1)
+    host.command[0] = str(VARVE)
+    with pytest.raises(AssertionError):
+        host.start()
+    refusal = host.log.read_text().rpartition("a splitter of an earlier release crashed")[2]
+    restore = re.search(r"`varve (restore \S+ --onto) a=PRIMARY`", refusal)
+    if case != "gap":  # There it depends on whether the splitter vouched after its last write.
+        assert bool(restore) == (case in ("slow", "slow-and-the-nodes-stop")), refusal
+    if restore:
+        lab.varve(*restore[1].split(), f"a={primary}", "--yes")
+    else:
+        host.command += re.search(r"`(--supersede \S+)`", refusal)[1].split()
+    host.start()
+    client = host.client("g/a")
+    assert client.pread(MiB, 0) == flushed
+    assert (client.pread(len(unflushed), 2 * MiB) == unflushed) == bool(restore)
+
+
 def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes(site):
     lab = site.lab
     lab.set_store(errors=1)

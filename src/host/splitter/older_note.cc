@@ -1,6 +1,7 @@
 #include "host/splitter/older_note.h"
 
 #include "base/util/units.h"
+#include "host/splitter/content_check.h"
 #include "host/splitter/follow.h"
 
 namespace varve::splitter {
@@ -43,6 +44,22 @@ Task<bool> lacks_saved_writes(Replica& replica, const VolumeView& view, Duration
   co_return lacks;
 }
 
+// A restore overwrites the primary. That loses nothing only if the log has all that the splitter wrote there,
+// and the point has all of the log's writes. Keeping the primary is always safe, so not knowing counts as no.
+Task<std::optional<Timestamp>> point_with_every_write(Replica& replica, const VolumeView& view,
+                                                      Duration patience) {
+  const Timestamp written_at = view.state.written_at;
+  if (replica.ledger.note().ahead || replica.ledger.dirty().any() || written_at == Timestamp{})
+    co_return std::nullopt;
+  try {
+    ContentCheck check(replica);
+    const std::optional<VolumeAtPoint> latest = co_await check.find(view, "latest", patience);
+    co_return latest && latest->time >= written_at ? std::optional(latest->time) : std::nullopt;
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Task<> take_over_older_note(Replica& replica, const VolumeView& view, Duration patience) {
@@ -56,11 +73,17 @@ Task<> take_over_older_note(Replica& replica, const VolumeView& view, Duration p
   }
   if (!lacks) co_return replica.ask_for_comparison("a splitter of an earlier release crashed");
   if (replica.host.supersedes_until >= view.state.clean_at) co_return replica.distrust(kChanged);
+  const std::string& group = replica.name.group;
+  const std::optional<Timestamp> point = co_await point_with_every_write(replica, view, patience);
+  const std::string restore =
+      point ? fmt::format("To bring them back, run `varve restore {}@{} --onto {}=PRIMARY`, and start again",
+                          group, format_time(*point), replica.name.volume)
+            : "Restore nothing onto it: it may also have writes that no point has";
   throw Error(ErrorCode::kUsage,
               "a splitter of an earlier release crashed, and its primary may lack writes that were saved.\n"
-              "To bring them back, run `varve restore {0}@latest --onto {1}=PRIMARY`, and start again. To "
-              "keep the primary as it is, add `--supersede {2}`: earlier points stay",
-              replica.name.group, replica.name.volume, format_time(view.time));
+              "{}. To keep the primary as it is, add `--supersede {}`: earlier points stay, and `varve group "
+              "show {}` then names the rollback to the last of them",
+              restore, format_time(view.time), group);
 }
 
 }  // namespace varve::splitter

@@ -96,7 +96,8 @@ Task<> Rechecker::settle_doubt(OrderStatus& status) {
     if (failure_) {
       throw Error(ErrorCode::kFailed,
                   "another program may have written its primary, and the comparison with its history failed: "
-                  "{}\nNothing was changed. Try again, or stop its splitter and use `varve restore --onto`",
+                  "{}\nNothing was changed. Try again, or stop its splitter and use `varve restore --onto`, "
+                  "which keeps no copy of what it overwrites",
                   failure_->what());
     }
     if (passes_ >= last_pass) {

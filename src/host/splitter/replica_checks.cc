@@ -89,11 +89,11 @@ Task<Traces> Replica::check_traces() {
 
 void Replica::heed_other_programs(const Traces& traces) {
   // The application's volume is the file that was opened, so that is the one to go on serving and protecting.
-  note_trouble(Trouble::kUnnamed,
-               !traces.is_unnamed
-                   ? ""
-                   : "its file has been removed or replaced, and the earlier one is still served. Before "
-                     "the next start, stop the splitter and restore `latest` to that path");
+  note_trouble(Trouble::kUnnamed, !traces.is_unnamed
+                                      ? ""
+                                      : "its file has been removed or replaced, and the earlier one is still "
+                                        "served. It goes when the splitter stops, so stop that only while "
+                                        "the group is protected. Then restore `latest` to that path");
   note_trouble(
       Trouble::kOtherWriter,
       traces.writer == 0

@@ -1,5 +1,6 @@
 // An acknowledged write is durable on the primary, and a start only reads it. History follows the primary
 // where writes were under way, and any other difference is a gap.
+#include "base/util/units.h"
 #include "next_checkpoint.h"
 #include "stored/timeline/retention.h"
 #include "story.h"
@@ -325,6 +326,11 @@ Task<Bytes> crash_as_an_older_splitter(Story& story) {
   co_return saved;
 }
 
+Timestamp time_after(std::string_view words, std::string_view text) {
+  text.remove_prefix(text.find(words) + words.size());
+  return parse_time(text.substr(0, text.find_first_of(" `")));
+}
+
 TEST(OlderSplitter, APrimaryThatLacksSavedWritesIsRefusedUntilTheyAreRestored) {
   tell([](Story& story) -> Task<> {
     TestHost& host = story.host;
@@ -336,12 +342,32 @@ TEST(OlderSplitter, APrimaryThatLacksSavedWritesIsRefusedUntilTheyAreRestored) {
       EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
       host.kill();
     }
-    EXPECT_THAT(refusal, testing::HasSubstr("varve restore g@latest --onto v="));
+    EXPECT_THAT(refusal, testing::HasSubstr(" --onto v="));
     EXPECT_TRUE(host.primary->content() == left);
-    EXPECT_TRUE(co_await story.estate.restore(co_await Estate::moment()) == saved);
+    EXPECT_TRUE(co_await story.estate.restore(time_after("`varve restore g@", refusal)) == saved);
     host.primary->tamper(make_write(0, saved));
     co_await start_without_writing(host);
     co_await story.expect_no_gap();
+  });
+}
+
+TEST(OlderSplitter, NoRestoreIsNamedIfNoPointHasTheLastWrite) {
+  tell([](Story& story) -> Task<> {
+    TestHost& host = story.host;
+    co_await story.estate.set_policy(kGapPolicy);
+    co_await crash_as_an_older_splitter(story);
+    co_await sleep_for(5s);
+    const Bytes left = host.primary->content();
+    std::string refusal;
+    host.options.on_failure = [&](std::string_view, std::string_view why) { refusal = why; };
+    EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+    host.kill();
+    EXPECT_THAT(refusal, testing::Not(testing::HasSubstr("varve restore")));
+    host.options.supersedes_until = time_after("`--supersede ", refusal);
+    co_await start_without_writing(host);
+    co_await sleep_for(30s);
+    co_await host.expect_mirrored();
+    EXPECT_TRUE(host.primary->content() == left);
   });
 }
 
