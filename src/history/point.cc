@@ -262,6 +262,11 @@ Task<Timestamp> time_of(Source& source, Position position) {
   const auto catalogue = co_await (source.has_cluster() ? source.reload() : source.catalogue());
   const bool is_in_journals = source.has_cluster() && position > catalogue->state.position;
   const GroupState state = is_in_journals ? (co_await source.status()).state : catalogue->state;
+  if (position > state.position && catalogue->later_is_damaged) {
+    throw Error(ErrorCode::kDamaged,
+                "the newest catalogue of {} is damaged or missing. The rest ends at {}{}", source.group(),
+                kPositionLabel, state.position);
+  }
   try {
     if (position > state.position) {
       throw Error(ErrorCode::kNotRetained, "{} ends at {}{}",

@@ -30,3 +30,23 @@ def test_a_position_gives_the_same_bytes_from_the_journals_and_from_the_store(la
     assert "first copy" in lab.try_restore("g@position:0", lab.fresh_path("x"), expect=5).stderr
     for bad in ("", "-1", "+1", "1x", " 1", str(2**64)):
         lab.try_restore(f"g@position:{bad}", lab.fresh_path("x"), expect=2)
+
+
+def test_a_position_that_only_a_lost_catalogue_has_is_damage(make_lab, bucket_of):
+    lab = make_lab(store_latency="2ms-10ms", store_list_delay="0s")
+    lab.create_group("g")
+    client = lab.protect("g/v", size=MiB).client("g/v")
+    lab.wait("g", "shipped")
+    client.pwrite(b"newest", 0)
+    moment = lab.json("restore", "g@latest", "--to", lab.fresh_path("x"))
+    lab.wait("g", "shipped")
+    lab.kill(*lab.names("node"))
+
+    def code_of(point):
+        arguments = ("--to", lab.fresh_path("x"), "--from-store", lab.kit)
+        return lab.varve("restore", f"g@{point}", *arguments, expect=None).returncode
+
+    objects = [one for one in bucket_of(lab).objects.filter(Prefix="catalogues/") if "roster" not in one.key]
+    while code_of(moment["time"]) == 0:
+        objects.pop().delete()
+    assert (code_of(moment["time"]), code_of(f"position:{moment['position']}")) == (6, 6)

@@ -69,7 +69,7 @@ pid_t start_family(std::vector<std::string> words, int input) {
   sigset_t before;
   sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const pid_t leader = ::vfork();
+  const pid_t leader = ::vfork();  // NOLINT(bugprone-unsafe-functions)
   if (leader == 0) become_leader(pointers.data(), input);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (leader < 0) throw_errno("cannot run " + words.front());

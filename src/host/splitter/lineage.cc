@@ -135,7 +135,7 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
               "this disk looks stale. It is not known as the volume's present one, and is not shown to hold "
               "{0}@latest: {1}\nNothing was changed. If it was restored, {3}. If it has writes that history "
               "lacks, or to go on from it anyway, add "
-              "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest",
+              "`--supersede {2}`: earlier points stay. Otherwise restore {0}@latest to another disk",
               replica_.name.group, *difference, format_time(view.time),
               note_.claim != 0 && claim_sum() == note_.claim
                   ? "use an empty state directory, since this one has used that `--from` before"
