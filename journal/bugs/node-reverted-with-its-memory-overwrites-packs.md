@@ -33,3 +33,8 @@ is mixed with etcd's generation of the condemned list.
 
 One small write to etcd before each upload, shared by those that wait together, and a checksum of each pack. Packs are no longer uploaded while etcd is down; they could not be committed then anyway.
 After a revert, new writes do not copy from that process's earlier packs. There is one new key for each node. A collector's ledger keys are still only random.
+
+## A hollowed pack
+
+The simulator later took a collector back to just after it was allotted a pack's next version. It only read the allotment before its upload, so it stored that version a second time, sealed with other nonces.
+It now moves the allotment's key between fixing the content and sending it, by the rule above. That is one write to etcd in place of one read.

@@ -100,7 +100,7 @@ Task<> PackQueue::confirm_right_to_hollow(const HollowJob& job) {
 
 Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
   ObjectStore& store = parts_.bucket.store;
-  const Allotment allotment = co_await allot_version(parts_.kv, job.pack, job.version);
+  Allotment allotment = co_await allot_version(parts_.kv, job.pack, job.version);
   const Cells wanted(decode_bitmap(job.cells));
   Hollowed result{job.pack, job.version, job.size, wanted.count()};
   bool is_sent = false;
@@ -122,7 +122,7 @@ Task<Hollowed> PackQueue::hollow(const HollowJob& job, Room room) {
     {
       const auto turn = co_await uploads_.acquire();
       co_await parts_.link.wait_for_uplink_room();
-      result.is_outdated = !co_await is_latest(parts_.kv, allotment);
+      result.is_outdated = !co_await claim_version(parts_.kv, allotment);
       if (result.is_outdated) co_return;
       is_sent = true;
       co_await store.put(pack_key(job.pack, allotment.version), std::move(hollowed), Urgency::kBackground);

@@ -23,8 +23,11 @@ Task<Allotment> allot_version(Kv& kv, PackId pack, uint32_t stored) {
   }
 }
 
-Task<bool> is_latest(Kv& kv, Allotment allotment) {
-  co_return (co_await load<Allotted>(kv, key_of(allotment.pack))).revision == allotment.revision;
+Task<bool> claim_version(Kv& kv, Allotment& allotment) {
+  const Allotted same(allotment.pack, allotment.version);
+  const auto moved = co_await replace(kv, key_of(allotment.pack), allotment.revision, same);
+  if (moved) allotment.revision = *moved;
+  co_return moved.has_value();
 }
 
 Task<> release_version(Kv& kv, Allotment allotment, bool is_stored) {

@@ -17,8 +17,9 @@ struct Allotment {
 // The version after `stored` and after any that is allotted. It may be past the last.
 Task<Allotment> allot_version(Kv& kv, PackId pack, uint32_t stored);
 
-// Whether no later version has been allotted.
-Task<bool> is_latest(Kv& kv, Allotment allotment);
+// Call it once the content is fixed. False if a later version has been allotted, or if this one was claimed
+// before this process went back to a snapshot with its memory.
+Task<bool> claim_version(Kv& kv, Allotment& allotment);
 
 // Once that version is stored, or if it was never sent.
 Task<> release_version(Kv& kv, Allotment allotment, bool is_stored);
