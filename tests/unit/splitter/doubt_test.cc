@@ -235,6 +235,9 @@ TEST(Doubt, WhatAHostWroteAloneIsUnprovenThoughItWentBackToJustBeforeThat) {
           co_await sleep_for(2s);
           if (how == "stopped") co_await host.stop();
           host.cut_off();
+          // A report that is made after the snapshot, and arrives when the network heals, would give it away.
+          // So one is under way by then, and holds up the next.
+          co_await sleep_for(1500ms);
           const auto state = host.state.take_copy();
           const auto primary = host.primary->take_copy();
           if (how == "stopped") co_await host.start();
