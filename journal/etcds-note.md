@@ -30,7 +30,8 @@ The node's compare-and-set on its own key gave a detector for free. A note that 
 
 ## What it gives up
 
-With etcd and both copies down, a third node used to know of a gap that was not shipped, and the moment was refused. Now it is restored with the warning that a gap may be unknown. It has every saved write.
+At first it gave up every node's memory too. With etcd and both copies down, a moment in a gap that was not shipped then restored with a warning, where a third node used to refuse it.
+That was a mistake: memory cannot prove a moment exact, but it can prove one lost. [Leaders tell every node again](bugs/leaderless-restore-ignores-an-unshipped-gap.md#telling-every-node-again). The sizes below are from before that.
 
 ## Size and cost
 

@@ -60,3 +60,14 @@ The limit is accepted for a reader who reaches nothing that has heard of the gap
 
 It is not accepted for a reader who reaches a third node that ran all along. Release 0.3.0 refused that moment, with three tests, so a design can tell. Dropping that is a trade of safety for less code, which no invariant asks for. The row stays open.
 `Leaderless.AReaderWarnsIfAllThatCouldKnowOfAGapAreDown` now expects the warning there, and no test is expected to fail.
+
+## Telling every node again
+
+| Option | Verdict |
+| --- | --- |
+| Show that such a moment's bytes are never wrong | False. It lacks another program's write, or saved writes that [a splitter reports late](node-reverted-with-its-memory-cuts-the-log-short.md) |
+| Every node mirrors etcd's notes | Five events a second from each node to each node, and it misses a gap that is found while etcd is down |
+| **A leader tells every node what its note would refuse** | Built (`unshipped_gaps.h`) |
+
+The timing is that of 0.3.0: within 50 ms, again every 5 s until the gap has shipped, and a node that starts reads the notes. The message is the note's few gaps, and no longer the whole state.
+The three tests are back as they were, and the warning is again expected only if the third node was cut off. What is left is the limit above.

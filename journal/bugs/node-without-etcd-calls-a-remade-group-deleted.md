@@ -42,3 +42,10 @@ What is given is the old group's own history. Its unshipped moments are [unprove
 
 The limit is not accepted, and the row stays open. The argument needs a store that has not heard of the deletion, and a design can rule that out.
 [`group delete` now marks the bucket](deleted-group-returns-after-adopt.md), and a name could stay taken until it has. A reader without etcd could then ask the store, which it needs for the data anyway. `ask_for_catalogue` asks only the nodes.
+
+## The store as a witness
+
+A node without etcd gives an empty catalogue if the store has none of the group that it knows. The reader now looks at why. If the store has that group's burial, or a live namesake that no node knows to be deleted, the name is refused, and the refusal names `--from-store`.
+Giving the namesake instead would rest on a node's silence about its deletion. The test is `WithoutEtcd.TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf`. It costs one look at the store, only without etcd and only for a group that has no catalogue there.
+
+Left: the store has heard of neither. Keeping a name taken until its burial is stored would close that, and is not built.

@@ -166,21 +166,4 @@ LogNotes::Notes LogNotes::draft() const {
   return notes;
 }
 
-Task<NewRefusals> LogNotes::handle(NewRefusalsRequest request) const {
-  const GroupId group = request.group;
-  NewRefusals newest;
-  // A later epoch that this node has opened may never be chosen.
-  if (const Placement* placement = supervisor_.placement(group)) {
-    if (const auto state = context_.copies.committed({group, placement->open.epoch}))
-      newest = {state->position, state->gaps, state->withheld};
-  }
-  if (request.etcd_patience == Duration{}) co_return newest;
-  const auto load_refusals = [&]() -> Task<NewRefusals> {
-    const Placement placement = (co_await load<Placement>(context_.kv, placement_key(group))).value;
-    co_return (co_await load_note(context_.kv, group, placement)).value.refusals;
-  };
-  const NewRefusals noted = co_await with_timeout(request.etcd_patience, "asking etcd", load_refusals());
-  co_return noted.as_of > newest.as_of ? noted : newest;
-}
-
 }  // namespace varve

@@ -29,8 +29,6 @@ class LogNotes {
   // Whether this process remembers making it. If so it is of the log that this process has.
   bool has_made(GroupId group, const LogNote& note) const;
 
-  Task<NewRefusals> handle(NewRefusalsRequest request) const;
-
  private:
   using Notes = std::map<GroupId, LogNote>;
 

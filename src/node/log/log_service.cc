@@ -8,6 +8,7 @@
 #include "node/log/frame_server.h"
 #include "node/log/log_notes.h"
 #include "node/log/read_span.h"
+#include "node/log/unshipped_gaps.h"
 #include "protocol/deleted_groups.h"
 #include "protocol/node_need.h"
 
@@ -169,9 +170,7 @@ class RunningLogService : public LogService {
         });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
-    server.handle<NewRefusalsRequest>(kViewersAndUp, [this](const Identity&, NewRefusalsRequest request) {
-      return notes_.handle(request);
-    });
+    unshipped_gaps_.serve(server);
     server.handle<DeletedGroupsRequest>(
         kViewersAndUp, [this](Identity, DeletedGroupsRequest) -> Task<DeletedGroupsRequest::Reply> {
           co_return supervisor_.deleted_groups();
@@ -368,6 +367,7 @@ class RunningLogService : public LogService {
   Supervisor supervisor_{context_};
   FrameServer frames_{context_.copies, supervisor_};
   LogNotes notes_{context_, supervisor_};
+  UnshippedGaps unshipped_gaps_{context_, supervisor_};
   Scope tasks_;
 };
 

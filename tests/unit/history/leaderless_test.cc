@@ -79,6 +79,28 @@ TEST(Leaderless, WithoutEtcdEitherCopyKnowsThatGap) {
   }
 }
 
+TEST(Leaderless, WithoutEtcdAndTheCopiesAnyOtherNodeKnowsThatGap) {
+  expect_gap_is_known(no_fault, stop_etcd_and_copies);
+}
+
+TEST(Leaderless, ANodeThatWasCutOffIsToldLater) {
+  expect_gap_is_known(cut_third_off, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
+    co_await sleep_for(6s);
+    estate.network.heal();
+    co_await sleep_for(12s);
+    co_await stop_etcd_and_copies(estate, nodes);
+  });
+}
+
+TEST(Leaderless, ANodeThatRestartsHasItFromEtcd) {
+  expect_gap_is_known(no_fault, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    co_await estate.start_node(nodes[2]);
+    co_await sleep_for(100ms);
+    co_await stop_etcd(estate, nodes);
+  });
+}
+
 TEST(Leaderless, EtcdKeepsThatGapThroughAChangeOfLeader) {
   expect_gap_is_known(no_fault, [](Estate& estate, std::vector<NodeName> nodes) -> Task<> {
     co_await estate.admin.call_leader("g", MoveLogRequest{.copies = {nodes[1], nodes[0]}}, 5s);
@@ -87,7 +109,7 @@ TEST(Leaderless, EtcdKeepsThatGapThroughAChangeOfLeader) {
 }
 
 TEST(Leaderless, AReaderWarnsIfAllThatCouldKnowOfAGapAreDown) {
-  expect_gap_is_known(no_fault, stop_etcd_and_copies, false);
+  expect_gap_is_known(cut_third_off, stop_etcd_and_copies, false);
 }
 
 TEST(Leaderless, AGapThatIsShippedIsRefusedAsOne) {

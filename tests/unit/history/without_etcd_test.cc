@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "node/admin/messages.h"
+#include "node/collect/burial.h"
 #include "unit/history/reader.h"
 
 namespace varve {
@@ -133,6 +134,45 @@ TEST(WithoutEtcd, ANodeThatMissedADeletionDoesNotHideTheGroupThatWasMadeAgain) {
       EXPECT_EQ((co_await source.catalogue())->group.id, second.id);
       client.prefer("n3:1");
       EXPECT_EQ((co_await source.reload())->group.id, second.id);
+    });
+  }
+}
+
+TEST(WithoutEtcd, TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf) {
+  for (const bool is_made_again : {false, true}) {
+    SCOPED_TRACE(is_made_again ? "made again" : "only deleted");
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost old(estate);
+      co_await old.protect();
+      co_await old.stop();
+      co_await estate.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+      co_await estate.ship();
+      const GroupInfo first = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).group;
+      estate.etcd.cut("n3");
+      co_await sleep_for(30s);
+      estate.admin.prefer("n1:1");
+      co_await estate.admin.call_any(DeleteGroupRequest{first}, 10s);
+      co_await estate.admin.call_any(BuryGroupRequest{"g"}, 10s);
+      if (is_made_again) {
+        co_await estate.admin.call_any(CreateGroupRequest{{{estate.world.random()}, "g"}}, 10s);
+        TestHost next(estate, kMiB, "next");
+        co_await next.protect();
+        co_await estate.ship();
+        co_await next.stop();
+      }
+      co_await sleep_for(5s);
+      for (const NodeName node : {"n1", "n2"}) estate.machines.at(node).node.reset();
+
+      ClusterClient client(estate.admin_rpc, {"n3:1"});
+      Archive archive({*estate.admin_store, {}}, kMiB);
+      Source source(archive, "g", &client);
+      std::string refusal;
+      try {
+        co_await source.catalogue();
+      } catch (const Error& error) {
+        refusal = error.what();
+      }
+      EXPECT_THAT(refusal, testing::HasSubstr("g has been deleted"));
     });
   }
 }
