@@ -7,7 +7,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | On | Entries |
 | --- | --- |
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md) |
-| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [clock-readings](clock-readings.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
+| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
 | etcd and upgrades | [etcd-barrier](etcd-barrier.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md) |
 | The bucket | [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md) |
@@ -136,7 +136,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | Fixed |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |

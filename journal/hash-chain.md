@@ -44,3 +44,8 @@ The fault comes after the others, since a copy that goes back while the rest are
 ## Size and cost
 
 See [etcd's note](etcds-note.md) for the size of both. A record is 9 bytes longer in a journal and 8 in a frame. A leader and each follower hash 72 bytes for it. It was not timed.
+
+## Planted bugs
+
+Of the ten that were added or changed, one did not compile, and one was caught by no test of going back: `stop-at-the-first-live-copy`. In each of those tests the sound copy took over, so its answer came first anyway.
+`GoneBack.ALeaderThatMovesItsLogHearsTheFollowerThatItLeaves` has the other order.

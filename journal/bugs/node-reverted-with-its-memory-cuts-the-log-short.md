@@ -73,10 +73,44 @@ Two more reads of etcd in each change of epoch, and a new field in a span. Hosts
 | Replaced or restarted unnoticed | It lacks the span's last record, so it gives none | `ALeaderThatWasReplacedUnnoticedGivesNoneOfItsOwnRecords` |
 | Every copy at once | etcd's note differs, and a gap opens | `EveryCopyAtOnceIsAGap` |
 
-Three narrower cases are left. Each needs a second fault.
+Three narrower cases were left. Each needs a second fault.
 
 | Case | What happens | What would close it |
 | --- | --- | --- |
 | Every other copy is silent at the failover, and etcd had not noted the last writes | They are dropped. Only their splitter opens a gap, once it is heard. `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` | Nothing tells it then from a leader that died before those writes. Doubt after each such failover would hold moments back whenever a host is down. The silent copy's journal could open a gap when it returns |
 | A copy forgets a seal, and the deposed leader has not heard of its successor | The two acknowledge writes in a dead epoch until either reaches etcd. None is shipped or called exact, and the splitter opens a gap | A lease from etcd for each write, which would stop writes whenever etcd is down |
 | Every copy goes back, makes records, and restarts before it has reached etcd or the noted position | The gap begins after those records | Beginning every such gap at the last release, also after plain old disks |
+
+## Where the gap begins
+
+Reading found a fourth case, worse than those three. If the host died too, its next splitter found the loss and sent a lapse. With no doubt on the volume that began a gap only then, so the moments between stayed exact, and wrong, for good.
+
+All late gaps had one cause: they began at a place that the log chose, its end or the present. The rule is now that **lost writes lie after their splitter's last record in the log**. A log takes a volume's records only in order, and none from a splitter
+that was acknowledged further. So that record is one that both histories have, whatever else the log has made since.
+
+| Who shows the loss | The gap begins | Test |
+| --- | --- | --- |
+| A running splitter, in a frame | At its last record, now also under doubt | `GoneBack.TheGapBeginsInTimeThoughEveryCopyHasMadeRecordsOfItsOwn` |
+| A splitter that starts | The same: it sends that very frame before it attaches | `LostWrites.TheGapBeginsAtTheDeadSplittersLastRecord` |
+| etcd's note, which no journal reaches | At the earliest last record of any attached splitter, but not before the last release or the epoch's opening | The first |
+
+After plain old disks a gap now begins earlier too, by up to the second between a splitter's reports. Nothing tells their last ticks from those of a copy that went on.
+
+Our first try let a lapse with `found_loss` reach back. Seven tests failed: that flag also means "the primary was changed" and "it went alone", and those gaps must begin late. The frame needs no new field.
+
+**Should the splitter keep the hash?** No. Its write number already names its content, and the log either has that number or not. A hash would show a log that differs and has all of its writes, which is no loss.
+
+**May a recovery rest on one copy's word?** Take two histories. In one, a host and its group's leader die at the same instant. In the other they live 100 ms longer, save a write that etcd has not noted yet, and die, and the follower goes back to that instant.
+The follower, etcd and the store have the same bytes in both. A deposed leader that goes on with a host, both cut off from the rest, looks the same again. So until the host or the other copy is heard, any rule treats them alike.
+
+| Rule for an end that one copy gave | In the first history, which is an ordinary loss of one machine that is both host and node |
+| --- | --- |
+| Wait for the other copy | No failover without the dead node |
+| Hold later moments until each splitter vouches | Every other host of the group has no point until an operator gives the dead one up |
+| Mark them unproven until then | They all come with a warning, which stays, and the host compares all of its volumes when it returns |
+| **Believe it, and let the splitter take it back** | Exact, and right. Built |
+
+The second would never restore wrongly, and the third never without a warning. Both pay in a common fault for one that needs a revert with memory as well, so neither is built. That is a choice, and the row stays open.
+
+Two witnesses could still be heard, and are not. The silent copy could show its committed writes when it returns, if the host never does: `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort`. And a splitter that crashes
+does not know of unflushed writes from its last 200 ms, so it reports no loss of only those.

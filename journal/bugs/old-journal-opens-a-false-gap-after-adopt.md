@@ -40,3 +40,5 @@ The test is `Recovery.NorDoesItInALogThatAnEarlierReleaseAdopted`. It used to ad
 ## A second model's reading
 
 The row is narrower, and not closed: by the last section the first failover after the upgrade can still open the gap. The test's input changed with the fix, and was not run in that form on 0.3.0. Its old journal is also written by today's code, so it has hashes, which a real one lacks.
+
+`KnownIssue.OldJournalOpensAFalseGapAfterAdopt` shows what is left. Today's [jumps](../position-jumps.md) put an adopter beyond every old journal, so it stands in for the old ones with fast clocks.

@@ -1,11 +1,24 @@
 #include "host/splitter/session_opener.h"
 
+#include "protocol/attachment.h"
 #include "protocol/orders.h"
 
 namespace varve::splitter {
 namespace {
 
 constexpr size_t kSessionsKept = 16;
+
+// Tells the log how far it was acknowledged, as a running splitter does with each frame. The leader then
+// opens a gap from before the missing writes. A lapse would begin it only now.
+Task<> report_lost_writes(ClusterClient& cluster, VolumeView view, WriteId acknowledged, Duration patience) {
+  view.state.last_write = acknowledged;
+  Attachment last(cluster, view);
+  try {
+    co_await with_timeout(patience, "reporting lost writes", last.wait_until_saved(acknowledged + 1));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInGap) throw;
+  }
+}
 
 }  // namespace
 
@@ -16,6 +29,11 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   if (returns) co_await cluster.locate(name.group, patience, {{volume_, session_, note_.acknowledged}});
   VolumeView view =
       co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience);
+  if (view.state.session != Session{} && log_ends_with_ours(note_, view) &&
+      view.state.last_write < note_.acknowledged) {
+    co_await report_lost_writes(cluster, view, note_.acknowledged, patience);
+    view = co_await cluster.call_leader(name.group, DescribeVolumeRequest{.volume = name.volume}, patience);
+  }
   const Session current = view.state.session;
   // Only a new start adds a volume anew. A log that has not retired this one has lost it instead.
   if (returns && view.id == VolumeId{} && view.group.id == note_.group && view.retired_at > attached_at_)

@@ -12,8 +12,16 @@ namespace {
 
 constexpr int kTriesToSwap = 3;
 
-// Where committed records may be missing, their positions may be in the store already, so none is used again.
 constexpr uint64_t kPositionJump = uint64_t{1} << 32;
+
+// Records may be missing that nothing here knows of, not even how far they had jumped, and users have their
+// positions. Logs grow by far less than a record a microsecond, so the time lies beyond them all. It stays
+// under 2^53. If the clock is behind what is known, a fixed jump stands in.
+Position position_after_loss(Position last_known, Timestamp time) {
+  const auto microseconds = std::chrono::floor<std::chrono::microseconds>(time).time_since_epoch().count();
+  const Position by_time{static_cast<uint64_t>(std::max<int64_t>(microseconds, 0))};
+  return by_time > last_known + 1 ? by_time : last_known + kPositionJump;
+}
 
 // Only the splitter's word, or an operator's, ends it. A host that was given up stays so until it attaches.
 void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered) {
@@ -53,10 +61,23 @@ void hold_for_old_stops(GroupState& state, Timestamp served_until) {
   }
 }
 
+// Copies that have gone back may have made records of their own, but took none from a splitter whose writes
+// they had lost. So those writes lie after that splitter's last record.
+Timestamp last_moment_before_loss(const GroupState& state, const LogEnd& end) {
+  if (!end.verified_until) return state.time;
+  Timestamp heard;
+  for (const auto& [id, volume] : state.volumes) heard = std::max(heard, volume.clean_at);
+  for (const auto& [id, volume] : state.volumes) {
+    if (may_have_a_splitter(volume)) heard = std::min(heard, volume.clean_at);
+  }
+  return std::min(state.time, std::max(heard, *end.verified_until));
+}
+
 Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<LostTail>& loss,
                         const ClusterClock& clock) {
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
+  const Timestamp whole_until = last_moment_before_loss(state, end);
   const Timestamp cluster_time = clock.time();
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
@@ -68,11 +89,12 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   hold_for_old_stops(state, end.served_until);
 
   const bool unusual = end.from_disks || loss.has_value();
-  state.position = std::max(state.position, placement.open.first) + (unusual ? kPositionJump : 1);
+  const Position last = std::max(state.position, placement.open.first);
+  state.position = unusual ? position_after_loss(std::max(last, end.noted), time) : last + 1;
   state.time = time;
   state.attachments = placement.attachments;
   if (unusual || unplaced_times(state) != unplaced) state.last_news = state.position;
-  if (end.cut_short) state.lose_history(end_time);
+  if (end.cut_short) state.lose_history(whole_until);
   if (loss) state.lose_history(loss->after);
 
   Record snapshot = make_record(RecordKind::kSnapshot, encode(state));

@@ -120,7 +120,13 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   const bool met_damage = std::exchange(
       end.cut_short, end.cut_short && (awaited || believable.empty() || last < *believable.begin()));
   end.cut_short = end.cut_short || last < note.value.news.position || is_outdated;
+  const auto reaches_note = [&](const auto& entry) {
+    return entry.second.extent && entry.second.extent->last >= note.value.news.position;
+  };
+  if (last < note.value.news.position && std::ranges::none_of(answers, reaches_note))
+    end.verified_until = std::max(released.time, placement.opened.time);
   end.served_until = note.value.time;
+  end.noted = note.value.last.position;
   end.believable = believable.size();
   if (!awaited) {
     end.doubt = believable.size() >= 2 && !met_damage ? Doubt::kSlight : Doubt::kStrong;

@@ -24,6 +24,10 @@ struct LogEnd {
   size_t believable = 0;   // Restarted copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
   Timestamp served_until;  // No later record may have a time before it.
+  Position noted;          // Nor a position up to this.
+
+  // Set if no journal reaches etcd's note, so nothing shows that the records after this time are the log's.
+  std::optional<Timestamp> verified_until;
 
   // What the end was compared with, if the epoch's leader may yet note more.
   std::optional<Versioned<LogNote>> rests_on;

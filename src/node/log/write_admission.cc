@@ -250,8 +250,8 @@ Task<> WriteAdmission::record_lost_writes(VolumeId volume) {
     if (known == state.volumes.end()) return false;
     if (known->second.session == Session{} && known->second.phase == VolumePhase::kResync) return false;
     const Timestamp earliest = earliest_gap(state, known->second);
-    // No recovery has foreseen this, so the lost writes may lie anywhere after the splitter's last record.
-    if (known->second.doubt == Doubt::kNone && known->second.phase != VolumePhase::kFirstCopy)
+    // The lost writes lie anywhere after the splitter's last record, wherever a recovery put the log's end.
+    if (known->second.phase != VolumePhase::kFirstCopy && known->second.clean_at != Timestamp{})
       insert_stretch(state.gaps, {.from = std::max(earliest, known->second.clean_at)});
     state.lose_volume(volume, earliest);
     return true;

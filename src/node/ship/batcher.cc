@@ -26,8 +26,12 @@ constexpr double kJournalLedInAPeriod = 0.03;
 // While a batch waits for another node to store the same data.
 constexpr double kJournalLedInAWait = 0.1;
 
+// Positions that a log has jumped over count as records, and no part of so large a backlog would fit a batch.
+constexpr uint64_t kMostRecords = uint64_t{1} << 32;
+
 uint64_t untaken_size(const GroupShipper& group) {
-  return group.queue().untaken_bytes() + group.queue().untaken_records() * kRecordMemory;
+  return group.queue().untaken_bytes() +
+         std::min(group.queue().untaken_records(), kMostRecords) * kRecordMemory;
 }
 
 // More is being written.

@@ -178,6 +178,34 @@ TEST(GoneBack, ALossThatOnlyTheSplitterKnowsOfIsAGapFromItsLastRecord) {
   });
 }
 
+// Their own records are later than the lost writes, and they restart before they have reached etcd. Either
+// etcd's note or the splitter then shows the loss.
+TEST(GoneBack, TheGapBeginsInTimeThoughEveryCopyHasMadeRecordsOfItsOwn) {
+  for (const bool is_noted : {true, false}) {
+    SCOPED_TRACE(is_noted ? "etcd tells" : "the splitter tells");
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.prepare(true);
+      if (is_noted) co_await test.note_unseen();
+      co_await sleep_for(1s);
+      co_await test.tick();
+      for (const NodeName& node : {test.reverted, test.other}) cluster.kill(node);
+      cluster.heal();
+      for (const NodeName& node : {test.reverted, test.other}) co_await cluster.start(node);
+      const LogStatus status = co_await cluster.status();
+      if (!is_noted) {
+        const auto& [id, volume] = *status.state.volumes.begin();
+        const WritesFrame ahead{status.group.id, id, volume.session, volume.session_began,
+                                test.unseen.back().write};
+        EXPECT_EQ(co_await failure_of(
+                      exchange_frame(test.host.client.paths(), status.leader + ":1", ahead, {}, 1s)),
+                  ErrorCode::kInGap);
+      }
+      EXPECT_NE(find_outage((co_await cluster.status()).state.gaps, test.unseen.front().time), nullptr);
+    });
+  }
+}
+
 // A leader's own records end before the unseen ones, or after them. It may restart before anyone has noticed.
 TEST(GoneBack, TheOtherCopysRecordsAreKeptThoughEtcdHadNotNotedThem) {
   for (const auto& [is_leader, own_records, restarts] : std::vector<std::tuple<bool, size_t, bool>>{
@@ -198,6 +226,21 @@ TEST(GoneBack, TheOtherCopysRecordsAreKeptThoughEtcdHadNotNotedThem) {
       co_await test.expect_no_loss();
     });
   }
+}
+
+// Its own answer to the seal comes first, and nothing has shown yet that it has gone back.
+TEST(GoneBack, ALeaderThatMovesItsLogHearsTheFollowerThatItLeaves) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.happen_to_leader_in_its_epoch(kUnseen, 0s);
+    cluster.heal();
+    MoveLogRequest move{.group = test.stream.group, .copies = {test.reverted}};
+    for (const NodeName node : {"n1", "n2", "n3"}) {
+      if (node != test.reverted && node != test.other) move.copies.push_back(node);
+    }
+    co_await cluster.admin_rpc.call(test.reverted + ":1", move, 5s);
+    co_await test.expect_no_loss();
+  });
 }
 
 TEST(GoneBack, ACopyTakesNoRecordThatFollowsAnotherLog) {

@@ -1,5 +1,6 @@
 // Every copy of the open epoch has restarted, with its own, an old or an empty disk.
 #include "log_cluster.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -308,8 +309,49 @@ TEST(Recovery, APlacementFromThePastIsAGap) {
   });
 }
 
-void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
-  simulate([era](LogCluster& cluster) -> Task<> {
+Task<> restart_all(LogCluster& cluster, Duration clock_step = {}) {
+  for (const NodeName node : {"n1", "n2", "n3"}) {
+    cluster.kill(node);
+    cluster.machine(node).process.shift_wall_clock(clock_step);
+  }
+  for (const NodeName node : {"n1", "n2", "n3"}) co_await cluster.start(node);
+  co_await cluster.status();
+}
+
+Task<> adopt_without_n3(LogCluster& cluster, LogStatus shipped, uint32_t era, Duration clock_step = {}) {
+  for (const NodeName node : {"n1", "n2", "n3"}) {
+    cluster.kill(node);
+    cluster.machine(node).process.shift_wall_clock(clock_step);
+  }
+  auto only_nodes = cluster.etcd.snapshot();
+  std::erase_if(only_nodes.entries, [](const auto& entry) { return !entry.first.starts_with(node_key("")); });
+  cluster.etcd.roll_back(only_nodes);
+  for (const NodeName node : {"n1", "n2"}) cluster.machine(node).disk.wipe();
+  for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
+  co_await sleep_for(1s);
+  co_await cluster.machine("n1").running->logs->continue_group(shipped.group, shipped.state, era, {});
+}
+
+// The lost site had recovered from disks twice since it last shipped. Then a bucket that has gone back is
+// adopted again, in the same era.
+TEST(Recovery, AnAdopterUsesNoPositionThatAnEarlierSiteDid) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    const LogStatus shipped = co_await cluster.status();
+    for (int recovery = 0; recovery < 2; ++recovery) co_await restart_all(cluster);
+    for (int adoption = 0; adoption < 2; ++adoption) {
+      const Position used = (co_await cluster.status()).state.position;
+      co_await adopt_without_n3(cluster, shipped, 1);
+      const Position first = (co_await cluster.log())->committed().last_news;
+      EXPECT_GT(first, used);
+      EXPECT_LT(first.value, uint64_t{1} << 53);
+    }
+  });
+}
+
+void fail_over_to_a_disk_from_before_an_adoption(uint32_t era, bool has_unshipped_recovery = false,
+                                                 bool is_just_upgraded = false) {
+  simulate([=](LogCluster& cluster) -> Task<> {
     const auto move = [&](NodeName leader, NodeName follower) {
       return cluster.admin.call_leader("g", MoveLogRequest{.copies = {leader, follower}}, 5s);
     };
@@ -319,23 +361,27 @@ void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
       co_await move("n3", "n2");
     }
     const LogStatus shipped = co_await cluster.status();
-    for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
-    auto only_nodes = cluster.etcd.snapshot();
-    std::erase_if(only_nodes.entries,
-                  [](const auto& entry) { return !entry.first.starts_with(node_key("")); });
-    cluster.etcd.roll_back(only_nodes);
-    for (const NodeName node : {"n1", "n2"}) cluster.machine(node).disk.wipe();
-    for (const NodeName node : {"n1", "n2"}) co_await cluster.start(node);
-    co_await sleep_for(1s);
-    co_await cluster.machine("n1").running->logs->continue_group(shipped.group, shipped.state, era, {});
+    if (has_unshipped_recovery) {
+      // Fast clocks put its positions beyond the adopter's, as the fixed jumps of earlier releases did.
+      co_await restart_all(cluster, 1h);
+      co_await move("n3", "n2");
+      for (int tick = 0; tick < 20; ++tick) co_await cluster.status();
+    }
+    co_await adopt_without_n3(cluster, shipped, era, has_unshipped_recovery ? -1h : 0h);
     co_await cluster.start("n3");
     co_await sleep_for(1s);
     co_await move("n1", "n3");
     TestHost host(cluster);
     co_await host.attach();
+    if (is_just_upgraded) {
+      const std::string key = placement_key(shipped.group.id);
+      Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+      placement.opened = {};
+      co_await cluster.kv->commit({.changes = {{key, encode(placement)}}});
+    }
     cluster.kill("n1");
     const auto failure = co_await failure_of(host.write());
-    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty()) << "a false gap";
     EXPECT_EQ(failure, std::nullopt);
   });
 }
@@ -346,6 +392,12 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
 
 // Earlier releases gave a placement no era.
 TEST(Recovery, NorDoesItInALogThatAnEarlierReleaseAdopted) { fail_over_to_a_disk_from_before_an_adoption(0); }
+
+TEST(KnownIssue, OldJournalOpensAFalseGapAfterAdopt) {
+  expect_known_issue("a false gap", [](bool has_unshipped_recovery) {
+    fail_over_to_a_disk_from_before_an_adoption(0, has_unshipped_recovery, true);
+  });
+}
 
 TEST(Recovery, WhatAnEarlierReleaseNotedStillShowsALoss) {
   for (const bool is_lost : {false, true}) {

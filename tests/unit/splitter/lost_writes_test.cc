@@ -1,0 +1,26 @@
+// A splitter that starts knows of saved writes that the log lacks, though no recovery has cast doubt.
+#include "story.h"
+
+namespace varve::splitter {
+namespace {
+
+// No node can be taken back with its memory here, so the state directory is moved forward instead.
+TEST(LostWrites, TheGapBeginsAtTheDeadSplittersLastRecord) {
+  tell([](Story& story) -> Task<> {
+    co_await story.remember();
+    co_await story.write(kHot);
+    story.host.kill();
+    Note note = open_note((co_await story.host.state.load("g@v.note")).value());
+    note.acknowledged = note.acknowledged + 20;
+    co_await story.host.state.save("g@v.note", seal_note(note));
+    co_await sleep_for(10ms);
+    const Timestamp lost = co_await Estate::moment();
+    co_await sleep_for(1min);
+    co_await story.estate.ship();
+    co_await story.host.start();
+    co_await story.expect_gap_at(lost);
+  });
+}
+
+}  // namespace
+}  // namespace varve::splitter
