@@ -35,6 +35,8 @@ The first version passed the plain upgrade at once, and failed three of the fift
 
 We had guessed that a second reload would rescue a stranded old splitter. It does only if that has not started its volumes again, and it is too quick for that. So a window remains, from the last word of the splitters until the old nodes end: a new splitter that dies just then costs its host a restart of the splitter. No data is lost.
 
+A node that restarts before its reload has no old program to run, so the first failure remains for it. We had thought that writes would then wait only until the switch. Its known-issue case showed that the switch never comes: the old splitter refuses to hand over, and `varve upgrade` exits with 1. A splitter that was then restarted ran its kept old program, and was waited for again. Starting that node on the old release let writes go on.
+
 The rule of 0.3.0, to shut out the old release once most of its nodes do not answer, is gone. A node that was only cut off, or was the first to boot, could have switched the cluster under running splitters.
 
 ## What it costs

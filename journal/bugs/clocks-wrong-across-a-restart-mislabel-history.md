@@ -71,4 +71,4 @@ Tested by `StoreClock.AndAHostsRefuseASpellOfEveryNodeWhileItLasts`.
 
 The limit is accepted for most nodes that are wrong together with the store or the hosts. Those readings are the ones of a single wrong clock.
 
-It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. No test shows it.
+It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. The known-issue case of this name shows it with 1 s.

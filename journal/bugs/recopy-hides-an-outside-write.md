@@ -40,4 +40,4 @@ A copy is the same case: it is of bytes that are expected to differ, and nothing
 
 The limit is accepted only for a write that is gone again before any design could have read it. The row stays open for the rest. Reading a range before it is overwritten would find nearly all of them, and is rejected for its price, which is a trade-off.
 
-The row has also grown. After a lost state directory, 0.3.0 marked the earlier points as suspect if the disk differed. Now that start is refused, and `--supersede` marks nothing, though the difference was seen. No test shows either.
+The row has also grown. After a lost state directory, 0.3.0 marked the earlier points as suspect if the disk differed. Now that start is refused, and `--supersede` marks nothing, though the difference was seen. The known-issue case of this name shows that.

@@ -64,4 +64,4 @@ Each thinning lists the records of damage in etcd, and a collection asks for up 
 ## A second model's reading
 
 The limit is not accepted as it stands, and the row stays open. The argument holds for damage after the last look. But the last look at a pack's *bytes* can be a month before the thinning, and rot in that month can be both told and survived: read what the chosen point needs, and keep another if that fails.
-The table above rejects that for its downloads, which is a trade-off. It is also Varve, and not the store, that deletes the whole points. The tests do assert the loss since the last listing, and the nearest point. None shows the rot.
+The table above rejects that for its downloads, which is a trade-off. It is also Varve, and not the store, that deletes the whole points. The tests do assert the loss since the last listing, and the nearest point. The known-issue case of this name shows the rot.
