@@ -105,6 +105,9 @@ def test_a_primary_that_changed_behind_our_back_is_kept_and_copied(shared_lab, h
         host.kill()
         primary.unlink()
     primary.write_bytes(data)
+    if how == "replaced":  # Another disk needs consent.
+        refusal = run(*host.command, expect=2, **host.options).stderr
+        host.command += re.search(r"`(--supersede \S+)`", refusal)[1].split()
     host.start()
     assert_mirrored(lab, how)
     assert primary.read_bytes() == data
