@@ -40,11 +40,31 @@ The other way was to count failed starts in a file. That needs a supervisor and 
   Founders now share a random token, and a disk whose id is not listed is wiped.
 - Readiness was first to stand alone. But etcd also reports it when it stops because its member was removed, so the id is checked first.
 
+## A member that a start did without
+
+Without a quorum there is no barrier. The first version let a member that was late for such a start keep its disk. Suppose that it alone had entries of some term, and an old disk has forgotten that term. The others elect a second
+leader in it, whose entries have the same terms and indexes, so Raft takes the two logs for one. The model's late members never returned. Once they do, it finds this in 3,500 states, and on real members the late one then served a key that the others never had.
+
+The rule: **a member that a start without a quorum did without joins as a new one.**
+
+| How it learns of that | Verdict |
+| --- | --- |
+| The others skip terms, so that none is used twice | Reasoned. It writes etcd's private format |
+| It compares its database's hash with theirs | Reasoned. The hashes compare only at one revision and one compaction, and the trial would need a port for clients |
+| The others remove it from Raft | Reasoned. It may return before they have, and until it does, one more failure ends the quorum for good |
+| The others commit a key | Reasoned. The same race, since `varve etcd` has become etcd by then |
+| The others put it in their names | Built. etcd commits a member's name before that member serves anyone. The name has a random part, and the late member keeps the names that it saw as it joined, so it is wiped once |
+
+## A second reading
+
+- **With a quorum** nothing was found. An old disk can vote twice in a term after the barrier's, but its first candidate lacks the barrier and cannot win. It answers no read from old state: etcd serves nobody until an entry of its own is applied.
+- **Without one** there was a hole. A disk that was far behind started on the word of a current member that ran, while the third was paused or cut off and lagged too. Those two are a majority, and could elect a leader without the
+  current one's commits. On real members the old disk did start. Now a disk that is behind starts only if those that may be behind make no majority. A member whose machine refuses the connection does not count.
+
 ## What is left
 
-Without a quorum there is no barrier, and the old rule stands. A member that was late for such a start now keeps its disk. Suppose that it alone had entries of some term, since the power failed within milliseconds of its election, or since
-the other holder came back on an old disk. An old disk may then help to elect a second leader in that term, and the two logs can differ unnoticed. It takes an old disk, a power cut and a late member together, as does
-[the limit of three members](bugs/late-etcd-member-loses-saved-writes.md). The model's late members never return, so it does not cover this.
+A member that was left out learns of it only at a barrier. If it was paused and wakes, or returns when there is again no quorum and is among those that start, its log can still differ, as in 0.3.0.
+That takes an election in the last second before the start, or [the faults that lose commits anyway](bugs/late-etcd-member-loses-saved-writes.md#what-remains), besides an old disk.
 
 ## Changing the members
 
@@ -57,7 +77,19 @@ The addresses were fixed in every config. Now `etcd/members` in etcd overrides t
 | A new member's config does not list it | Otherwise, after etcd is begun anew, it would add itself to founders that do not know of it |
 | No `move` | Its order depends on whether the old member lives, and a person must start the new one in between |
 
+`etcd remove` failed once in a test: a successor that had waited for it changed the list between its two steps. The second step now reads the list again.
+
 Members that wait without a quorum pass on the newest list, since an old disk has an old one.
+
+### A second etcd
+
+An empty disk has no list at all. A model tester grew etcd from three members to seven and emptied the three founders' disks. They knew only each other, and founded a second etcd beside the live quorum.
+The live members could tell them, but founders would have to wait some guessed time for that, at every first start. Two rules need no timer:
+
+- There are at most six members, so without the founders there is no quorum. Founders that were all removed can still found an etcd, if their services are started on empty disks. So:
+- Once the members have changed, a node notes etcd's cluster id, and takes a member with another for unavailable. Before that a founding needs every member, so there is no second one to fear.
+
+A node with an empty disk and a config that names only such founders would still join theirs.
 
 ## etcd 3.7
 
@@ -70,6 +102,6 @@ No etcd after 3.4.23 could be installed, so a script that refuses the old spelli
 | --- | --- | --- |
 | From the start of `varve etcd` until the member answers, six restarts on a busy machine | 0.18 to 0.28 s | 0.26 to 0.37 s |
 | Changes of membership, and copies of the database, for a restart | 2, and 1 | None |
-| Lines in `node/etcd`, without `revoked` | 673 | 1181, of which 231 change members and place them in racks |
+| Lines in `node/etcd`, without `revoked` | 673 | 1203, of which 231 change members and place them in racks |
 
 The code has grown. The rule for a start without a quorum, and the nodes' notes, could go only if a power cut that kills one machine of three were left to an operator.

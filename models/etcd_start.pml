@@ -2,11 +2,13 @@
  *
  * The copy of member 0's disk is taken at any step, also while it is stopped. A call between two members is
  * one step, and may be put off for ever, so an old leader or candidate may act at any later time. Without CUT,
- * member 0 alone restarts, up to STARTS times. With CUT all stop at once, and LATE of them never return.
- * A member that joins as a new one stays out. The nodes' notes are left out: they only hold a start up.
+ * member 0 alone restarts, up to STARTS times. With CUT all stop at once, and LATE of them miss the start.
+ * A member that joins as a new one stays out. The nodes' notes only hold a start up. With NOTED they have every
+ * commit, and without it there are none.
  *
- * Checked: every later leader has all that was committed, no commit undoes another, and, while the others keep
- * running, no term has two leaders.
+ * Checked: every later leader has all that was committed, no commit undoes another, no member returns with an
+ * entry that differs from another of the same index and term, and, while the others keep running, no term has
+ * two leaders.
  */
 #ifndef N
 #define N 3
@@ -50,6 +52,8 @@ byte role[N], agreed[N]; /* Those who have voted for it, or have its last entry.
 byte running = BIT(N) - 1, waiting;
 byte copy_term, copy_vote = NOBODY, copy_log;
 byte barrier; /* The log that ends with it, once it is proposed. */
+byte left_out; /* Those that the start did without. */
+byte forked;   /* Those that had an entry of some index and term before a leader made another. */
 byte committed, led_terms, writes, starts;
 hidden byte k, best, chosen;
 
@@ -88,7 +92,11 @@ inline ask(i, j) {
 }
 
 inline append(i) {
-  log[i] = log[i] * 4 + term[i]; agreed[i] = BIT(i)
+  log[i] = log[i] * 4 + term[i]; agreed[i] = BIT(i);
+#ifdef CUT
+  for (k : 0 .. N - 1) { forked = forked | (!IS_UP(k) && HAS(log[k], log[i]) -> BIT(k) : 0) }
+#endif
+  skip
 }
 
 inline replicate(i, j) {
@@ -126,8 +134,9 @@ bool copy_was_stopped;
 
 /* choose_etcd_return() */
 #define KEEPS_IDENTITY(m) \
-  (PASSED && (barrier == 0 || LAST_TERM(log[m]) == LAST_TERM(barrier) || \
-              LAST_TERM(log[m]) < LAST_TERM(barrier) && !HAS_RIVAL))
+  (PASSED && !(left_out & BIT(m)) && \
+   (barrier == 0 || LAST_TERM(log[m]) == LAST_TERM(barrier) || \
+    LAST_TERM(log[m]) < LAST_TERM(barrier) && !HAS_RIVAL))
 
 /* choose_etcd_move(), once the members that are late have been waited for. */
 inline start_bare_majority() {
@@ -151,7 +160,13 @@ inline start_bare_majority() {
 #ifdef BUG_START_ALL
   chosen = waiting;
 #endif
-  running = chosen; waiting = waiting & ~chosen
+#ifdef NOTED
+  for (k : 0 .. N - 1) { chosen = (HAS(log[k], committed) -> chosen : chosen & ~BIT(k)) }
+#endif
+#ifndef BUG_A_LATE_MEMBER_KEEPS_ITS_DISK
+  left_out = BIT(N) - 1 - waiting;
+#endif
+  running = chosen; waiting = BIT(N) - 1 - chosen
 }
 
 #define CALLS(i, j) \
@@ -165,6 +180,7 @@ end:
   :: d_step { role[_pid] == LEADER && writes < WRITES -> writes++; append(_pid) }
   :: d_step { role[_pid] == LEADER && waiting && barrier == 0 -> append(_pid); barrier = log[_pid] }
   :: d_step { (waiting & BIT(_pid)) && running && KEEPS_IDENTITY(_pid) ->
+       assert(!(forked & BIT(_pid)));
        waiting = waiting & ~BIT(_pid); running = running | BIT(_pid) }
   CALLS(_pid, 0) CALLS(_pid, 1) CALLS(_pid, 2) CALLS(_pid, 3) CALLS(_pid, 4)
   od

@@ -35,40 +35,50 @@ A note each second left the commits of the last second without a witness. Two di
 | Wait for the third member | Safe, but a power cut that kills one machine would keep the site down until an operator acts |
 | Wait for it only if one of the other two was missing before the cut | The same for every site that is shut down one machine at a time, or that had a member down unnoticed. The operator could only accept the very same risk |
 | Note every commit before it returns | Two syncs of a journal's disk in every failover, for a fault that needs a missing member |
-| Do that only while a member is missing | Built (`WitnessedEtcd`) |
+| Do that only while a member is missing | Built, and later replaced |
 
-Each node probes the members once a second. While one fails that, a commit returns only once the node has read etcd's index and synced it. Commits share their notes. A disk that takes over a second
-is not waited for, or one hung disk would stop its node's commits.
-
-## What no rule can close
-
-Two members that wait cannot tell "nothing more was committed" from "more was, and only the third has it". Only a witness can. On three machines, with one down during the commit, one put back and one late, no disk that is
-present ever had it, be it a member's or a node's. The disks that are present are then as they would be after a harmless power cut that killed one machine, and no rule can both start after that and lose nothing here.
-
-It is the same for a commit in the two or three seconds before a missing member is noticed, or by a node whose disk is late, old or hung, if the power fails before another node's next note.
+Each node probed the members once a second. While one failed that, a commit returned only once the node had read etcd's index and synced it. But that node could be on the late machine.
 
 ## Five members
 
 From five nodes up there are now five members, and a cluster of three can add two. A commit is on three disks. One may be late and one old, and the third is then among the four that compare disks, whoever
-else was down. So the case as written loses nothing, with no help from the nodes. It takes two members down, or two late, or two old disks, and then the nodes' notes must fail as well.
+else was down. `models/etcd_start.pml` shows both halves: `N=5 CUT LATE=1` holds, and `N=3 CUT LATE=1` does not.
 
-With three members it stays a limit. The disks that are present are, byte for byte, those of a lawful history: the power failed at the moment of the copy, and killed the third machine. A design can only
-choose between starting in both histories and waiting for an operator in both. That operator would have no more to go on, and while etcd is down nothing ships and no group fails over.
-`models/etcd_start.pml` shows both halves: `N=5 CUT LATE=1` holds, and `N=3 CUT LATE=1` does not.
+It was proposed to call three members a limit. A second model refused that: the third member is only late, so waiting for it loses nothing.
+
+## Each disk must reach the notes
+
+The notes were compared with the freshest disk alone. That asked the wrong question. A commit is hidden only if one of the two was absent from it, and the nodes can know of an absence long before the commit is made.
+
+| Option | Verdict |
+| --- | --- |
+| Always wait for the third | Loses nothing, and is the least code. Every power cut that kills a machine would need an operator |
+| Note every commit on two nodes before it returns | Reasoned. A call and two syncs in every failover, and nothing for a machine that goes back whole |
+| A node speaks only if its journal has no epoch newer than its note | Reasoned. It would cover placements in the last second, but no pin or revocation, nor a machine that goes back whole |
+| Ask the splitters | Reasoned. They lose power too, so they can only ever object, and never prove a start safe |
+| The nodes note which members are missing | Reasoned. It needs the probes, and misses a copy from before the member stopped |
+| The log moves every second, and each disk must itself reach the notes | Built |
+
+Each node adds an empty entry once a second, and notes the index. A member that was down is then behind the notes, and so is a copy, and neither starts while the third is missing. Members that lost power together are not, so they need no operator.
+An index is noted only if the quorum outlives it by 250 ms, since machines do not lose power in the same instant. The probes, and the commits that waited for a note, are gone.
+
+A disk that is behind may still start beside a member that has run on, or beside two current disks of five, if those that may be behind make no majority. Otherwise it waits, and names the file by which an operator lets it go on.
+The price: if one member is down and a second machine then dies, the first needs that operator when it returns. That holds even beside a third that has run on, unless the dead machine refuses connections.
+
+## What remains
+
+The two disks, and the note of every node that answers, must all end within about a second of each other. So one member stops, and either the power fails within that second, or the copy that is put back is from that second and holds
+the only witness too. Snapshots taken while the whole site is shut down are such copies, if one machine then stays down. Those disks are, byte for byte, what a power cut that killed the third machine leaves.
+Only waiting after every such cut would survive it, so the row stays open.
 
 ## Tests
 
-`test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late`.
-
-`test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one`, `EtcdRule.ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut` and `EtcdTest.WithoutOneMemberACommitIsNotedOnTheNodesDiskBeforeItReturns`.
-[The case](../../tests/known_issues/loss/late-etcd-member-loses-saved-writes.py) commits past every node, as one whose disk does not return would, on three members, and is expected to fail.
+`test_a_commit_that_no_node_noted_outlasts_a_member_down_an_old_disk_and_a_late_one`, which lost its key before, `test_a_power_cut_that_kills_one_machine_needs_no_operator`,
+`test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operators_word`, `test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one`,
+`test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late` and `EtcdRule.*`.
+[The case](../../tests/known_issues/loss/late-etcd-member-loses-saved-writes.py) shows what remains, and is expected to fail.
 
 ## Cost
 
-Up to five calls to etcd and one small sync a second on each node, and a new file, `journal/etcd.seen`. While a member is missing, each commit takes two more calls and a synced file.
+On each node, each second: one entry in etcd's log, which changes no revision, two more calls, and one small sync of `journal/etcd.seen`. No commit waits for a note.
 Nodes that have never reached etcd are no witnesses. The way on is then to start the third member, on an empty disk if need be.
-
-## A second model's reading
-
-The limit is not accepted, and the row stays open for three members. It is true that the two disks cannot tell this from a dead machine. But waiting for the third survives it, with no loss and no operator, since the third is only late.
-The price is an operator after a power cut that kills a machine. That is a choice between two designs, and may be the right one. The test of five members does assert that the commit is kept.

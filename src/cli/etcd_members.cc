@@ -11,7 +11,8 @@ namespace {
 
 using State = ListedMember::State;
 
-constexpr size_t kMostMembers = 7;
+// Three founders on empty disks know only each other, and found etcd anew. The rest must then have no quorum.
+constexpr size_t kMostMembers = 6;
 constexpr size_t kLeastMembers = 3;
 
 struct Options {
@@ -118,13 +119,16 @@ Task<> require_spare(Etcd& etcd, const MemberList& list, const Address& leaving)
                 silent.empty() ? leaving : silent.front());
 }
 
-// A leader that removes itself gives no answer, and the others must elect another.
-Task<> dismiss(Etcd& etcd, Address peer) {
+// A leader that removes itself gives no answer, and the others must elect another. A successor that has
+// waited for this removal changes the list meanwhile. Returns the list without the member.
+Task<MemberList> dismiss(Etcd& etcd, Address peer) {
   for (const Instant deadline = now() + kPatience;; co_await sleep_for(200ms)) {
     try {
       co_await remove_from_raft(etcd, peer);
-      co_await etcd.get("quorum");
-      co_return;
+      auto list = co_await load<MemberList>(etcd, MemberList::kKey);
+      std::erase_if(list.value.members, [&](const ListedMember& each) { return each.peer == peer; });
+      co_await store_members(etcd, list);
+      co_return list.value;
     } catch (const Error& error) {
       if (now() > deadline)
         throw Error(error.code(), "the removal has begun: run this again to finish it: {}", error.what());
@@ -145,9 +149,7 @@ Task<> remove(Invocation& invocation, const Options& options) {
   leaving->state = State::kLeaving;
   co_await store_members(etcd, list);
   etcd.use_endpoints(list.value.endpoints());
-  co_await dismiss(etcd, leaving->peer);
-  members.erase(leaving);
-  co_await store_members(etcd, list);
+  list.value = co_await dismiss(etcd, leaving->peer);
   update_cluster_file(invocation, list.value);
   if (list.value.voters().size() < kLeastMembers)
     spdlog::warn("etcd now stops if one more member does: add another, with `varve etcd add`");

@@ -42,7 +42,8 @@ Task<> serve(Invocation& invocation) {
   LocalDisk index_files(config.node.data_dir / "index");
   PacedDisk index_disk(index_files);
   TlsNetwork to_etcd(config.etcd.credentials);
-  WitnessedEtcd etcd(etcd_options(config.etcd), journal_disk, to_etcd);
+  WitnessedEtcd etcd(etcd_options(config.etcd), journal_disk, to_etcd,
+                     co_await load_seen_of_etcd(journal_disk));
   Scope upkeep;
   upkeep.spawn(repeat("watching etcd's quota", 30s, [&]() -> Task<> {
     co_await sleep_for(30s);

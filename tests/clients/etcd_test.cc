@@ -226,30 +226,26 @@ TEST_F(EtcdTest, GoesOnWithoutAnyOneMember) {
   });
 }
 
-// Whichever leads is paused in its turn, as is the member that the client uses.
-TEST_F(EtcdTest, WithoutOneMemberACommitIsNotedOnTheNodesDiskBeforeItReturns) {
+TEST_F(EtcdTest, ANodesNotePassesAStoppedMemberThoughNothingChanges) {
   start(3);
-  members_[2].reset();
   loop_.run([&]() -> Task<> {
+    while (!(co_await etcd_->silent_members()).empty()) co_await sleep_for(50ms);
+    const Revision revision = co_await put("k", "v");
+    const uint64_t before = co_await etcd_->committed_index_of(etcd_->chosen_member());
+    members_[2].reset();
     LocalDisk disk(folder_ / "node");
     TlsNetwork network({authority_.certificate, node_.certificate, node_.key});
-    WitnessedEtcd witnessed(options(), disk, network, 1min);
-    while (!witnessed.lacks_member()) co_await sleep_for(10ms);
-    for (int commits = 0; commits < 5;) {
-      try {
-        co_await etcd_->get("key");
-        const uint64_t before = co_await etcd_->committed_index_of(etcd_->chosen_member());
-        co_await witnessed.commit({.changes = {{"key", text("value")}}});
-        const std::optional<Bytes> note = co_await disk.load(SeenOfEtcd::kFile);
-        EXPECT_GT(note ? decode<SeenOfEtcd>(*note).committed_index : 0, before);
-        ++commits;
-      } catch (const Error& error) {  // An election is under way.
-        if (error.code() != ErrorCode::kUnavailable) throw;
-      }
+    const WitnessedEtcd witnessed(options(), disk, network, {});
+    // An election takes an entry too.
+    for (uint64_t noted = 0; noted < before + 4; co_await sleep_for(50ms)) {
+      if (const auto note = co_await disk.load(SeenOfEtcd::kFile))
+        noted = decode<SeenOfEtcd>(*note).committed_index;
     }
+    EXPECT_EQ(co_await put("k", "w"), revision + 1);
   });
 }
 
+// Whichever leads is paused in its turn, as is the member that the client uses.
 TEST_F(EtcdTest, AChangeThatASilentMemberStrandsIsGivenUpWithoutATimeout) {
   start(3);
   loop_.run([&]() -> Task<> {

@@ -1,5 +1,6 @@
 """Where etcd's members are put, and how an operator adds, moves and removes them."""
 
+import shutil
 import socket
 import tomllib
 from collections import Counter
@@ -128,3 +129,34 @@ def test_a_dead_member_of_three_is_removed_before_its_successor_joins(lab):
         wait_until(lambda: states(lab, cluster)[address] == "up", "the new member")
         lab.kill("etcd2")
         create_group_soon(lab, "g")
+
+
+def test_the_founders_are_never_so_few_that_the_rest_have_a_quorum(lab):
+    def invite(**expect):
+        words = ("etcd", "add", free_address("127.0.0.1"), "--out", lab.fresh_path("etcd"))
+        return lab.varve(*words, config=lab.root / "cluster.toml", **expect)
+
+    for _ in range(3):
+        invite()
+    assert "which is the most" in invite(expect=1).stderr
+
+
+def test_nodes_trust_no_etcd_that_removed_members_found_anew(lab):
+    cluster, founders, nodes = lab.root / "cluster.toml", lab.processes("etcd"), lab.names("node")
+    lab.create_group("g")
+    with ExitStack() as stack:
+        for member in founders:
+            address, _ = add_member(lab, cluster, stack)
+            lab.stopped.add(member["name"])
+            lab.varve("etcd", "remove", member["address"], config=cluster)
+        notes = [lab.data_dir(node) / "journal/etcd.seen" for node in nodes]
+        wait_until(lambda: all(address.encode() in note.read_bytes() for note in notes), "the notes")
+        lab.kill(*nodes, *lab.names("etcd"))
+        for member in lab.names("etcd"):
+            shutil.rmtree(lab.data_dir(member))
+        lab.start_together(*lab.names("etcd"))
+        for member in lab.names("etcd"):
+            lab.etcd_status(member)
+        lab.start_together(*nodes)  # Their configs name only the founders.
+        create_group_soon(lab, "h")
+        assert [group["name"] for group in lab.json("status")["groups"]] == ["g", "h"]

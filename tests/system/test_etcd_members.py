@@ -34,13 +34,23 @@ def groups_in_etcd(lab):
 
 
 def create_groups_until_nodes_note_it(lab):
-    marks = [lab.data_dir(node) / "journal" / "etcd.seen" for node in lab.names("node")]
     for group in ("next", "last"):
-        before = [mark.exists() and mark.read_bytes() for mark in marks]
         lab.create_group(group)
+    marks = [lab.data_dir(node) / "journal" / "etcd.seen" for node in lab.names("node")]
+    for _ in range(2):  # The first note may have looked before.
+        before = [mark.exists() and mark.read_bytes() for mark in marks]
         wait_until(
-            lambda: any(m.exists() and m.read_bytes() != b for m, b in zip(marks, before)), "a node's note"
+            lambda: all(m.exists() and m.read_bytes() != b for m, b in zip(marks, before)), "the nodes' notes"
         )
+
+
+def put_key(lab, name):
+    """Through etcd1, past every node."""
+    Etcd(lab).call("put", key=b64encode(name).decode(), value=b64encode(name).decode())
+
+
+def has_key(lab, name):
+    return "kvs" in Etcd(lab).call("range", key=b64encode(name).decode())
 
 
 def identity(lab, member):
@@ -224,13 +234,93 @@ def test_two_members_restart_while_the_third_stays_dead(lab):
     assert groups_in_etcd(lab) == ["g"]
 
 
-def test_a_lagging_member_and_a_fresh_one_restart_while_the_third_stays_dead(lab):
+def test_a_power_cut_that_kills_one_machine_needs_no_operator(lab):
+    lab.create_group("g")
+    lab.load(lab.protect("g/v"), bytes="1MB").wait()
+    before = lab.bookmark("g", "before")
+    lab.kill(*MEMBERS, *lab.names("node"))
+    lab.start_together("etcd1", "etcd2", "node1", "node2")
+    assert groups_in_etcd(lab) == ["g"]
+    lab.wait("g", "protected")
+    lab.assert_exact(before)
+
+
+def test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operators_word(lab):
     lab.kill("etcd2")
     create_groups_until_nodes_note_it(lab)
     lab.kill("etcd1", "etcd3")
-    lab.start("etcd1")
-    lab.start("etcd2")
+    (consent := lab.data_dir("etcd2") / "start-without-missing").touch()  # Too early to count.
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(lab.start_together, "etcd1", "etcd2")
+        wait_until(lambda: f"touch {consent}" in log_of(lab, "etcd2"), "it to name the command")
+        consent.touch()
+        starting.result()
     assert groups_in_etcd(lab) == ["last", "next"]
+    assert not consent.exists()
+
+
+def test_a_commit_that_no_node_noted_outlasts_a_member_down_an_old_disk_and_a_late_one(lab):
+    lab.kill("etcd3")
+    create_groups_until_nodes_note_it(lab)
+    lab.kill(*lab.names("node"))
+    old = copy_disk(lab, "etcd2")
+    put_key(lab, b"last-commit")
+    lab.kill("etcd1", "etcd2")
+    swap_disk(lab, "etcd2", old)
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(lab.start_together, "etcd2", "etcd3", *lab.names("node"))
+        try:
+            wait_until(lambda: starting.done() or "is behind" in log_of(lab, "etcd3"), "it to choose")
+        finally:
+            lab.start("etcd1")
+        starting.result()
+    assert has_key(lab, b"last-commit")
+
+
+def test_an_old_disk_does_not_start_while_a_lagging_member_that_it_could_elect_is_paused(lab):
+    leader = lab.etcd_leader()
+    reverted, lagging = (member for member in MEMBERS if member != leader)
+    old = copy_disk(lab, reverted)
+    lab.pause(lagging)
+    create_groups_until_nodes_note_it(lab)
+    lab.kill(reverted)
+    swap_disk(lab, reverted, old)
+    seen = len(log_of(lab, reverted))
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(lab.start, reverted)
+        try:
+            wait_until(lambda: starting.done() or "is behind" in log_of(lab, reverted), "it to choose")
+            assert "among the freshest" not in log_of(lab, reverted)[seen:]
+        finally:
+            lab.resume(lagging)
+        starting.result()
+    identity(lab, reverted)
+    lab.kill(leader)
+    assert groups_in_etcd(lab) == ["last", "next"]
+
+
+def test_a_member_that_a_start_did_without_keeps_no_entry_of_a_term_that_was_used_again(lab):
+    """A disk and all notes go back to when etcd3 stopped, which nothing can see. All must still agree."""
+    nodes, before = lab.names("node"), identity(lab, "etcd1")
+    lab.kill(*nodes, *MEMBERS)
+    old = shutil.copytree(lab.data_dir("etcd2"), lab.fresh_path("disk"))
+    notes = [lab.data_dir(node) / "journal" / "etcd.seen" for node in nodes]
+    old_notes = [note.read_bytes() for note in notes]
+    lab.start_together("etcd1", "etcd2", *nodes)
+    put_key(lab, b"forked")
+    lab.kill("etcd1", "etcd2", *nodes)
+    swap_disk(lab, "etcd2", old)
+    for note, content in zip(notes, old_notes):
+        note.write_bytes(content)
+    lab.start_together("etcd2", "etcd3", *nodes)
+    create_groups_until_nodes_note_it(lab)
+    lab.start("etcd1")
+    after = identity(lab, "etcd1")
+    assert not has_key(lab, b"forked")
+    assert after != before
+    lab.kill("etcd1")
+    lab.start("etcd1")
+    assert identity(lab, "etcd1") == after
 
 
 def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):

@@ -204,6 +204,10 @@ std::unique_ptr<KvWatch> Etcd::watch(std::string prefix, Revision after) {
   return std::make_unique<Watch>(*gateway_, prefix_.size(), prefix_ + prefix, after);
 }
 
+std::string Etcd::cluster_id() const { return gateway_->cluster_id(); }
+
+void Etcd::trust_only(std::string cluster_id) { gateway_->trust_only(std::move(cluster_id)); }
+
 Task<std::vector<std::string>> Etcd::silent_members() {
   const std::vector<size_t> members = gateway_->members();
   std::set<Address> silent;

@@ -54,6 +54,10 @@ class Etcd : public Kv {
   size_t chosen_member() const;
   uint64_t term() const;
 
+  // Each founding of etcd has another id. Members with any but the trusted one count as unavailable.
+  std::string cluster_id() const;
+  void trust_only(std::string cluster_id);
+
   // How far that member knows Raft's log to be committed, also if it has no quorum.
   Task<uint64_t> committed_index_of(size_t member);
 

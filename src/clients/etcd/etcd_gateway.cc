@@ -79,6 +79,14 @@ Json Etcd::Gateway::parse(size_t member, const HttpResponse& response) {
   if (response.status != 200 || !reply["header"].is_object()) {
     throw Error(code_of_grpc(reply.value("code", 0)), "etcd at {}: {}", address, reply.value("message", ""));
   }
+  const std::string cluster_id = reply["header"].value("cluster_id", Json()).dump();
+  if (!trusted_id_.empty() && cluster_id != trusted_id_) {
+    throw Error(
+        ErrorCode::kUnavailable,
+        "etcd at {} was founded anew, and is not the one that this node knows: see Losing etcd in operate.md",
+        address);
+  }
+  cluster_id_ = cluster_id;
   members_[member].answered = now();
   term_ = reply["header"].value("raft_term", Json());
   return reply;

@@ -31,6 +31,8 @@ class Etcd::Gateway {
   std::vector<size_t> members() const { return used_; }
   const Address& endpoint(size_t member) const { return endpoints_[member]; }
   const Json& term() const { return term_; }
+  const std::string& cluster_id() const { return cluster_id_; }
+  void trust_only(std::string cluster_id) { trusted_id_ = std::move(cluster_id); }
 
   // The member that last answered a read.
   size_t member() const { return member_; }
@@ -70,6 +72,8 @@ class Etcd::Gateway {
   size_t member_ = 0;
   std::vector<Member> members_;
   Json term_;  // In the last answer. It changes with etcd's leader.
+  std::string cluster_id_;
+  std::string trusted_id_;
 
   std::optional<Instant> lost_at_;  // A read failed, so the next waits until some member answers a probe.
   size_t searchers_ = 0;

@@ -24,8 +24,14 @@ EtcdOptions options_for(EtcdConfig config, const MemberList& list) {
   return etcd_options(config);
 }
 
-void explain(EtcdMove wait) {
-  if (wait == EtcdMove::kWaitForNodes) {
+void explain(EtcdMove wait, const std::filesystem::path& consent) {
+  if (wait == EtcdMove::kWaitForOperator) {
+    spdlog::warn(
+        "this disk is behind, so the missing member alone may have the last changes: start it. If it is "
+        "gone, "
+        "and no member's disk was put back, run `touch {}`",
+        consent.string());
+  } else if (wait == EtcdMove::kWaitForNodes) {
     spdlog::info(
         "a member is missing or frozen: waiting for it, even on an empty disk, or for two nodes to confirm "
         "that no change is lost without it");
@@ -55,7 +61,11 @@ Task<PortState> knock_at(Address address) {
 }
 
 Conference::Conference(const EtcdConfig& config, MemberDisk own)
-    : own_(std::move(own)), network_(config.credentials), etcd_(options_for(config, own_.list)) {
+    : own_(std::move(own)),
+      consent_(config.data_dir / "start-without-missing"),
+      network_(config.credentials),
+      etcd_(options_for(config, own_.list)) {
+  std::filesystem::remove(consent_);  // It was meant for an earlier start.
   hear(own_);
   server_.handle<EtcdSeenRequest>({Role::kNode},
                                   [this](Identity node, EtcdSeenRequest request) -> Task<Done> {
@@ -82,9 +92,24 @@ Task<EtcdMove> Conference::await_move() {
     for (const auto& [node, index] : seen_by_nodes_) seen.push_back(index);
     const EtcdMove move = choose_etcd_move(members_, self, now() - changed_at_, seen);
     if (move == EtcdMove::kFound || move == EtcdMove::kResume) co_return move;
-    if (move != EtcdMove::kWait && std::exchange(said, move) != move) explain(move);
+    if (move == EtcdMove::kWaitForOperator && std::filesystem::remove(consent_)) co_return EtcdMove::kResume;
+    if (move != EtcdMove::kWait && std::exchange(said, move) != move) explain(move, consent_);
   }
   co_return EtcdMove::kWait;
+}
+
+// Where a majority runs and has no quorum, any that does not answer may be the frozen one.
+std::vector<Address> Conference::left_out() const {
+  const size_t running = std::ranges::count(members_, State::kRunning, &EtcdPeerView::state);
+  std::vector<Address> peers;
+  for (size_t member = 0; member < voters_.size(); ++member) {
+    const EtcdPeerView& view = members_[member];
+    const bool is_frozen =
+        view.state == State::kRunning && !view.answers && running >= majority_of(voters_.size());
+    if (view.state == State::kSilent || is_frozen || keeps_failing(view))
+      peers.push_back(voters_[member].peer);
+  }
+  return peers;
 }
 
 void Conference::see(size_t member, EtcdPeerView view) {
@@ -93,6 +118,7 @@ void Conference::see(size_t member, EtcdPeerView view) {
       view.state == State::kWaiting && before.state != State::kWaiting && !has_waited_.insert(member).second;
   view.failed_starts = before.failed_starts + (has_come_back ? 1 : 0);
   view.answers = before.answers && view.state == State::kRunning;
+  view.is_stopped = before.is_stopped && view.state == State::kSilent;
   if (view != before && !keeps_failing(before)) changed_at_ = now();
   members_[member] = view;
 }
@@ -129,6 +155,8 @@ Task<> Conference::look_at(size_t member) {
   }
   see(member, {running ? State::kRunning : State::kSilent, log, members_[member].seen_empty});
   members_[member].answers = answers;
+  const bool is_stopped = !running && co_await knock_at(voters_[member].peer) == PortState::kClosed;
+  members_[member].is_stopped = is_stopped && members_[member].state == State::kSilent;
 }
 
 }  // namespace varve

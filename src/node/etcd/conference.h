@@ -36,6 +36,9 @@ class Conference {
   // That of the first member, on which all founders agree.
   const std::string& founding_token() const { return founding_token_; }
 
+  // The members that a start by kResume does without.
+  std::vector<Address> left_out() const;
+
  private:
   void see(size_t member, EtcdPeerView view);
   void hear(const MemberDisk& disk);
@@ -43,6 +46,7 @@ class Conference {
   Task<> look_at(size_t member);
 
   MemberDisk own_;
+  std::filesystem::path consent_;  // An operator makes this file.
   uint64_t list_version_ = own_.list.version;
   std::vector<ListedMember> voters_ = own_.list.voters();
   std::vector<EtcdPeerView> members_{voters_.size()};

@@ -5,6 +5,7 @@
 #include "base/io/local_disk.h"
 #include "config/text.h"
 #include "node/etcd/conference.h"
+#include "node/etcd/witness.h"
 
 namespace varve {
 namespace {
@@ -24,11 +25,12 @@ std::string load_founding_token(const fs::path& file) {
   return read_text_file(file);
 }
 
-// Erasing an absent key changes nothing, but takes an entry in the log.
+std::string read_if_there(const fs::path& file) { return exists(file) ? read_text_file(file) : ""; }
+
 Task<std::optional<EtcdMove>> pass_barrier(Etcd& others) {
   while (true) {
     try {
-      co_await others.commit({.changes = {{"etcd/barrier", std::nullopt}}});
+      co_await add_empty_entry(others);
       co_return std::nullopt;
     } catch (const Error& error) {
       spdlog::debug("the other members have no quorum: {}", error.what());
@@ -69,6 +71,8 @@ class Preparation {
   CommandLine command(const CommandLine& how_to_join = {"--initial-cluster-state=existing"}) const {
     CommandLine words = program_;
     words.push_back("--advertise-client-urls=" + url_of(own_entry().endpoint));
+    const bool has_log = exists(config_.data_dir / "member");  // Without one, etcd finds itself by its name.
+    words.push_back("--name=" + config_.member + (has_log ? read_if_there(left_out_file_) : ""));
     words.insert(words.end(), how_to_join.begin(), how_to_join.end());
     return words;
   }
@@ -89,6 +93,7 @@ class Preparation {
       if (move == EtcdMove::kFound) co_return found(conference.founding_token());
       if (move == EtcdMove::kResume) {
         spdlog::info("etcd has no quorum, and this disk is among the freshest: starting on it");
+        if (const std::vector<Address> peers = conference.left_out(); !peers.empty()) leave_out(peers);
         co_return command();
       }
       list_ = conference.newest_list();
@@ -96,6 +101,12 @@ class Preparation {
     }
     // From here on the disk may be disowned, so it no longer counts in the others' choice.
     co_return co_await come_back(others, disk);
+  }
+
+  // It goes into this member's name, which etcd commits before it serves anyone.
+  void leave_out(const std::vector<Address>& peers) const {
+    write_private_file(left_out_file_,
+                       fmt::format("/without/{}/{:016x}", fmt::join(peers, "/"), runtime().random()));
   }
 
   CommandLine found(const std::string& token) {
@@ -128,14 +139,18 @@ class Preparation {
 
   Task<ReturnFacts> look(Etcd& others, const RaftDisk& disk) {
     ReturnFacts facts{.log = disk.log};
-    for (const EtcdMember& member : co_await others.members()) {
-      if (member.id == disk.member_id && member.peer_urls == std::vector{url_of(config_.member)})
-        facts.is_member = true;
-    }
-    facts.term = others.term();
     for (const Address& silent : co_await others.silent_members()) {
       if (co_await knock_at(silent) != PortState::kClosed) facts.may_have_rival = true;
     }
+    const std::string heeded = read_if_there(heeded_file_);
+    for (const EtcdMember& member : co_await others.members()) {
+      if (member.id == disk.member_id && member.peer_urls == std::vector{url_of(config_.member)})
+        facts.is_member = true;
+      if (member.name.find("/" + config_.member + "/") != std::string::npos &&
+          heeded.find(member.name) == std::string::npos)
+        facts.was_left_out = true;
+    }
+    facts.term = others.term();
     co_return facts;
   }
 
@@ -155,11 +170,14 @@ class Preparation {
     spdlog::info("the other members have a quorum: joining as a new member");
     co_await remove_from_raft(others, config_.member);
     std::vector<std::string> members;
+    std::string names;
     for (const EtcdMember& member : co_await others.add_member(url_of(config_.member))) {
+      names += member.name + "\n";
       for (const std::string& url : member.peer_urls)
         members.push_back(url.substr(url_of("").size()) + "=" + url);
     }
     fs::remove_all(config_.data_dir / "member");
+    write_private_file(heeded_file_, names);
     co_return command(
         {"--initial-cluster-state=existing", fmt::format("--initial-cluster={}", fmt::join(members, ","))});
   }
@@ -167,6 +185,8 @@ class Preparation {
   const EtcdConfig& config_;
   CommandLine program_;
   fs::path token_file_ = config_.data_dir / "founding-token";
+  fs::path left_out_file_ = config_.data_dir / "left-out";
+  fs::path heeded_file_ = config_.data_dir / "names-at-joining";
   MemberList list_ = remembered_members(config_);
   std::string complaint_;
 };

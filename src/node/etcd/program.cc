@@ -81,7 +81,7 @@ Task<CommandLine> prepare_etcd_program(const EtcdConfig& config) {
   write_private_file(tls / "ca.pem", config.credentials.authority);
   write_private_file(tls / "member.pem", config.credentials.certificate + config.credentials.key);
   CommandLine words = {
-      "etcd", "--name=" + config.member, "--data-dir=" + config.data_dir.string(),
+      "etcd", "--data-dir=" + config.data_dir.string(),
       "--listen-peer-urls=" + url_of(listen_address(config.member)),
       "--initial-advertise-peer-urls=" + url_of(config.member), "--pre-vote", "--heartbeat-interval=50",
       fmt::format("--election-timeout={}", choose_election_timeout(config.data_dir).count()),

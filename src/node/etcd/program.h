@@ -8,8 +8,8 @@ namespace varve {
 
 using CommandLine = std::vector<std::string>;
 
-// All but the addresses for clients, and how to join. Writes the files that it names. Throws if the installed
-// etcd does not take these flags.
+// All but the name, the addresses for clients, and how to join. Writes the files that it names. Throws if the
+// installed etcd does not take these flags.
 Task<CommandLine> prepare_etcd_program(const EtcdConfig& config);
 
 // Runs etcd until it has caught up, out of the clients' reach, and stops it. Returns false if it ends by

@@ -12,29 +12,11 @@ constexpr Duration kWaitForQuorum = 15s;
 // One may share its machine, and so its old disk, with a member.
 constexpr size_t kLeastWitnesses = 2;
 
-namespace {
-
-uint64_t furthest_of(const std::vector<EtcdPeerView>& members) {
-  uint64_t furthest = 0;
-  for (const EtcdPeerView& member : members) furthest = std::max(furthest, member.log.index);
-  return furthest;
-}
-
-// How far the running members reach at least, whichever of those that do not answer is the frozen one.
-uint64_t reach_without_frozen(std::vector<EtcdPeerView> members) {
-  std::erase_if(members, [](const EtcdPeerView& one) { return one.state != EtcdPeerView::State::kRunning; });
-  uint64_t least = UINT64_MAX;
-  for (const EtcdPeerView& member : members) least = std::min(least, member.log.index);
-  std::erase_if(members, [](const EtcdPeerView& one) { return !one.answers; });
-  return std::max(least, furthest_of(members));
-}
-
-}  // namespace
-
 // A disk from before the leader's term may have forgotten that term, and its vote in it. A rival that is
 // still leader or candidate of such a term could use that. With three members the barrier leaves no rival.
 EtcdReturn choose_etcd_return(const ReturnFacts& facts, Duration waited) {
-  if (facts.log.empty() || !facts.is_member || facts.log.term > facts.term) return EtcdReturn::kJoinAsNew;
+  if (facts.log.empty() || !facts.is_member || facts.was_left_out || facts.log.term > facts.term)
+    return EtcdReturn::kJoinAsNew;
   if (facts.log.term == facts.term || !facts.may_have_rival) return EtcdReturn::kKeepIdentity;
   return waited < kWaitForSilent ? EtcdReturn::kWait : EtcdReturn::kJoinAsNew;
 }
@@ -61,20 +43,30 @@ EtcdMove choose_etcd_move(std::vector<EtcdPeerView> members, size_t self, Durati
   if (members.size() - silent < majority) return EtcdMove::kWait;
   if (silent > 0 && unchanged_for < kWaitForSilent) return EtcdMove::kWait;
 
+  // Of those that wait, only the ones before us start.
   size_t fresher = 0;
+  size_t current = 0;  // Disks that have all that the nodes have seen.
+  size_t behind = 0;   // Members that may lack some of it, and may run.
+  bool current_has_run_on = false;
+  const uint64_t seen = seen_by_nodes.empty() ? 0 : std::ranges::max(seen_by_nodes);
   for (size_t other = 0; other < members.size(); ++other) {
-    const RaftLogEnd& log = members[other].log;
-    if (members[other].state == State::kWaiting && (log > own || (log == own && other < self))) ++fresher;
+    const EtcdPeerView& member = members[other];
+    const bool waits = member.state == State::kWaiting && other != self;
+    if (waits && (member.log < own || (member.log == own && other > self))) continue;
+    if (waits) ++fresher;
+    if (member.is_stopped) continue;
+    ++(member.log.index >= seen ? current : behind);
+    if (member.answers && member.log.index >= seen) current_has_run_on = true;
   }
   const bool replaces_frozen = running + fresher >= majority;
   if (replaces_frozen && (fresher > 0 || unchanged_for <= kWaitForQuorum)) return EtcdMove::kWait;
   if (silent == 0 && !replaces_frozen) return EtcdMove::kResume;
 
-  const uint64_t furthest =
-      replaces_frozen ? std::max(own.index, reach_without_frozen(members)) : furthest_of(members);
-  if (std::ranges::any_of(seen_by_nodes, [&](uint64_t seen) { return seen > furthest; }))
-    return EtcdMove::kWaitForFresher;
-  return seen_by_nodes.size() < kLeastWitnesses ? EtcdMove::kWaitForNodes : EtcdMove::kResume;
+  if (current == 0) return EtcdMove::kWaitForFresher;
+  if (seen_by_nodes.size() < kLeastWitnesses) return EtcdMove::kWaitForNodes;
+  // While we were behind, the others committed what no node has noted yet, and one disk may have lost that.
+  const bool is_covered = behind < majority && (current_has_run_on || current >= 2);
+  return own.index >= seen || is_covered ? EtcdMove::kResume : EtcdMove::kWaitForOperator;
 }
 
 }  // namespace varve

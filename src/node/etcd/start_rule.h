@@ -8,7 +8,8 @@
 // Without a quorum there is no barrier, and some must use their disks. choose_etcd_move() picks a bare
 // majority, with the freshest logs first: a leader then needs the vote of the freshest, and so has every
 // committed entry that any of them has. While a member is silent or frozen, those may all be out of date, so
-// the nodes must bear them out (witness.h). models/etcd_start.pml checks both.
+// no majority may form of disks that lack what the nodes have seen (witness.h). models/etcd_start.pml checks
+// both.
 #pragma once
 
 #include <vector>
@@ -21,8 +22,9 @@ namespace varve {
 // What a member finds after the barrier.
 struct ReturnFacts {
   RaftLogEnd log;
-  bool is_member = false;       // The id on its disk is the one that etcd lists at its address.
-  uint64_t term = 0;            // Of the barrier, or later.
+  bool is_member = false;     // The id on its disk is the one that etcd lists at its address.
+  bool was_left_out = false;  // Others started without a quorum and without it, and may have reused its term.
+  uint64_t term = 0;          // Of the barrier, or later.
   bool may_have_rival = false;  // Another member is neither stopped nor seen to follow the leader.
 };
 
@@ -37,10 +39,11 @@ struct EtcdPeerView {
   bool seen_empty = false;  // It has said that its disk is empty, since we began to wait.
   int failed_starts = 0;    // How often it has left, and come back to wait.
   bool answers = false;     // It runs, and has just told its index. If not, it may be starting, or frozen.
+  bool is_stopped = false;  // Its machine refuses the connection. If it is only silent, it may be cut off.
   bool operator==(const EtcdPeerView&) const = default;
 };
 
-enum class EtcdMove : uint8_t { kWait, kFound, kResume, kWaitForNodes, kWaitForFresher };
+enum class EtcdMove : uint8_t { kWait, kFound, kResume, kWaitForNodes, kWaitForFresher, kWaitForOperator };
 
 // `members` has us at `self`, waiting. `unchanged_for` is how long they have looked like this.
 // `seen_by_nodes` has the committed index that each node last saw.

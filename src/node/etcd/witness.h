@@ -18,46 +18,38 @@ struct EtcdSeenRequest {
   uint64_t committed_index = 0;
 };
 
+// Erasing an absent key changes nothing, but takes an entry in the log.
+inline auto add_empty_entry(Etcd& etcd) { return etcd.commit({.changes = {{"etcd/barrier", std::nullopt}}}); }
+
 struct SeenOfEtcd {
   static constexpr auto kFile = "etcd.seen";
   uint64_t committed_index = 0;
   std::set<Address> peers;
   std::vector<Address> endpoints;  // Empty while the config's hold: see member_list.h.
+  // Empty as long too: only once the members have changed can the founders start a second etcd beside them.
+  std::string cluster_id;
   bool operator==(const SeenOfEtcd&) const = default;
 };
 
-// A node's client of etcd. It follows changes of the members, and notes how far etcd has come once a second.
-// While a member is missing, one old disk is enough to hide a commit from the other two, so then a commit
-// also waits for its note.
+Task<SeenOfEtcd> load_seen_of_etcd(Disk& disk);
+
+// A node's client of etcd. It follows changes of the members. Once a second it adds an entry to etcd's log
+// and notes how far that has come, so a disk that stopped a second before the others is behind the notes.
 class WitnessedEtcd : public Etcd {
  public:
-  // A disk that takes longer than `disk_patience` for a note holds up no commit.
-  WitnessedEtcd(const EtcdOptions& options, Disk& disk, Network& to_members, Duration disk_patience = 1s);
-
-  Task<std::optional<Revision>> commit(KvTransaction transaction) override;
-
-  bool lacks_member() const { return lacks_member_; }
+  WitnessedEtcd(const EtcdOptions& options, Disk& disk, Network& to_members, SeenOfEtcd seen);
 
  private:
   Task<> run();
   Task<> save(SeenOfEtcd found);
   Task<std::optional<SeenOfEtcd>> look();
   Task<> tell();
-  Task<> wait_for_note();
 
   Disk& disk_;
   Network& network_;
   std::vector<Address> configured_;
-  Duration disk_patience_;
   SeenOfEtcd seen_;
-  bool lacks_member_ = false;
   bool has_complained_ = false;
-  bool is_wanted_ = false;
-  uint64_t looks_ = 0;  // Begun.
-  uint64_t noted_ = 0;  // The last of them that reached etcd.
-  std::optional<Instant> saving_since_;
-  Signal wanted_;
-  Signal looked_;
   Scope tasks_;
 };
 

@@ -1,14 +1,12 @@
-"""One member of etcd is down while the other two commit a key, and the site loses power at once. The key is
-put directly, as by a node whose own disk does not come back, and no other node has noted it yet. One of the
-two members comes back on an old disk, and the other boots 15 s late. The key is gone. It is a race with the
-nodes' notes, so the case tries up to five times.
+"""Three machines are shut down, each with a node and a member of etcd, and the second is copied. The first
+two start, and commit a key. After a power cut the second goes back to its copy, the third starts at last, and
+the first boots 20 s late. The key is gone.
 
-Right: what etcd has committed stays. CONTROL=1 leaves 3 s before the power cut.
+Right: what etcd has committed stays. CONTROL=1 puts back only the second machine's member, and not its node.
 """
 
 import base64
 import os
-import signal
 import time
 
 from case_lab import Lab, main
@@ -17,33 +15,25 @@ from etcd_client import call
 KEY = base64.b64encode(b"last-commit").decode()
 
 
-def is_lost():
-    with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
-        fresh, reverted, lagging = lab.etcd
-        time.sleep(2)
-        lab.kill(lagging)
-        time.sleep(3)
-        pids = [lab.processes()[name]["pid"] for name in (*lab.nodes, fresh, reverted)]
-        lab.snapshot(reverted)
-        call(lab, lab.nodes[0], fresh, "kv/put", {"key": KEY, "value": KEY})
-        time.sleep(3 if os.environ.get("CONTROL") else 0)
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-        time.sleep(0.5)
-
-        lab.revert(reverted)
-        for name in (reverted, lagging, *lab.nodes):
-            lab.spawn("node" if name in lab.nodes else "etcd", config=f"config/{name}.toml", log=name)
-        time.sleep(15)
-        lab.spawn("etcd", config=f"config/{fresh}.toml", log=fresh)
-        time.sleep(5)
-        lab.varve("group", "list")
-        return "kvs" not in call(lab, lab.nodes[0], lagging, "kv/range", {"key": KEY})
-
-
 @main
 def scenario():
-    for attempt in range(1, 6):
-        if is_lost():
-            return 1, f"after power cut {attempt} a committed key was gone"
-    return 0, "the key outlasted five power cuts"
+    with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
+        late, reverted, lagging = zip(lab.etcd, lab.nodes)
+        lab.kill(*lab.nodes, *lab.etcd)
+        time.sleep(0.5)
+        lab.snapshot(*reverted)
+        lab.start(*late, *reverted)
+        call(lab, late[1], late[0], "kv/put", {"key": KEY, "value": KEY})
+        time.sleep(3)
+        lab.kill(*late, *reverted)
+        time.sleep(0.5)
+
+        lab.revert(*reverted[: 1 if os.environ.get("CONTROL") else 2])
+        for member, node in (reverted, lagging):
+            lab.spawn("etcd", config=f"config/{member}.toml", log=member)
+            lab.spawn("node", config=f"config/{node}.toml", log=node)
+        time.sleep(20)
+        lab.start(*late)
+        lab.varve("group", "list")
+        is_lost = "kvs" not in call(lab, late[1], reverted[0], "kv/range", {"key": KEY})
+        return is_lost, "a committed key was gone" if is_lost else "the key outlasted the power cut"

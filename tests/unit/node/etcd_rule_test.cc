@@ -9,20 +9,22 @@ using State = EtcdPeerView::State;
 using Members = std::vector<EtcdPeerView>;
 
 const EtcdPeerView kSilent{};
+const EtcdPeerView kStopped{.is_stopped = true};
 const EtcdPeerView kRunning{.state = State::kRunning};
 const EtcdPeerView kEmpty{.state = State::kWaiting, .seen_empty = true};
 
 EtcdPeerView waiting(uint64_t term, uint64_t index) { return {State::kWaiting, {term, index}}; }
 
-// One letter for each member: it Waits, Founds, Resumes, or waits for the Nodes or the Silent one; or '-' if
-// it has no choice to make.
+// One letter for each member: it Waits, Founds, Resumes, or waits for the Nodes, the Silent one or the
+// Operator; or
+// '-' if it has no choice to make.
 std::string moves(const Members& members, Duration unchanged_for = 0s,
                   const std::vector<uint64_t>& seen = {9, 9}) {
   std::string letters;
   for (size_t self = 0; self < members.size(); ++self) {
     const bool chooses = members[self].state == State::kWaiting;
     letters +=
-        chooses ? "WFRNS"[static_cast<int>(choose_etcd_move(members, self, unchanged_for, seen))] : '-';
+        chooses ? "WFRNSO"[static_cast<int>(choose_etcd_move(members, self, unchanged_for, seen))] : '-';
   }
   return letters;
 }
@@ -34,6 +36,11 @@ TEST(EtcdRule, AfterTheBarrierAMemberKeepsItsIdentityUnlessItsDiskIsEmptyOrForei
   EXPECT_EQ(choose_etcd_return({.log = {}, .is_member = true, .term = 3}, 0s), kJoinAsNew);
   EXPECT_EQ(choose_etcd_return({.log = {3, 50}, .is_member = false, .term = 3}, 0s), kJoinAsNew);
   EXPECT_EQ(choose_etcd_return({.log = {4, 50}, .is_member = true, .term = 3}, 0s), kJoinAsNew);
+}
+
+TEST(EtcdRule, AMemberThatAStartDidWithoutJoinsAsANewOne) {
+  EXPECT_EQ(choose_etcd_return({.log = {3, 50}, .is_member = true, .was_left_out = true, .term = 3}, 0s),
+            EtcdReturn::kJoinAsNew);
 }
 
 TEST(EtcdRule, ADiskFromBeforeTheLeadersTermNeverVotesBesideAPossibleRival) {
@@ -87,19 +94,34 @@ TEST(EtcdRule, AFrozenMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
   const EtcdPeerView answering{.state = State::kRunning, .log = {0, 51}, .answers = true};
   EXPECT_EQ(moves({kRunning, started_old, waiting(2, 9)}, 1h, {51, 51}), "--S");
   EXPECT_EQ(moves({kRunning, started_old, waiting(3, 51)}, 1h, {51}), "--N");
-  EXPECT_EQ(moves({started_fresh, started_old, waiting(2, 9)}, 1h, {51, 51}), "--S");
+  EXPECT_EQ(moves({started_fresh, started_old, waiting(2, 9)}, 1h, {51, 51}), "--O");
   EXPECT_EQ(moves({started_fresh, started_fresh, waiting(2, 9)}, 1h, {51, 51}), "--R");
-  EXPECT_EQ(moves({kRunning, answering, waiting(2, 9)}, 1h, {51, 51}), "--R");
+  EXPECT_EQ(moves({kRunning, answering, waiting(3, 51)}, 1h, {51, 51}), "--R");
+  EXPECT_EQ(moves({kRunning, answering, waiting(2, 9)}, 1h, {51, 51}), "--O");
 }
 
 TEST(EtcdRule, ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
-  const Members two = {waiting(2, 10), waiting(3, 51), kSilent};
+  const Members two = {waiting(3, 52), waiting(3, 51), kSilent};
   EXPECT_EQ(moves(two, 1h, {}), "NN-");
   EXPECT_EQ(moves(two, 1h, {51}), "NN-");
   EXPECT_EQ(moves(two, 1h, {51, 40}), "RR-");
-  EXPECT_EQ(moves(two, 1h, {51, 40, 52}), "SS-");
-  EXPECT_EQ(moves({waiting(2, 10), {State::kRunning, {0, 51}}, kSilent}, 1h, {51, 51}), "R--");
-  EXPECT_EQ(moves({waiting(2, 10), {State::kRunning, {0, 50}}, kSilent}, 1h, {51, 51}), "S--");
+  EXPECT_EQ(moves(two, 1h, {51, 40, 53}), "SS-");
+}
+
+TEST(EtcdRule, ADiskThatIsBehindNeverStartsOnTheWordOfOneThatMayBeOld) {
+  const EtcdPeerView behind = waiting(2, 10);
+  const EtcdPeerView current = waiting(3, 51);
+  EXPECT_EQ(moves({behind, current, kStopped}, 1h, {51, 51}), "OR-");
+  EXPECT_EQ(moves({behind, {State::kRunning, {3, 51}}, kStopped}, 1h, {51, 51}), "O--");
+  EXPECT_EQ(moves({behind, behind, current, current, kSilent}, 1h, {51, 51}), "RWRR-");
+  EXPECT_EQ(moves({behind, behind, current, kStopped, kStopped}, 1h, {51, 51}), "OOR--");
+}
+
+TEST(EtcdRule, ADiskThatIsBehindJoinsOneThatRanOnUnlessItCouldOutvoteIt) {
+  const EtcdPeerView ran_on{.state = State::kRunning, .log = {0, 51}, .answers = true};
+  EXPECT_EQ(moves({waiting(2, 10), ran_on, kStopped}, 1h, {51, 51}), "R--");
+  EXPECT_EQ(moves({waiting(2, 10), ran_on, kStopped}, 1h, {51, 52}), "S--");
+  EXPECT_EQ(moves({waiting(2, 10), ran_on, kSilent}, 1h, {51, 51}), "O--");
 }
 
 TEST(EtcdRule, AMemberThatKeepsDyingIsDoneWithoutUnlessItIsNeeded) {
