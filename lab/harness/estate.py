@@ -154,9 +154,12 @@ class Lab(Cluster):
         tls = self.data_dir(name) / "tls"
         context = ssl.create_default_context(cafile=tls / "ca.pem")
         context.load_cert_chain(tls / "member.pem")
-        flag = "--advertise-client-urls=https://"
-        words = psutil.Process(self.process(name)["pid"]).cmdline()
-        address = next(word.removeprefix(flag) for word in words if word.startswith(flag))
+        # A start returns at once if the other members have not been launched yet.
+        address, process = self.process(name)["address"], psutil.Process(self.process(name)["pid"])
+        port = int(address.rpartition(":")[2])
+        wait_until(
+            lambda: any(each.laddr.port == port for each in process.connections()), f"{name} to listen"
+        )
         with closing(HTTPSConnection(address, context=context, timeout=60)) as member:
             member.request("POST", "/v3/maintenance/status", "{}")
             return json.load(member.getresponse())

@@ -1,6 +1,7 @@
 """etcd members come back on their own, an old or an empty disk, and no change is lost."""
 
 import os
+import re
 import shutil
 import signal
 from base64 import b64encode
@@ -46,10 +47,12 @@ def create_groups_until_nodes_note_it(lab):
 
 def put_key(lab, name):
     """Through etcd1, past every node."""
+    identity(lab, "etcd1")
     Etcd(lab).call("put", key=b64encode(name).decode(), value=b64encode(name).decode())
 
 
 def has_key(lab, name):
+    identity(lab, "etcd1")
     return "kvs" in Etcd(lab).call("range", key=b64encode(name).decode())
 
 
@@ -270,7 +273,9 @@ def test_a_commit_that_no_node_noted_outlasts_a_member_down_an_old_disk_and_a_la
     with ThreadPoolExecutor() as pool:
         starting = pool.submit(lab.start_together, "etcd2", "etcd3", *lab.names("node"))
         try:
-            wait_until(lambda: starting.done() or "is behind" in log_of(lab, "etcd3"), "it to choose")
+            wait_until(
+                lambda: re.search("is behind|among the freshest", log_of(lab, "etcd3")), "it to choose"
+            )
         finally:
             lab.start("etcd1")
         starting.result()
