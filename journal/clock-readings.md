@@ -33,7 +33,9 @@ A refusal of labels that really were wrong stays too. Mapping such times by the 
 
 - That a node's own wall clock shows whether the cluster's clocks stepped. A paused machine whose wall clock is mended before it notices looks the same, and 5 of 400 seeds refused right times. The sign is now another node's monotonic clock.
 - That a slow frame hides a pause. It does not: only a slow *clock* does.
-- That the two middle clocks of those that answer are all that matters. With five wrong clocks of twelve and two silent nodes, that was a dispute. Two others that agree now hold the time.
+- That the two middle clocks of those that answer are all that matters. With five wrong clocks of twelve and two silent nodes, that was a dispute. Two others that agree now hold the time, and so does one whose monotonic clock has kept pace with ours.
+- That a host which seems under 50 ms slow should be taken for right, to spare false alarms. It then hid a pause of that length. What is expected of a host now falls at the rate of drift.
+- That the simulator may excuse a refusal if the log's own readings show a dispute. A second reader saw that the product then judges itself. The excuse now comes from the faults.
 - That the last reading before a step speaks for all since the last step. A pause of every machine then cost all earlier times, so each reading is judged by itself.
 - That every leader leaves a useful reading. One that led for 70 ms had heard no host, and hid the step between its neighbours.
 - That dropping the oldest reading only needs the closed stretches kept. A property test found an open one that lost its start.

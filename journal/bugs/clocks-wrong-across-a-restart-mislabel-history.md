@@ -63,7 +63,7 @@ It costs a field in `GroupState`, one in each volume's state, and the host's tim
 
 [Clocks as evidence](../clock-readings.md) replaced the rules above. The store and the hosts together now outvote the nodes, from 2 s of error on, while the spell lasts and however long it is. That had been rejected because a refusal was for good.
 
-What is left is a limit. Take nodes that are wrong by E from a start to a stop, with a store that is wrong by E too, and right hosts. Every reading is the same as with right nodes, a right store and hosts that are off by -E, and one wrong clock must cost no time. So no design can refuse the one and serve the other. The same holds with the store and the hosts swapped, and for an error that the store's whole seconds cannot show.
+What is left is a limit. Take nodes that are wrong by E from a start to a stop, with a store that is wrong by E too, and right hosts. Every reading is the same as with right nodes, a right store and hosts that are off by -E, and one wrong clock must cost no time. So no design can refuse the one and serve the other. The same holds with the store and the hosts swapped.
 
 Tested by `StoreClock.AndAHostsRefuseASpellOfEveryNodeWhileItLasts`.
 
@@ -72,3 +72,9 @@ Tested by `StoreClock.AndAHostsRefuseASpellOfEveryNodeWhileItLasts`.
 The limit is accepted for most nodes that are wrong together with the store or the hosts. Those readings are the ones of a single wrong clock.
 
 It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. The known-issue case of this name shows it with 1 s.
+
+It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. No test shows it.
+
+## What is left
+
+`KnownIssue.ClocksASecondWrongAcrossARestartMislabelHistory` has every node a second fast between two restarts. Only the hosts show that. The store's `Date` could be read more finely, by finding when its second turns. That was not built.

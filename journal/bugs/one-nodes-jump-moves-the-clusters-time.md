@@ -1,6 +1,6 @@
 # One node's jump moves the cluster's time
 
-**Found by** a model tester of the fixes. **State:** fixed.
+**Found by** a model tester of the fixes. **State:** fixed in part.
 
 It came with the fix of [a paused machine](paused-machine-mislabels-history.md).
 
@@ -41,3 +41,7 @@ Tested by `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` and `StoreCl
 ## A second model's reading
 
 The tests assert leaps of 10 s and an hour. The row is not closed: a leap of under 750 ms still mislabels for up to a second, and no test has a jump during a longer pause of the other machine, which the row also named.
+
+## What is left
+
+A leap of under 750 ms looks like an idle moment to its node, and like slow frames in the hosts' clocks. Writes are labelled too late until the next round, and that stays unrefused if the leader dies first. `KnownIssue.ShortLeapOfALeaderThatDiesMislabelsHistory` shows it. A follower's clock in its answer would prove it, as that cannot be earlier than the label. That was not built.

@@ -42,3 +42,7 @@ Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and
 ## A second model's reading
 
 The tests assert true labels where the host's clock is right. The row is not closed, since [the design](../../docs/design/time.md#limits) admits a narrower form of it: a host's clock that is up to 50 ms slow, or has just stepped, hides a pause, and nothing is refused if the leader then dies. No test shows that.
+
+## What is left
+
+If the host's clock steps back just before the leader is paused, its frame looks like a slow one. A write is then labelled too early, and that stays unrefused if the leader dies within the second. It takes two wrong clocks and a crash. `KnownIssue.PausedLeaderBesideAHostThatStepsBackMislabelsHistory` shows it. A follower's clock in its answer would show the pause before the write is acknowledged.

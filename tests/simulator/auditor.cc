@@ -18,6 +18,12 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
   return std::ranges::any_of(outages, [&](const Outage& outage) { return outage.contains(time); });
 }
 
+// Whether the clocks were too few to place these times.
+bool may_refuse(const Estate& estate, Window times) {
+  const auto covers = [&](Window spell) { return spell.from <= times.from && times.to <= spell.to; };
+  return estate.plan.wild_clocks || std::ranges::any_of(estate.excuses.too_few_clocks, covers);
+}
+
 bool is_harmed_beyond(const Estate& estate) { return estate.excuses.lost_until.has_value(); }
 
 bool is_rechecking(const GroupState& state) {
@@ -138,7 +144,7 @@ Task<> Auditor::check_reported_lag() {
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
   if (error && is_the_stores_fault(began, *error)) co_return;
-  const bool is_mistimed = (estate_.plan.wild_clocks || estate_.plan.one_wrong_clock) && error &&
+  const bool is_mistimed = may_refuse(estate_, target.window) && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
@@ -254,25 +260,19 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
 }
 
 void Auditor::check_outages() const {
-  // Wrong clocks cost a time only while they are half of those that answer, or if the other nodes restarted
-  // during a pause, which then looks like a step.
-  const bool had_dispute = std::ranges::any_of(final_.clock_readings, [](const ClockReading& reading) {
-    return reading.least != 0s || reading.most != 0s || reading.stepped != 0s;
-  });
   for (const Outage& times : unplaced_times(final_)) {
-    require(estate_.plan.wild_clocks ||
-                ((estate_.plan.one_wrong_clock || estate_.plan.wrong_clocks > 0) && had_dispute),
-            "{} refuses the times {}, though most clocks were right", group_.name,
-            describe({{times.from, times.to.value_or(Timestamp::max())}}));
+    const Window lost{std::max(times.from, final_.first_point.value_or(times.from)),
+                      times.to.value_or(Timestamp::max())};
+    require(lost.to <= lost.from || may_refuse(estate_, lost),
+            "{} refuses the times {}, though most clocks were right", group_.name, describe({lost}));
   }
   estate_.tally.gaps += final_.gaps.size();
   for (const Outage& gap : final_.gaps_and_withheld()) {
-    const Window when{gap.from, gap.to.value_or(Timestamp::max())};
+    const Window when{gap.from, gap.to ? *gap.to + estate_.excuses.longest_standstill : Timestamp::max()};
     // A stall in a first copy records no gap. But its siblings then go on alone sooner, and theirs do.
     const bool protects_nothing = gap.from < final_.first_point;
     const Window causes{protects_nothing ? Timestamp::min() : when.from, when.to};
-    require(estate_.excuses.allows_gap(
-                group_.name, estate_.plan.wild_clocks || estate_.plan.one_wrong_clock ? Window{} : when) ||
+    require(estate_.excuses.allows_gap(group_.name, estate_.plan.wild_clocks ? Window{} : when) ||
                 Excuses::meets(estate_.excuses.lapses, group_.name, causes),
             "{} has a gap {} that no fault accounts for", group_.name, describe({when}));
   }

@@ -81,6 +81,11 @@ struct Excuses {
 
   Windows failing_reads;  // Of a disk or of the store.
 
+  // A clock was wrong while a second node was down, or messages were held up. Only these times may be
+  // refused.
+  Windows too_few_clocks;
+  Duration longest_standstill{};  // A record that no host sent may be labelled this much too early.
+
   bool etcd_upset = false;
   bool is_adopted = false;  // Another cluster has begun to take the bucket over.
 };

@@ -8,6 +8,8 @@
 
 namespace varve::sim {
 
+constexpr Duration kClocksAreReadWithin = 2s;  // By nodes that reach each other.
+
 Nemesis::Nemesis(Estate& estate, std::deque<HostMachine>& hosts)
     : estate_(estate), world_(estate.world), hosts_(hosts), first_victim_(any_node()) {}
 
@@ -34,6 +36,7 @@ Task<> Nemesis::run() {
 
   Scope faults;
   Scope copying;
+  if (plan.one_wrong_clock) copying.spawn(count_clocks());
   if (plan.cloning) co_await meddler_.start_a_clone();
   if (plan.cloning) co_await offer_a_stale_disk(estate_, pick(world_, hosts_));
   if (plan.meddling) {
@@ -71,13 +74,45 @@ Task<> Nemesis::run() {
     co_await sleep_for(world_.between({}, 6 * plan.latency));
     if (plan.snapshots && world_.chance(0.05) && broken_ == 0) take_snapshot(estate_);
     ++estate_.tally.faults;
-    faults.spawn((this->*pick(world_, kinds))());
+    faults.spawn(inflict(pick(world_, kinds)));
   }
   co_await faults.join();
   if (plan.snapshots) co_await go_back_with_memory();
   if (plan.harm == Harm::kBeyond && !plan.wild_clocks && world_.chance(0.3)) co_await forget_last_moments();
   estate_.store.faults().bytes_per_second = 400e6;
   estate_.store.faults().stragglers = 0;
+}
+
+Task<> Nemesis::inflict(Fault fault) {
+  const std::array on_network{&Nemesis::partition, &Nemesis::isolate, &Nemesis::lose_packets,
+                              &Nemesis::reset_connections};
+  const auto count = static_cast<int>(std::ranges::count(on_network, fault));
+  network_faults_ += count;
+  co_await (this->*fault)();
+  network_faults_ -= count;
+}
+
+// A spell lasts until the second node is back, since the log may have no leader before that.
+Task<> Nemesis::count_clocks() {
+  std::map<const Machine*, Timestamp> missed;  // Null stands for the network.
+  Windows& spells = estate_.excuses.too_few_clocks;
+  while (true) {
+    co_await sleep_for(1ms);
+    const Timestamp time = world_.true_time();
+    if (network_faults_ > 0) missed[nullptr] = time;
+    for (const Machine& node : estate_.nodes) {
+      if (node.claimed) missed[&node] = time;
+    }
+    const bool is_in_spell = !spells.empty() && spells.back().to >= time;
+    for (const auto& [machine, last] : missed) {
+      if (is_in_spell && (last == time || wrong_clock_)) spells.back().to = time + kClocksAreReadWithin;
+      if (is_in_spell || !wrong_clock_ || machine == wrong_clock_->machine ||
+          last < time - kClocksAreReadWithin)
+        continue;
+      spells.push_back({wrong_clock_->since - kClocksAreReadWithin, time + kClocksAreReadWithin});
+      break;
+    }
+  }
 }
 
 Machine& Nemesis::any_machine() {
@@ -280,8 +315,9 @@ Task<> Nemesis::upset_store() {
 }
 
 Task<> Nemesis::jump_clock() {
-  if (!estate_.plan.wild_clocks && std::exchange(is_a_clock_wrong_, true)) co_return;
+  if (!estate_.plan.wild_clocks && wrong_clock_) co_return;
   Machine& machine = any_machine();
+  wrong_clock_ = {&machine, world_.true_time()};
   const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
   co_await leave_clock_wrong(machine, jump);
@@ -290,10 +326,12 @@ Task<> Nemesis::jump_clock() {
 // As when a virtual machine is migrated. Its time service mends its wall clock later.
 Task<> Nemesis::stand_still() {
   Machine& machine = any_node();
-  if (machine.claimed || (!estate_.plan.wild_clocks && std::exchange(is_a_clock_wrong_, true))) co_return;
+  if (machine.claimed || (!estate_.plan.wild_clocks && wrong_clock_)) co_return;
+  wrong_clock_ = {&machine, world_.true_time()};
   machine.claimed = true;
   const Duration span = spread(world_, 10ms, 5s);
   spdlog::info("FAULT: {} stands still for {} s, and so do its clocks", machine.name(), to_seconds(span));
+  estate_.excuses.longest_standstill = std::max(estate_.excuses.longest_standstill, span);
   machine.process.pause();
   co_await sleep_for(span);
   machine.process.hold_steady_clock_back(span);
@@ -303,13 +341,12 @@ Task<> Nemesis::stand_still() {
 }
 
 Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error) {
-  constexpr Duration kNoticedWithin = 2s;  // By nodes that reach each other.
   machine.process.shift_wall_clock(error);
   co_await linger();
   spdlog::info("FAULT ENDS: the clock of {} is mended", machine.name());
   machine.process.shift_wall_clock(-error);
-  co_await sleep_for(kNoticedWithin);
-  is_a_clock_wrong_ = false;
+  co_await sleep_for(kClocksAreReadWithin);
+  wrong_clock_.reset();
 }
 
 // All by the same step, as when they share a machine or a time server.

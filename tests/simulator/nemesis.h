@@ -33,6 +33,8 @@ class Nemesis {
   Task<> upset_store();
   Task<> jump_clock();
   Task<> stand_still();
+  Task<> count_clocks();
+  Task<> inflict(Fault fault);
   Task<> leave_clock_wrong(Machine& machine, Duration error);
   Task<> jump_minority_of_clocks();
   Task<> crash_host();
@@ -76,7 +78,12 @@ class Nemesis {
 
   Estate& estate_;
   size_t removed_ = 0;  // Nodes that are not admitted again yet.
-  bool is_a_clock_wrong_ = false;
+  struct WrongClock {
+    const Machine* machine = nullptr;
+    Timestamp since;
+  };
+  std::optional<WrongClock> wrong_clock_;  // Until the others have had time to notice that it is mended.
+  int network_faults_ = 0;
   size_t broken_ = 0;  // Processes whose journal may have failed, and that are not restarted yet.
   World& world_;
   std::deque<HostMachine>& hosts_;

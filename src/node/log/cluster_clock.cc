@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/util/units.h"
 #include "protocol/health.h"
@@ -185,17 +186,28 @@ ClusterClock::Peer ClusterClock::update(const NodeName& node, Peer read, Duratio
   const std::array guesses{is_new ? offset_ : peer.offset, offset_, peers_.at(self_).offset};
   const auto guess = std::ranges::find_if(guesses, is_possible);
   read.offset = guess != guesses.end() ? *guess : std::clamp(offset_, earliest, read.offset);
-  has_parted_ |= !is_new && peer.life == read.life &&
-                 abs(peer.over_steady - read.over_steady) <= kAgreement &&
-                 abs(peer.offset - read.offset) > kTimeTolerance;
+  if (!is_new && peer.life == read.life) {
+    const Duration moved = read.offset - read.over_steady - (peer.offset - peer.over_steady);
+    // A step of its wall clock leaves its offset known only to within the round trips.
+    const bool has_stepped = abs(peer.over_steady - read.over_steady) > kAgreement;
+    const Duration unknown = has_stepped ? peer.round_trip + read.round_trip : 0s;
+    const bool has_parted = abs(moved) > kTimeTolerance + unknown;
+    has_parted_ |= has_parted;
+    read.keeps_pace = peer.keeps_pace && !has_parted && node != self_;
+  }
   return peer = read;
 }
 
 Task<> ClusterClock::compare(Round round, size_t listed) {
   std::vector<Duration> offsets = offsets_in(round);
-  // Two others that agree rule out a pause of this machine, and then the silent nodes may make a majority.
-  const size_t agreeing = count_near(round, offset_, kTimeTolerance);
-  const bool is_held = has_time_ && agreeing > 2 && (agreeing + listed - round.size()) * 2 > listed;
+  // The silent nodes count for this node's time only if its machine has not been paused. Two others that
+  // agree show that, and so does one that has kept pace since most last did.
+  const size_t agreeing = count_near(round, offset_, kTimeTolerance + margin_);
+  const bool has_run = agreeing > 2 || std::ranges::any_of(round | std::views::values, &Peer::keeps_pace);
+  const bool is_held = has_time_ && has_run && (agreeing + listed - round.size()) * 2 > listed;
+  if (agreeing * 2 > listed) {
+    for (const auto& [node, peer] : round) peers_.at(node).keeps_pace = true;
+  }
   const auto [least, most] = is_held ? std::pair(offset_, offset_) : medians_of(offsets);
   const auto lead_of = [&](Duration offset) {
     return abs(offset - offset_) > kTimeTolerance + margin_ ? offset - offset_ : 0s;

@@ -47,7 +47,8 @@ class ClusterClock {
     Duration offset{};  // From our monotonic clock. It stays until a round trip rules it out.
     Duration round_trip{};
     uint64_t life = 0;
-    Duration over_steady{};  // From its own monotonic clock. Only a step changes that.
+    Duration over_steady{};   // From its own monotonic clock. Only a step changes that.
+    bool keeps_pace = false;  // That monotonic clock has run evenly with ours.
   };
   using Round = std::map<NodeName, Peer>;
 

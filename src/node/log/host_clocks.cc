@@ -13,26 +13,32 @@ constexpr Duration kSilentHost = 10s;
 // Frames that waited through a stall arrive together, and all look slow.
 constexpr Duration kLeastHeardFor = 900ms;
 
-// A host that seems less than this behind may be right, and on a slow network.
+// A frame that seems later than this may be of a clock that has stepped back.
 constexpr Duration kSlowNetwork = 50ms;
+
+// Two clocks part by less than one part in this many.
+constexpr int kDriftBound = 5000;
 
 }  // namespace
 
 Duration HostClocks::hear(const std::string& host, Duration offset, Duration own) {
   const Instant instant = now();
-  const auto [entry, is_new] = hosts_.try_emplace(host, Host{offset, offset, instant, instant});
-  Host& clock = entry->second;
-  const Duration shown = std::max(clock.greatest, clock.before);
-  if (instant - clock.window_began > kWindow) {
+  Host& clock = hosts_.try_emplace(host, Host{offset, offset, own, instant, instant, instant}).first->second;
+  const bool is_new = clock.window_began == clock.first_heard;
+  const bool ends_window = instant - clock.window_began > kWindow;
+  if (ends_window) {
     clock.before = std::exchange(clock.greatest, offset);
     clock.window_began = instant;
   }
   clock.greatest = std::max(clock.greatest, offset);
-  clock.heard = instant;
-  const Duration expected = is_new || (shown < own && shown > own - kSlowNetwork) ? own : shown;
-  // A frame that seems later than a network makes it may be of a clock that has stepped back.
-  const Duration gain = offset - expected;
-  clock.blindness = expected - (gain < -kSlowNetwork ? offset : std::max(shown, offset));
+  const Duration shown = std::max(clock.greatest, clock.before);
+  // It falls slowly, or the end of each busy spell would look like a gain.
+  clock.expected -= (instant - std::exchange(clock.heard, instant)) / kDriftBound;
+  if ((is_new && ends_window) || shown < clock.expected - kSlowNetwork)
+    clock.expected = std::min(clock.expected, shown);
+  const Duration gain = offset - clock.expected;
+  clock.expected = std::max(clock.expected, offset);
+  clock.blindness = clock.expected - (gain < -kSlowNetwork ? offset : shown);
   return gain;
 }
 

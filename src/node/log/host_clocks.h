@@ -14,7 +14,7 @@ namespace varve {
 class HostClocks {
  public:
   // Returns how far `offset` is beyond what that host has shown lately. `own` stands in for a host that is
-  // new, or that seems only a little behind it.
+  // new.
   Duration hear(const std::string& host, Duration offset, Duration own);
 
   // A shorter pause of this node might have given no gain, for some host that has been heard since.
@@ -29,6 +29,7 @@ class HostClocks {
   struct Host {
     Duration greatest{};  // In this window,
     Duration before{};    // and in the last.
+    Duration expected{};  // A greater offset is a gain.
     Instant first_heard;
     Instant window_began;
     Instant heard;

@@ -180,7 +180,7 @@ void add_reading(GroupState& log, ClockReading reading) {
   if (const size_t count = readings.size(); count > 1) {
     const ClockReading& last = readings.back();
     if (last.life != reading.life && last.life != readings[count - 2].life && !last.outside.hosts &&
-        !is_disputed(last) && last.time - last.clock <= kTimeTolerance) {
+        !is_disputed(last) && !is_disputed(reading) && last.time - last.clock <= kTimeTolerance) {
       reading.after = last.after;
       readings.pop_back();
     }

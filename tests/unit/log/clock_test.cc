@@ -1,6 +1,7 @@
 // A log keeps the time that most nodes agree on.
 #include "log_cluster.h"
 #include "stored/format/clock_readings.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -71,47 +72,52 @@ TEST(Log, AMinorityOfWrongClocksMovesNoLog) {
   }
 }
 
+// Half a minute that ends with a write.
+Task<> pass(TestHost& host, bool is_idle) {
+  for (int second = 1; second <= 30; ++second) {
+    co_await sleep_for(1s);
+    if (!is_idle || second == 30) co_await host.write();
+  }
+}
+
 TEST(Log, TimesThatMostClocksSteppedOverAreRecorded) {
-  simulate([](LogCluster& cluster) -> Task<> {
-    co_await cluster.begin(3);
-    TestHost host(cluster);
-    co_await host.attach();
-    const Timestamp began = cluster.world.true_time();
-    co_await sleep_for(5s);
-    for (const Duration step : {10min, -10min}) {
-      for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
-      for (int second = 0; second < 30; ++second) {
-        co_await sleep_for(1s);
-        co_await host.write();
+  for (const bool is_idle : {true, false}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      TestHost host(cluster);
+      co_await host.attach();
+      const Timestamp began = cluster.world.true_time();
+      for (const Duration step : {10min, -10min}) {
+        for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
+        co_await pass(host, is_idle);
       }
-    }
-    const auto mistimed = unplaced_times((co_await cluster.status()).state);
-    EXPECT_EQ(mistimed.size(), 1);
-    EXPECT_FALSE(mistimed.at(0).contains(began));
-    for (const Duration later : {8s, 45s, 625s}) EXPECT_TRUE(mistimed.at(0).contains(began + later));
-    EXPECT_FALSE(mistimed.at(0).contains(began + 11min));
-  });
+      const auto mistimed = unplaced_times((co_await cluster.status()).state);
+      EXPECT_EQ(mistimed.size(), 1);
+      EXPECT_FALSE(mistimed.at(0).contains(began));
+      for (const Duration later : {3s, 45s, 620s}) EXPECT_TRUE(mistimed.at(0).contains(began + later));
+      EXPECT_FALSE(mistimed.at(0).contains(began + 11min));
+    });
+  }
 }
 
 TEST(Log, ClocksThatGoBackAndReturnLeaveEarlierTimesUsable) {
-  simulate([](LogCluster& cluster) -> Task<> {
-    co_await cluster.begin(3);
-    TestHost host(cluster);
-    co_await host.attach();
-    const Timestamp began = cluster.world.true_time();
-    co_await sleep_for(5s);
-    co_await host.write();
-    for (const Duration step : {-24h, 24h}) {
-      for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
-      for (int second = 0; second < 30; ++second) {
-        co_await sleep_for(1s);
-        co_await host.write();
+  for (const bool is_idle : {true, false}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      TestHost host(cluster);
+      co_await host.attach();
+      const Timestamp began = cluster.world.true_time();
+      co_await sleep_for(5s);
+      co_await host.write();
+      for (const Duration step : {-24h, 24h}) {
+        for (const NodeName node : {"n1", "n2", "n3"}) cluster.machine(node).process.shift_wall_clock(step);
+        co_await pass(host, is_idle);
       }
-    }
-    const auto mistimed = unplaced_times((co_await cluster.status()).state);
-    EXPECT_EQ(find_outage(mistimed, began), nullptr);
-    EXPECT_NE(find_outage(mistimed, began + 20s), nullptr);
-  });
+      const auto mistimed = unplaced_times((co_await cluster.status()).state);
+      EXPECT_EQ(find_outage(mistimed, began), nullptr);
+      EXPECT_NE(find_outage(mistimed, began + 20s), nullptr);
+    });
+  }
 }
 
 // A host writes every second to a log on n1 and n2, while clocks step and nodes restart.
@@ -302,17 +308,12 @@ TEST(Log, TheHostsClockDecidesBetweenTheOnlyTwoNodes) {
   }
 }
 
-// The two are too close for the host to tell.
-TEST(Log, ADisputeRefusesTimesUntilAThirdNodeShowsThatTheyWereRight) {
-  for (const bool is_leaders : {false, true}) {
+TEST(Log, OneWallClockThatStepsBesideOneOtherCostsNoTime) {
+  for (const NodeName node : {"n1", "n2"}) {
     with_spells([&](Spells& test) -> Task<> {
       test.cluster.kill("n3");
-      test.nodes = {((co_await test.cluster.status()).leader == "n1") == is_leaders ? "n1" : "n2"};
-      const Timestamp disputed = co_await test.step(100ms);
-      EXPECT_TRUE(co_await test.refuses(disputed));
-      co_await test.cluster.start("n3");
-      co_await test.pass();
-      EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+      test.nodes = {node};
+      EXPECT_FALSE(co_await test.refuses(co_await test.step(100ms)));
       co_await test.expect_true_labels();
     });
   }
@@ -324,6 +325,23 @@ Task<> stand_still(sim::Process& process, Duration span) {
   process.hold_steady_clock_back(span);
   process.shift_wall_clock(-span);
   process.resume();
+}
+
+// The two are too close for the host to tell.
+TEST(Log, ADisputeRefusesTimesUntilAThirdNodeShowsThatTheyWereRight) {
+  for (const bool is_leaders : {false, true}) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      const NodeName paused = ((co_await test.cluster.status()).leader == "n1") == is_leaders ? "n1" : "n2";
+      co_await stand_still(test.cluster.machine(paused).process, 100ms);
+      const Timestamp disputed = co_await test.pass();
+      EXPECT_TRUE(co_await test.refuses(disputed));
+      co_await test.cluster.start("n3");
+      co_await test.pass();
+      EXPECT_EQ(co_await test.refuses(disputed), is_leaders);
+      co_await test.expect_true_labels();
+    });
+  }
 }
 
 // A write is sent just before the leader's machine wakes.
@@ -371,6 +389,46 @@ TEST(Log, APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce) {
         },
         8);
   }
+}
+
+// Ends with the write, so the leader has had no round of its own.
+Task<> kill_leader_after(Spells& test, std::function<Task<>(sim::Process&)> fault) {
+  const NodeName leader = (co_await test.cluster.status()).leader;
+  co_await fault(test.cluster.machine(leader).process);
+  co_await test.write();
+  test.cluster.kill(leader);
+  co_await test.pass();
+  co_await test.expect_true_labels();
+}
+
+TEST(Log, AHostThatIsALittleSlowShowsAShorterPause) {
+  with_spells([](Spells& test) -> Task<> {
+    auto& host = dynamic_cast<sim::Process&>(runtime());
+    host.shift_wall_clock(-40ms);
+    co_await test.restart(0s);
+    co_await kill_leader_after(test, [](sim::Process& leader) { return stand_still(leader, 30ms); });
+  });
+}
+
+TEST(KnownIssue, PausedLeaderBesideAHostThatStepsBackMislabelsHistory) {
+  expect_known_issue("is labelled", [](bool does_host_step) {
+    with_spells([&](Spells& test) -> Task<> {
+      if (does_host_step) dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-1s);
+      co_await kill_leader_after(test, [](sim::Process& leader) { return stand_still(leader, 300ms); });
+    });
+  });
+}
+
+TEST(KnownIssue, ShortLeapOfALeaderThatDiesMislabelsHistory) {
+  expect_known_issue("is labelled", [](bool is_short) {
+    with_spells([&](Spells& test) -> Task<> {
+      co_await kill_leader_after(test, [leap = is_short ? 400ms : 4000ms](sim::Process& leader) -> Task<> {
+        leader.hold_steady_clock_back(-leap);
+        leader.shift_wall_clock(leap);
+        co_return;
+      });
+    });
+  });
 }
 
 TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {

@@ -1,6 +1,7 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
 #include "stored/format/clock_readings.h"
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -195,6 +196,20 @@ TEST(StoreClock, AndAHostsRefuseASpellOfEveryNodeWhileItLasts) {
       EXPECT_FALSE(co_await test.refuses(before));
     });
   }
+}
+
+TEST(KnownIssue, ClocksASecondWrongAcrossARestartMislabelHistory) {
+  expect_known_issue("a wrong time is served", [](bool is_small) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      co_await test.work();
+      co_await test.restart_with({.nodes = is_small ? 1s : 3s});
+      const Timestamp wrong = co_await test.work();
+      co_await test.restart_with({});
+      co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong)) << "a wrong time is served";
+    });
+  });
 }
 
 TEST(StoreClock, TwoPausesOfEveryMachineLeaveTheTimesBetween) {
