@@ -20,8 +20,14 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
 
 // Whether the clocks were too few to place these times.
 bool may_refuse(const Estate& estate, Window times) {
-  const auto covers = [&](Window spell) { return spell.from <= times.from && times.to <= spell.to; };
-  return estate.plan.wild_clocks || std::ranges::any_of(estate.excuses.too_few_clocks, covers);
+  Windows spells = estate.excuses.too_few_clocks;
+  std::ranges::copy(estate.excuses.standstills, std::back_inserter(spells));
+  std::ranges::sort(spells, {}, &Window::from);
+  for (const Window& spell : spells) {
+    if (spell.from <= times.from && times.to <= spell.to) return true;
+    if (spell.from <= times.from) times.from = std::max(times.from, spell.to);
+  }
+  return estate.plan.wild_clocks;
 }
 
 bool is_harmed_beyond(const Estate& estate) { return estate.excuses.lost_until.has_value(); }

@@ -84,6 +84,7 @@ struct Excuses {
   // A clock was wrong while a second node was down, or messages were held up. Only these times may be
   // refused.
   Windows too_few_clocks;
+  Windows standstills;            // And those around a pause of a machine.
   Duration longest_standstill{};  // A record that no host sent may be labelled this much too early.
 
   bool etcd_upset = false;

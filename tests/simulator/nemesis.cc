@@ -332,19 +332,34 @@ Task<> Nemesis::stand_still() {
   const Duration span = spread(world_, 10ms, 5s);
   spdlog::info("FAULT: {} stands still for {} s, and so do its clocks", machine.name(), to_seconds(span));
   estate_.excuses.longest_standstill = std::max(estate_.excuses.longest_standstill, span);
+  // Its logs refuse the times from its last reading until it has found out.
+  estate_.excuses.standstills.push_back(
+      {world_.true_time() - kClocksAreReadWithin, world_.true_time() + span + kClocksAreReadWithin});
+  // A host may share the machine.
+  Machine& host = pick(world_, hosts_);
+  const bool has_host = world_.chance(0.4) && !std::exchange(host.claimed, true);
+  if (has_host) host.process.pause();
   machine.process.pause();
   co_await sleep_for(span);
+  if (has_host) {
+    spdlog::info("FAULT: {} has stood still with it", host.name());
+    host.process.hold_steady_clock_back(span);
+    host.process.resume();
+    host.claimed = false;
+  }
   machine.process.hold_steady_clock_back(span);
   machine.process.resume();
   machine.claimed = false;
-  co_await leave_clock_wrong(machine, -span);
+  co_await leave_clock_wrong(machine, -span, has_host ? &host : nullptr);
 }
 
-Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error) {
+Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error, Machine* with) {
   machine.process.shift_wall_clock(error);
+  if (with != nullptr) with->process.shift_wall_clock(error);
   co_await linger();
   spdlog::info("FAULT ENDS: the clock of {} is mended", machine.name());
   machine.process.shift_wall_clock(-error);
+  if (with != nullptr) with->process.shift_wall_clock(-error);
   co_await sleep_for(kClocksAreReadWithin);
   wrong_clock_.reset();
 }

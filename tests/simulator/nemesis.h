@@ -35,7 +35,7 @@ class Nemesis {
   Task<> stand_still();
   Task<> count_clocks();
   Task<> inflict(Fault fault);
-  Task<> leave_clock_wrong(Machine& machine, Duration error);
+  Task<> leave_clock_wrong(Machine& machine, Duration error, Machine* with = nullptr);
   Task<> jump_minority_of_clocks();
   Task<> crash_host();
   Task<> restart_host();

@@ -110,7 +110,6 @@ Task<> ClusterClock::watch() {
 void ClusterClock::hear(const std::string& host, Timestamp sent) {
   if (hosts_.hear(host, offset_of(sent, now()), offset_) <= kTimeTolerance + margin_) return;
   Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
-  has_ignored_gain_ |= now() < heeded_from && answered_ == alarms_;
   if (now() < heeded_from) return;
   heeded_from = now() + kBetweenFalseAlarms;
   ++alarms_;
@@ -134,7 +133,6 @@ Task<> ClusterClock::run() {
         confirmed_ = began;
         has_parted_ &= dispute_ != 0s;
         has_leapt_ &= alarms != alarms_;
-        has_ignored_gain_ = false;
       }
       answered_ = alarms;
       note_outside();
@@ -218,16 +216,15 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
   };
 
   // Silent nodes and ties count for the time that this node has. If it has none, a tie goes to the earlier
-  // clock, since a log never comes back from the future. The outside clocks break a tie before either.
+  // clock, since a log never comes back from the future. The store breaks a tie before either.
   if (std::exchange(has_time_, true)) offsets.resize(listed | 1, offset_);
   Duration offset = medians_of(std::move(offsets)).first;
   if (has_changed()) note_event();
-  if (most - least > kHostResolution) {
-    if (has_changed() && most - least > kStoreResolution) co_await ask_store();
+  if (most - least > kStoreResolution) {
+    if (has_changed()) co_await ask_store();
     const OutsideLeads outside = read_outside();
-    const int votes = votes_for(outside, most - offset_, least - offset_) -
-                      votes_for(outside, least - offset_, most - offset_);
-    if (votes != 0) offset = votes > 0 ? most : least;
+    if (decide_for(outside, most - offset_, least - offset_)) offset = most;
+    if (decide_for(outside, least - offset_, most - offset_)) offset = least;
   }
   move_to(offset, round);
   if (has_changed()) {
@@ -260,11 +257,8 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
     if (!has_parted_) confirmed_ = time();  // Labels kept to the old clocks until now.
     note_event();
     (has_parted_ ? reading_.lost : reading_.stepped) += move;
-    // Nothing was labelled after a leap, nor after a pause that every frame would have shown.
-    const bool was_seen = move > 0s
-                              ? !has_ignored_gain_ && hosts_.blindness(now() - (time() - confirmed_)) < move
-                              : has_leapt_ || now() - awake_ > kShortestLeap;
-    if (!has_parted_ || !was_seen) {
+    // Nothing was labelled after a leap. After a pause it may have been, for a host that was paused too.
+    if (!has_parted_ || move > 0s || !(has_leapt_ || now() - awake_ > kShortestLeap)) {
       error_version_ = reading_.version;
       error_after_ = confirmed_;
     }

@@ -84,7 +84,6 @@ class ClusterClock {
   Timestamp confirmed_;      // When that began.
   bool has_parted_ = false;  // Another node's monotonic clock has gained or lost on ours.
   bool has_leapt_ = false;
-  bool has_ignored_gain_ = false;
 
   ClockReading reading_;
   Instant event_at_ = Instant::min();  // The last move or dispute. Outside clocks must be read again then.

@@ -13,7 +13,7 @@ constexpr Duration kSilentHost = 10s;
 // Frames that waited through a stall arrive together, and all look slow.
 constexpr Duration kLeastHeardFor = 900ms;
 
-// A frame that seems later than this may be of a clock that has stepped back.
+// A host whose frames all seem later than this has a clock that has stepped back.
 constexpr Duration kSlowNetwork = 50ms;
 
 // Two clocks part by less than one part in this many.
@@ -38,16 +38,7 @@ Duration HostClocks::hear(const std::string& host, Duration offset, Duration own
     clock.expected = std::min(clock.expected, shown);
   const Duration gain = offset - clock.expected;
   clock.expected = std::max(clock.expected, offset);
-  clock.blindness = clock.expected - (gain < -kSlowNetwork ? offset : shown);
   return gain;
-}
-
-Duration HostClocks::blindness(Instant since) const {
-  Duration longest{};
-  for (const auto& [name, clock] : hosts_) {
-    if (clock.heard >= since) longest = std::max(longest, clock.blindness);
-  }
-  return longest;
 }
 
 std::optional<Duration> HostClocks::lead(Duration own, Instant since) {

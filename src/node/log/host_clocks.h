@@ -17,9 +17,6 @@ class HostClocks {
   // new.
   Duration hear(const std::string& host, Duration offset, Duration own);
 
-  // A shorter pause of this node might have given no gain, for some host that has been heard since.
-  Duration blindness(Instant since) const;
-
   // The median, less `own`, of those that have been heard for a while since `since`.
   std::optional<Duration> lead(Duration own, Instant since);
 
@@ -33,7 +30,6 @@ class HostClocks {
     Instant first_heard;
     Instant window_began;
     Instant heard;
-    Duration blindness{};  // As of its last frame.
   };
 
   std::map<std::string, Host> hosts_;

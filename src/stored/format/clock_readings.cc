@@ -17,6 +17,14 @@ bool is_near(Duration one, Duration other, Duration distance) {
   return abs(one - other) <= abs(distance) / 3;
 }
 
+// How many of the two outside clocks show this lead, and clearly not that one.
+int votes_for(const OutsideLeads& outside, Duration lead, Duration other) {
+  const auto shows = [&](std::optional<Duration> seen, Duration resolution) {
+    return seen && abs(lead - other) > resolution && is_near(*seen, lead, lead - other) ? 1 : 0;
+  };
+  return shows(outside.store, kStoreResolution) + shows(outside.hosts, kHostResolution);
+}
+
 bool is_disputed(const ClockReading& reading) {
   return std::max(-reading.least, reading.most) > kTimeTolerance;
 }
@@ -75,7 +83,7 @@ bool is_left_in_dispute(Readings readings, size_t index) {
   if (!is_disputed(reading) || ends_in_agreement(readings, index)) return false;
   const OutsideLeads outside = outside_at(readings, index);
   return std::ranges::any_of(std::array{reading.least, reading.most}, [&](Duration rival) {
-    return abs(rival) > kTimeTolerance && votes_for(outside, 0s, rival) <= votes_for(outside, rival, 0s);
+    return abs(rival) > kTimeTolerance && !decide_for(outside, 0s, rival);
   });
 }
 
@@ -163,11 +171,8 @@ bool completes(const ClockReading& earlier, const ClockReading& later) {
 
 }  // namespace
 
-int votes_for(const OutsideLeads& outside, Duration lead, Duration other) {
-  const auto shows = [&](std::optional<Duration> seen, Duration resolution) {
-    return seen && abs(lead - other) > resolution && is_near(*seen, lead, lead - other) ? 1 : 0;
-  };
-  return shows(outside.store, kStoreResolution) + shows(outside.hosts, kHostResolution);
+bool decide_for(const OutsideLeads& outside, Duration lead, Duration other) {
+  return votes_for({.store = outside.store}, lead, other) > votes_for(outside, other, lead);
 }
 
 std::vector<Outage> unplaced_times(const GroupState& log) {

@@ -13,8 +13,9 @@ constexpr Duration kTimeTolerance = 3ms;
 constexpr Duration kStoreResolution = 2s;
 constexpr Duration kHostResolution = 500ms;
 
-// How many of the two outside clocks show this lead, and clearly not that one.
-int votes_for(const OutsideLeads& outside, Duration lead, Duration other);
+// Whether the outside clocks decide a dispute for this lead, against that one. It takes the store: a host may
+// share a machine with the node that is wrong, so its clock can only object.
+bool decide_for(const OutsideLeads& outside, Duration lead, Duration other);
 
 // The times that name no position. They hold points, but only a bookmark, a position or `latest` names those.
 // In order, and disjoint.

@@ -285,8 +285,7 @@ TEST(Log, SlowClocksThatRebootsMendAreRefusedWhoeverLeadsNext) {
   }
 }
 
-// With one node down, the host's clock is the third.
-TEST(Log, TheHostsClockDecidesBetweenTheOnlyTwoNodes) {
+TEST(Log, TimesAreRefusedWhileTheOnlyTwoClocksDisagree) {
   for (const Duration error : {Duration(-20s), Duration(-1000 * 24h), Duration(1000 * 24h), Duration(0s)}) {
     SCOPED_TRACE(to_seconds(error));
     with_spells([&](Spells& test) -> Task<> {
@@ -299,10 +298,14 @@ TEST(Log, TheHostsClockDecidesBetweenTheOnlyTwoNodes) {
         const NodeHealth health = co_await test.cluster.admin_rpc.call(node + ":1", HealthRequest{}, 1s);
         EXPECT_EQ(abs(health.clock_error) > 1s, error != 0s);
       }
-      for (const Timestamp time : {test.before, disputed}) EXPECT_FALSE(co_await test.refuses(time));
+      const Timestamp labelled = (co_await test.cluster.status()).state.time;
+      EXPECT_EQ(co_await test.refuses(labelled), error != 0s);
       co_await test.cluster.start("n3");
       co_await test.pass();
-      for (const Timestamp time : {test.before, disputed}) EXPECT_FALSE(co_await test.refuses(time));
+      co_await test.pass();
+      EXPECT_FALSE(co_await test.refuses(co_await test.pass()));
+      EXPECT_EQ(co_await test.refuses(disputed), error < 0s);  // A tie goes to the earlier clock.
+      EXPECT_FALSE(co_await test.refuses(test.before));
       co_await test.expect_true_labels();
     });
   }
@@ -358,15 +361,34 @@ Task<> write_as_leader_wakes(Spells& test, Duration span) {
   });
 }
 
-TEST(Log, APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime) {
+TEST(Log, APausedLeaderOfThreeNodesMislabelsNothing) {
   for (const Duration span : {20ms, 300ms, 3000ms}) {
     SCOPED_TRACE(to_seconds(span));
     with_spells([&](Spells& test) -> Task<> {
+      const Timestamp paused = test.cluster.world.true_time();
       co_await write_as_leader_wakes(test, span);
       co_await test.pass();
-      EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+      for (const Timestamp time : {paused - 1100ms, paused + span + 1s})
+        EXPECT_FALSE(co_await test.refuses(time));
       co_await test.expect_true_labels();
     });
+  }
+}
+
+// They share a machine, so the host's clock is as wrong as that node's.
+TEST(Log, AHostThatIsPausedWithANodeGivesNoWrongTime) {
+  for (const bool is_leaders : {false, true}) {
+    for (const bool is_third_up : {false, true}) {
+      with_spells([&](Spells& test) -> Task<> {
+        if (!is_third_up) test.cluster.kill("n3");
+        const Duration span = is_third_up ? 300ms : 1500ms;
+        const NodeName paused = ((co_await test.cluster.status()).leader == "n1") == is_leaders ? "n1" : "n2";
+        co_await stand_still(test.cluster.machine(paused).process, span);
+        dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-span);
+        co_await test.pass();
+        co_await test.expect_true_labels();
+      });
+    }
   }
 }
 
@@ -383,6 +405,9 @@ TEST(Log, APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce) {
             test.cluster.machine(leader).process.shift_wall_clock(15s);
             co_await test.cluster.start(leader);
           }
+          co_await test.pass();
+          co_await test.cluster.start("n3");
+          co_await test.pass();
           const Timestamp later = co_await test.pass();
           for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
           co_await test.expect_true_labels();
@@ -410,10 +435,10 @@ TEST(Log, AHostThatIsALittleSlowShowsAShorterPause) {
   });
 }
 
-TEST(KnownIssue, PausedLeaderBesideAHostThatStepsBackMislabelsHistory) {
+TEST(KnownIssue, LeaderThatIsPausedWithItsHostAndDiesMislabelsHistory) {
   expect_known_issue("is labelled", [](bool does_host_step) {
     with_spells([&](Spells& test) -> Task<> {
-      if (does_host_step) dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-1s);
+      if (does_host_step) dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-300ms);
       co_await kill_leader_after(test, [](sim::Process& leader) { return stand_still(leader, 300ms); });
     });
   });
@@ -441,6 +466,9 @@ TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {
         test.cluster.kill(follower);
         co_await stand_still(test.cluster.machine(leader).process, 3s);
         co_await test.cluster.start(follower);
+        co_await test.pass();
+        co_await test.cluster.start("n3");
+        co_await test.pass();
         const Timestamp later = co_await test.pass();
         for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
         co_await test.expect_true_labels();
@@ -448,7 +476,7 @@ TEST(Log, APausedLeaderBesideARestartedNodeMislabelsNothing) {
       4);
 }
 
-TEST(Log, APausedFollowerAndAStalledLeaderCostNoTime) {
+TEST(Log, APausedFollowerAndAStalledLeaderCostNoTimeForGood) {
   with_spells([&](Spells& test) -> Task<> {
     test.cluster.kill("n3");
     co_await test.pass();
@@ -457,6 +485,8 @@ TEST(Log, APausedFollowerAndAStalledLeaderCostNoTime) {
     process.pause();
     co_await stand_still(test.cluster.machine(leader == "n1" ? "n2" : "n1").process, 10s);
     process.resume();
+    co_await test.pass();
+    co_await test.cluster.start("n3");
     co_await test.pass();
     EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
     co_await test.expect_true_labels();
@@ -487,6 +517,9 @@ TEST(Log, ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt) {
         sim::Process& process = test.cluster.machine(does_n1_lead == is_leaders ? "n1" : "n2").process;
         process.hold_steady_clock_back(-leap);
         process.shift_wall_clock(leap);
+        co_await test.pass();
+        co_await test.cluster.start("n3");
+        co_await test.pass();
         const Timestamp later = co_await test.pass();
         EXPECT_LT(abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()), 20ms);
         for (const Timestamp time : {earlier, later}) EXPECT_FALSE(co_await test.refuses(time));
