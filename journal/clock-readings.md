@@ -15,7 +15,7 @@ A machine whose clocks all stood still cannot know it. Someone must tell it.
 | The follower's answer carries its wall clock, and the commit waits if that is ahead | Designed first, and its fields were added and taken out again. The record is labelled by then. If the leader dies, its successor sees a record that arrived late, which a slow network gives too. So either each failover under load costs times, or short pauses go unseen |
 | The same, and map a time to the record's arrival | Right in both cases, but a time that was served before the failover could name another position after it |
 | Label by an interval of all clocks in the commit | The interval includes a sync and two messages, so under load it is always over 3 ms wide |
-| **The host's frame carries its wall clock** | Built. A label is too early exactly if it is before the write was sent, and the frame says when that was. Delay only makes a host look slow, so load raises no alarm. The leader finds out before it labels, so nothing has to be refused or handed to a successor |
+| **The host's frame carries its wall clock** | Built. A label is too early exactly if it is before the write was sent, and the frame says when that was. Delay only makes a host look slow, so load raises no alarm. The leader finds out before it labels, so nothing has to be handed to a successor |
 
 A host's clock is not trusted. A gain only makes the node read the other nodes before it labels again.
 
@@ -32,7 +32,7 @@ A refusal of labels that really were wrong stays too. Mapping such times by the 
 ## Wrong guesses
 
 - That a node's own wall clock shows whether the cluster's clocks stepped. A paused machine whose wall clock is mended before it notices looks the same, and 5 of 400 seeds refused right times. The sign is now another node's monotonic clock.
-- That a slow frame hides a pause. It does not: only a slow *clock* does.
+- That a pause which every host's frame would have shown needs no refusal, and that the hosts may decide a dispute. A model tester put a node and a splitter on one machine. Paused for 0.3 s, the two hid the pause, 4 times of 4. Off by 1.5 s, they outvoted a right leader. Both clues were deleted: a host's clock can now raise an alarm or object, and no more. The price is that a leader's pause costs its times and up to a second on either side, so one wrong clock can cost right times.
 - That the two middle clocks of those that answer are all that matters. With five wrong clocks of twelve and two silent nodes, that was a dispute. Two others that agree now hold the time, and so does one whose monotonic clock has kept pace with ours.
 - That a host which seems under 50 ms slow should be taken for right, to spare false alarms. It then hid a pause of that length. What is expected of a host now falls at the rate of drift.
 - That the simulator may excuse a refusal if the log's own readings show a dispute. A second reader saw that the product then judges itself. The excuse now comes from the faults.
@@ -49,10 +49,10 @@ follows a step of most clocks within 10 s, and keeps a connection to each. That 
 
 | | Before | After |
 | --- | --- | --- |
-| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 787 lines |
+| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 793 lines |
 | Stored structs, and fields of the state | 4 and 7 | 2 and 2 |
 
-The aim was less code, and it was missed. The judge is 258 lines against 283 and holds no state, but the hosts' clocks are new.
+The aim was less code, and it was missed. The judge is about as long as the old rules and holds no state, but the hosts' clocks are new.
 
 The write path gains 8 bytes in each frame, one reading of the wall clock on the host, and on the leader a map lookup and three readings of the monotonic clock for each frame. It loses the rules that ran before each record.
 A new leader adds one snapshot once it has heard a host. None of this was timed.

@@ -34,7 +34,7 @@ A leader that jumps an hour still leaves its log an hour ahead if it labels a re
 
 ## The fix by design
 
-[Clocks as evidence](../clock-readings.md) replaced the rules above. A node that has not run for 750 ms labels nothing until it has read the others. In a tie it asks the store, and then the hosts decide. No node's monotonic clock moves another's time any more.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. A node that has not run for 750 ms labels nothing until it has read the others. In a tie it asks the store. No node's monotonic clock moves another's time any more.
 
 Tested by `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` and `StoreClock.KeepsALeaderThatLeapsBesideOneNodeFromCostingAnyTime`.
 

@@ -25,6 +25,6 @@ By the code, the step back is also an upset, so the refusal reaches back to a re
 
 ## The fix by design
 
-[Clocks as evidence](../clock-readings.md) replaced the rules above. The leader keeps its time in a tie, and a dispute is only a reading. The outside clocks or its end show that the labels were right.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The leader keeps its time in a tie, and a dispute is only a reading. The store's clock or its end shows that the labels were right.
 
-Tested by `Log.APausedFollowerAndAStalledLeaderCostNoTime`.
+Tested by `Log.APausedFollowerAndAStalledLeaderCostNoTimeForGood`.

@@ -25,6 +25,6 @@ Neither has been tried.
 
 ## The fix by design
 
-[Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame shows the pause before a write is labelled, and needs no earlier reading of another node. The store's clock or the hosts' then decides between the two nodes. Until one does, the times are refused.
+[Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame shows the pause before a write is labelled, and needs no earlier reading of another node. The store's clock then decides between the two nodes. Until it or a third node does, the times are refused.
 
 Tested by `Log.APausedLeaderBesideARestartedNodeMislabelsNothing`.

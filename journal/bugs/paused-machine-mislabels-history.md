@@ -37,7 +37,7 @@ A test showed it. The next leader would have to hear of the standstill from anot
 
 [Clocks as evidence](../clock-readings.md) replaced the rules above. The host's frame carries its wall clock, so the leader finds out before it labels a write. If it then cannot tell which clock is right, that reading goes into the log ahead of the write, so a successor has it.
 
-Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and `Log.APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime`.
+Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and `Log.APausedLeaderOfThreeNodesMislabelsNothing`.
 
 ## A second model's reading
 
@@ -45,4 +45,4 @@ The tests assert true labels where the host's clock is right. The row is not clo
 
 ## What is left
 
-If the host's clock steps back just before the leader is paused, its frame looks like a slow one. A write is then labelled too early, and that stays unrefused if the leader dies within the second. It takes two wrong clocks and a crash. `KnownIssue.PausedLeaderBesideAHostThatStepsBackMislabelsHistory` shows it. A follower's clock in its answer would show the pause before the write is acknowledged.
+If the host is paused with the leader, or its clock steps back just then, its frame looks like a slow one. A write is then labelled too early, and that stays unrefused if the leader dies within the second. If the leader lives, it refuses those times (`Log.AHostThatIsPausedWithANodeGivesNoWrongTime`). `KnownIssue.LeaderThatIsPausedWithItsHostAndDiesMislabelsHistory` shows it. A follower's clock in its answer would show the pause before the write is acknowledged.
