@@ -92,9 +92,11 @@ Task<> Nemesis::inflict(Fault fault) {
   network_faults_ -= count;
 }
 
-// A spell lasts until the second node is back, since the log may have no leader before that.
+// A spell begins when the second node went, since no clocks may have been compared after that. It lasts until
+// that node is back.
 Task<> Nemesis::count_clocks() {
   std::map<const Machine*, Timestamp> missed;  // Null stands for the network.
+  Timestamp last_whole = world_.true_time();
   Windows& spells = estate_.excuses.too_few_clocks;
   while (true) {
     co_await sleep_for(1ms);
@@ -103,13 +105,14 @@ Task<> Nemesis::count_clocks() {
     for (const Machine& node : estate_.nodes) {
       if (node.claimed) missed[&node] = time;
     }
+    const auto is_missed = [&](const auto& entry) { return entry.second == time; };
+    if (!wrong_clock_ && std::ranges::none_of(missed, is_missed)) last_whole = time;
     const bool is_in_spell = !spells.empty() && spells.back().to >= time;
     for (const auto& [machine, last] : missed) {
       if (is_in_spell && (last == time || wrong_clock_)) spells.back().to = time + kClocksAreReadWithin;
-      if (is_in_spell || !wrong_clock_ || machine == wrong_clock_->machine ||
-          last < time - kClocksAreReadWithin)
+      if (is_in_spell || !wrong_clock_ || machine == wrong_clock_ || last < time - kClocksAreReadWithin)
         continue;
-      spells.push_back({wrong_clock_->since - kClocksAreReadWithin, time + kClocksAreReadWithin});
+      spells.push_back({last_whole - kClocksAreReadWithin, time + kClocksAreReadWithin});
       break;
     }
   }
@@ -317,7 +320,7 @@ Task<> Nemesis::upset_store() {
 Task<> Nemesis::jump_clock() {
   if (!estate_.plan.wild_clocks && wrong_clock_) co_return;
   Machine& machine = any_machine();
-  wrong_clock_ = {&machine, world_.true_time()};
+  wrong_clock_ = &machine;
   const Duration jump = spread(world_, 10ms, 100 * 24h) * (world_.chance(0.5) ? 1 : -1);
   spdlog::info("FAULT: the clock of {} jumps {} s", machine.name(), to_seconds(jump));
   co_await leave_clock_wrong(machine, jump);
@@ -327,7 +330,7 @@ Task<> Nemesis::jump_clock() {
 Task<> Nemesis::stand_still() {
   Machine& machine = any_node();
   if (machine.claimed || (!estate_.plan.wild_clocks && wrong_clock_)) co_return;
-  wrong_clock_ = {&machine, world_.true_time()};
+  wrong_clock_ = &machine;
   machine.claimed = true;
   const Duration span = spread(world_, 10ms, 5s);
   spdlog::info("FAULT: {} stands still for {} s, and so do its clocks", machine.name(), to_seconds(span));
@@ -361,7 +364,7 @@ Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error, Machine* wit
   machine.process.shift_wall_clock(-error);
   if (with != nullptr) with->process.shift_wall_clock(-error);
   co_await sleep_for(kClocksAreReadWithin);
-  wrong_clock_.reset();
+  wrong_clock_ = nullptr;
 }
 
 // All by the same step, as when they share a machine or a time server.

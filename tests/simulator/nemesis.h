@@ -77,12 +77,8 @@ class Nemesis {
   void note_harm(const Machine& node);
 
   Estate& estate_;
-  size_t removed_ = 0;  // Nodes that are not admitted again yet.
-  struct WrongClock {
-    const Machine* machine = nullptr;
-    Timestamp since;
-  };
-  std::optional<WrongClock> wrong_clock_;  // Until the others have had time to notice that it is mended.
+  size_t removed_ = 0;                    // Nodes that are not admitted again yet.
+  const Machine* wrong_clock_ = nullptr;  // Until the others have had time to notice that it is mended.
   int network_faults_ = 0;
   size_t broken_ = 0;  // Processes whose journal may have failed, and that are not restarted yet.
   World& world_;

@@ -118,8 +118,11 @@ std::vector<Outage> judge(Readings readings, size_t count, std::vector<Outage> u
     const ClockReading* next = i + 1 < readings.size() ? &readings[i + 1] : nullptr;
     const bool is_wrong = is_outvoted(readings, stepped, i);
     if (reading.ends_error) refuse(reading.after, reading.time);
-    if (is_wrong || is_left_in_dispute(readings, i))
-      refuse(reading.after, next != nullptr ? std::optional(next->time) : std::nullopt);
+    std::optional<Timestamp> until = next != nullptr ? std::optional(next->time) : std::nullopt;
+    // If its leader was lost in a dispute, no write was made much later than the rival clock allows.
+    if (!is_wrong && next != nullptr && next->life != reading.life)
+      until = std::min(next->time, next->after + 2 * std::max(reading.most, kTimeTolerance));
+    if (is_wrong || is_left_in_dispute(readings, i)) refuse(reading.after, until);
 
     // A log that is ahead of the clock moves on by a nanosecond for each record, until that has caught up.
     const Duration ahead = reading.time - reading.clock;
