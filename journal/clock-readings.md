@@ -49,7 +49,7 @@ follows a step of most clocks within 10 s, and keeps a connection to each. That 
 
 | | Before | After |
 | --- | --- | --- |
-| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 793 lines |
+| `cluster_clock`, `mistiming`, `store_clock`; now `cluster_clock`, `host_clocks`, `clock_readings` | 695 lines | 796 lines |
 | Stored structs, and fields of the state | 4 and 7 | 2 and 2 |
 
 The aim was less code, and it was missed. The judge is about as long as the old rules and holds no state, but the hosts' clocks are new.

@@ -73,8 +73,6 @@ The limit is accepted for most nodes that are wrong together with the store or t
 
 It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. The known-issue case of this name shows it with 1 s.
 
-It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. No test shows it.
-
 ## What is left
 
 `KnownIssue.ClocksASecondWrongAcrossARestartMislabelHistory` has every node a second fast between two restarts. Only the hosts show that. The store's `Date` could be read more finely, by finding when its second turns. That was not built.
