@@ -233,7 +233,8 @@ std::optional<Error> clock_refusal(std::string_view group, const Point& point, T
       "the nodes' clocks stepped or were in dispute, so no time after {}{} says when a write to {} was "
       "made, and none can be counted back across that stretch. A bookmark, a position or latest can name "
       "its moments.",
-      format_time(stretch->from), stretch->to ? " and before " + format_time(*stretch->to) : "", group);
+      stretch->from == Timestamp{} ? "its start" : format_time(stretch->from),
+      stretch->to ? " and before " + format_time(*stretch->to) : "", group);
 }
 
 Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Timestamp time,

@@ -288,11 +288,13 @@ def test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment(uncached_
     step.write_bytes(struct.pack("q", 600))
     nodes = lab.names("node")
     lab.kill(*nodes)
+    # The host is as fast as the nodes. Against both it and the store, their times would be refused at once.
+    right = lab.env
+    lab.env = right | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
     for node in nodes:
-        lab.start(
-            node, env=lab.env | {"LD_PRELOAD": str(BIN / "clock-step.so"), "VARVE_CLOCK_STEP": str(step)}
-        )
+        lab.start(node)
     fill = Fill(lab, folder)
+    lab.env = right
     fill.begin()
     fill.server.kill()
     with step.open("r+b") as file:
