@@ -98,3 +98,9 @@ One node read the directory of every needed pack, and again at each of up to fiv
 summary of bases kept in the store would avoid the reads, but at the level of packs it would make every base wholly needed and stop
 hollowing, and at the level of frames it is nearly the directories again. So the nodes share them, each is read once, and the first
 request asks for 4 KiB in place of 32.
+
+## After the roll forward went
+
+Journals used to keep released records for hosts that might roll forward. Nobody had noticed that healing gained by that: a pack of unflushed writes could be stored again from the journals for much longer.
+Without it, a pack of 8 MiB that rotted seconds after it was shipped, on a leader that had restarted, was healed only from the primary, and two seconds of points stayed spoiled. The release before healed it whole.
+The nodes' cache of recent uploads still covers a leader that has not restarted. Keeping released segments until their room is needed would bring the reach back, for flushed writes too, and is still not built.

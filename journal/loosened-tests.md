@@ -137,3 +137,13 @@ Another model that had written none of them read the changes to tests, judges an
 | `lab/promises` after a change to a primary; `Freeze`; `test_freezing.py`; `Nearest`; `EmptyBucket` | Stricter |
 | Six planted bugs of the roll forward are deleted | Six of the new rule replace them |
 | `.ci/run` runs its steps side by side | Each still fails the run |
+
+## Three changes while the families were merged
+
+These were made by the model that merged them, and nobody else has read them.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `test_a_primary_that_changed_behind_our_back_is_kept_and_copied[replaced]` | It expects a refusal, and then gives `--supersede` | Another disk now needs consent. Its other assertions stay |
+| `test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment` | The host's clock is as fast as the nodes' | Against both host and store, the fill's time was refused before the fill began. It still resumes a fill whose time has since been refused |
+| `test_the_console`, and the console's test of a step | They expect `position:` where they expected a bookmark's name | [The name could mean another moment](bugs/console-downloads-a-remade-bookmark.md) |
