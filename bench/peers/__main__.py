@@ -76,7 +76,7 @@ def main() -> None:
             for subject in options.subjects:
                 row = measure(subject, job, options)
                 rows[job, subject].append(row)
-                print(job, subject, *(f"{value:.1f}" for value in row), file=sys.stderr)
+                print(job, subject, *(f"{value:.2f}" for value in row), file=sys.stderr)
 
     print("| Job | Subject | MB/s | p50, µs | p99, µs | CPU s/GB |\n" + "| --- " * 6 + "|")
     for key, runs in rows.items():

@@ -16,6 +16,9 @@ class Job:
 
 JOBS = {
     "rand4k": Job(("rw=randwrite", "bs=4k", "iodepth=1")),
+    "commit8k": Job(("rw=randwrite", "bs=8k", "iodepth=1", "fsync=1")),
+    "commit8k-eight": Job(("rw=randwrite", "bs=8k", "iodepth=1", "fsync=1", "numjobs=8")),
+    "deep8k": Job(("rw=randwrite", "bs=8k", "iodepth=32")),
     "zipf8k": Job(("rw=randwrite", "bs=8k", "iodepth=16", "random_distribution=zipf:1.1"), volumes=4),
     "seq256k": Job(("rw=write", "bs=256k", "iodepth=8")),
     "read8k": Job(("rw=randread", "bs=8k", "iodepth=16"), volumes=4, direction="read"),
