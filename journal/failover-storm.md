@@ -55,8 +55,39 @@ One run each, beside builds. A lost node needs 0.17 changes for each group.
 | And late timeouts | About 1 | 0.23 | 1,861 |
 
 None of these met the target. That estate used all six cores before any fault, so it never had its cores back. Its hosts also shared one session, among which
-Linux divided a single process's share, which is the likely reason why `status` kept finding some of them silent. [The published runs](../docs/performance/failover.md#overload) have half the volumes,
-and keep the nodes' cores apart from the rest, as the tester did.
+Linux divided a single process's share, which is the likely reason why `status` kept finding some of them silent.
+
+## At the full recipe
+
+Release builds of `6edc5e47` and `df567278`, on a machine of 32 cores that ran nothing else. Four benchmarks ran side by side, each on cores of its own: `-m bench.storm --patience 120` on ten,
+the same with `--lose rack` on ten, `-m bench.failover --each 10` on eight, and an idle lab on four. The old programs ran once, and were stopped 270 s after the start.
+The CPUs waited 73 s for the host in that run, and under 2 s in each new one. The old lab has three members of etcd here, and the new one five.
+
+| | Old, a node | New, a node | Old, a rack | New, a rack |
+| --- | --- | --- | --- | --- |
+| All protected after, s | None after 127 | 0.9, 1.3, 4.2 | None after 107 | 8.0, 16.6, 8.2 |
+| Epoch changes for each group | 2.26 | 0.17, 0.17, 0.17 | - | 0.68, 0.69, 0.69 |
+| Slow nodes called down | 1,071 | 0, 0, 0 | - | 0, 0, 0 |
+| Longest wait of a write, s | - | 11.1, 5.6, 7.0 | - | 15.4, 19.4, 14.1 |
+| Wrong restores | - | 0, 0, 0 | - | 0, 0, 0 |
+| A node before the shortage, % of a core | 31 | 26, 25, 25 | 32 | 27, 26, 26 |
+| Epoch changes before the load | 0 | 5, 0, 0 | 0 | 1, 0, 0 |
+| The shortage really lasted, s | 16 | 22, 22, 17 | 19 | 16, 22, 16 |
+
+"None" is a `status` that failed or showed no protected group. The shortage outlasts its 15 s by the time that the benchmark takes to kill nodes and move threads, so some recovery falls inside it.
+Earlier runs, beside builds, with half the volumes and one core in the shortage, gave 17 s for a node and 30 s for a rack: two to twenty times these. The table for six cores above shows only what each cure added.
+
+An ordinary failover is no slower by its medians. One wait of 929 ms came near its limit of 1 s. The old run had two storms beside it that never ended, so its slightly worse figures prove no gain.
+
+| Median and longest of ten, ms | Old | New, three runs |
+| --- | --- | --- |
+| A node is killed | 149, 223 | 100, 144; 123, 216; 116, 193 |
+| With etcd's leader | 532, 611 | 455, 592; 479, 513; 447, 515 |
+| Then etcd's leader goes silent | 464, 674 | 397, 547; 448, 929; 430, 531 |
+| A node goes silent | 1,222, 1,362 | 1,157, 1,267; 1,153, 1,202; 1,141, 1,213 |
+| With etcd's leader | 1,191, 1,244 | 1,154, 1,176; 1,170, 1,235; 1,180, 1,225 |
+
+The idle lab had three nodes and 100 groups of one volume, in memory, and each run read CPU times over two spans of 30 s. A node took 5.8 to 6.1% of a core before, and 4.9 to 5.3% now. The splitter took 3.3 to 3.4%, and 3.0 to 3.2% now.
 
 ## Wrong guesses
 

@@ -45,17 +45,30 @@ A block device's cache is dropped when a direct write is submitted, and not when
 
 ## What it costs
 
-Writes a second with fio on one volume, three runs of 2 s each in turn. The machine's load was 110 to 220 on 32 cores, and the new code was built with `-O1` and assertions, the old one as a release. So these are rough, and are unfair to the new code.
+`-m bench.peers --subjects varve --effort auto --rounds 1 --jobs JOB`, with release builds of `6edc5e47` and `50352ee5`. The machine had 32 cores and one ext4 disk, and ran nothing else.
+A job runs for 4 s on a fresh lab, and every result restored exactly. The columns are in the order of running. A third round was planned, and time ran out.
 
-| | `6edc5e47` | Now |
-| --- | --- | --- |
-| 8 KiB and a flush, one writer | 256, 290, 324 | 279, 273, 268 |
-| The same, eight writers | 1,158, 1,454, 1,426 | 1,899, 1,528, 1,344 |
-| 4 KiB, one at a time, no flush | 743, 783, 641 | 329, 343, 299 |
-| 8 KiB at depth 32, no flush | 4,972, 5,728, 4,905 | 4,053, 4,193, 4,239 |
-| 256 KiB at depth 8, no flush | 479, 510, 601 | 636, 520, 493 |
+**The machine's host was busy in spells**, the worst of them apparently from the end of the second column into the third. The wait is known only for a whole column.
 
-A commit costs what it did. Deep small writes keep about four fifths, where the simple way kept half. A lone write without a flush now costs as much as a commit.
+| | Old | New | Old | New |
+| --- | --- | --- | --- | --- |
+| Seconds that the CPUs waited for the host | 0.4 | 202 | 124 | 14 |
+| `commit8k`: 8 KiB and a flush, writes a second | 862 | 917 | 208 | 779 |
+| `commit8k-eight`: the same, eight writers | 4,424 | 4,703 | 637 | 1,768 |
+| `rand4k`: 4 KiB, one at a time | 1,426 | 1,067 | 239 | 645 |
+| `deep8k`: 8 KiB at depth 32 | 17,421 | 13,159 | 17,543 | 12,633 |
+| `seq256k`: 256 KiB at depth 8 | 2,426 | 696 | 898 | 1,090 |
+| `zipf8k`: 8 KiB skewed, four volumes at depth 16 | 32,473 | 19,565 | 25,117 | 22,407 |
+| `read8k`, MB/s | 2,190 | 238 | 1,284 | Not run |
+| `read256k`, MB/s | 3,672 | 999 | 3,193 | Not run |
+
+Only one result repeated: deep small writes keep about three quarters, where the simple way kept half. They took 28 to 30 CPU s/GB on both sides.
+By the best run of each, a commit costs what it did, a lone write without a flush keeps three quarters, and skewed writes keep seven tenths.
+**Large writes and reads are unsettled.** The new code's best was 45% of the old code's for large writes, and its one run of reads was far slower. The old code itself varied sevenfold in one job,
+so these runs neither show nor rule out such a loss. They need a quiet host. The figures include the cost of [hashing each record](hash-chain.md), which was not timed apart.
+
+The first table here was timed at a load of 110 to 220, with the new code at `-O1`. Its rates were mostly about a third of the best ones above. It had deep writes keeping four fifths, lone ones half, and large ones all.
+
 The gains of direct I/O and of several batches were not measured apart, and four batches is a guess.
 
 ## What was lost with the clues
