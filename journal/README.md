@@ -140,6 +140,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [relisted-points-bring-back-collected-moments](bugs/relisted-points-bring-back-collected-moments.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |

@@ -30,7 +30,7 @@ Writing the primary and the journals at the same time would need the ranges to b
 
 Ranges that are sent one by one give moments that the disk never held. One record with many ranges would have changed every reader of the log. A refused stretch around them would have been a gap by another name.
 So a `step` record makes the leader wait for all of them, and append them in one turn, a nanosecond apart. Two cases take more than one step: over 32 MiB, and a failover that cuts one in two.
-A position, or a time to the nanosecond, can also name a place inside a step. The newest write goes first, so such a point still has every acknowledged write, and shows no write in part unless the disk does.
+A position, or a time to the nanosecond, can also name a place inside a step. The newest write goes first, so such a point still has every acknowledged write. But where two unacknowledged writes overlap, it shows the older one in part, though the disk may not.
 
 ## How the primary is written
 
@@ -83,6 +83,8 @@ A sector that a crash left unreadable under a write used to be mended by the rol
 - The report carries one page of its write, so that a disk that lied is found even if the power cut took the tally. At first a later write to that page cleared it only if it entered the log after the report.
   One that entered before, and was acknowledged after, made a plain crash look like an outside write. Three unit tests showed it.
 - A start that could not read one range sent the others and then opened a gap. A moment between the two held a mix that the disk never had (seed 1937 of the simulator). Such a step is now not sent.
+- Only a user was thought to name a place inside a step. But the shipper ended a window wherever its budget did, and that became the store's `latest` (seed 3238: two of a step's three records). A window now holds a step whole or not at all.
+  Another order of the records cannot help, since taking back the newer of two overlapping writes needs the older one's bytes.
 - A write was copied whole to align it, which took a splitter from under 128 MB to 170 MB. It now goes 2 MiB at a time.
 - After a failed sync the note got the range as dirty, which cost a gap. The log lists that write, so the next start follows it.
 - The first planted early answer was for batches that end out of order. 100 seeds never cut the power in those microseconds.

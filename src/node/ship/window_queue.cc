@@ -25,6 +25,36 @@ void append(Window& window, Record record) {
   window.records.push_back(std::move(record));
 }
 
+// A window's end becomes the store's `latest`, and a part of a step is a disk that never was. So a step joins
+// a window only once all of it has been read.
+class WholeSteps {
+ public:
+  explicit WholeSteps(Window& window) : window_(window) {}
+
+  bool is_in_step() const { return !held_.empty(); }
+  Position last() const { return is_in_step() ? held_.back().position : window_.state.position; }
+
+  void add(Record record) {
+    if (record.kind == RecordKind::kStep) {
+      missing_ = record.length;
+      volume_ = record.volume;
+    } else if (missing_ > 0 && record.kind != RecordKind::kSnapshot) {
+      // Nothing else comes between a step's changes, unless a failover has cut it short.
+      missing_ = record.changes_content() && record.volume == volume_ ? missing_ - 1 : 0;
+    }
+    held_.push_back(std::move(record));
+    if (missing_ > 0) return;
+    for (Record& whole : held_) append(window_, std::move(whole));
+    held_.clear();
+  }
+
+ private:
+  Window& window_;
+  std::vector<Record> held_;
+  VolumeId volume_;
+  uint64_t missing_ = 0;
+};
+
 }  // namespace
 
 void WindowQueue::continue_from(const GroupState& shipped) {
@@ -70,14 +100,15 @@ Task<std::shared_ptr<Window>> WindowQueue::take(uint64_t max_bytes, Position unt
   const Defer done([this] { taking_ = false; });
   const uint64_t rewinds = rewinds_;
   auto window = std::make_shared<Window>(Window{.group = log_.group().id, .after = taken(), .state = taken_});
-  for (uint64_t size = 0; size < max_bytes && window->state.position < until;) {
-    std::vector<Record> records =
-        co_await log_.read(window->state.position + 1, std::min(kReadSize, max_bytes - size));
+  WholeSteps steps(*window);
+  for (uint64_t size = 0; (size < max_bytes || steps.is_in_step()) && steps.last() < until;) {
+    const uint64_t wanted = size < max_bytes ? std::min(kReadSize, max_bytes - size) : 1;
+    std::vector<Record> records = co_await log_.read(steps.last() + 1, wanted);
     std::erase_if(records, [&](const Record& record) { return record.position > until; });
     if (records.empty()) break;
     for (Record& record : records) {
       size += record.payload.size() + kRecordMemory;
-      append(*window, std::move(record));
+      steps.add(std::move(record));
     }
     log_.note_taken(window->state.position);
     co_await yield();

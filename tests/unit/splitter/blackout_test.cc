@@ -1,5 +1,6 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -100,6 +101,27 @@ TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
       co_await site.expect_gap_at(lost);
     });
   }
+}
+
+// The comparison finds no difference, so the moment is only unproven. It has the second write without the
+// first.
+TEST(KnownIssue, LostWriteThatIsOverwrittenLeavesAHole) {
+  expect_known_issue("the disk never held that", [](bool is_overwritten) {
+    at_site([&](Site& site) -> Task<> {
+      co_await site.write(kSecond);
+      site.copy_disks();
+      co_await site.write(kFirst);
+      co_await site.black_out();
+      co_await site.write(kSecond);
+      const Bytes held = site.host.primary->content();
+      const Timestamp moment = co_await Estate::moment();
+      if (is_overwritten) co_await site.write(kFirst);
+      co_await sleep_for(30s);
+      co_await site.host.expect_mirrored();
+      if (co_await failure_of(site.estate.restore(moment)) == ErrorCode::kInGap) co_return;
+      EXPECT_TRUE(co_await site.estate.restore(moment) == held) << "the disk never held that";
+    });
+  });
 }
 
 TEST(Blackout, DuringAStartPutsNoOlderBytesOverSavedOnes) {

@@ -2,6 +2,7 @@
 // where writes were under way, and any other difference is a gap.
 #include "base/util/units.h"
 #include "next_checkpoint.h"
+#include "protocol/ship_messages.h"
 #include "stored/timeline/retention.h"
 #include "story.h"
 
@@ -109,6 +110,31 @@ TEST(Crash, NoTimeNamesAPartOfTheStepWithWhichHistoryFollows) {
         EXPECT_LT(times.back() - times.front(), 10ns);
         estate.store.faults().down = false;
         co_await story.expect_no_gap();
+      },
+      {}, 1);
+}
+
+// The step is larger than a batch. Its writes overlap, so a part of it would show the older one in part.
+TEST(Crash, TheStoresLatestIsNeverAPartOfTheStepWithWhichHistoryFollows) {
+  simulate(
+      [](Estate& estate) -> Task<> {
+        Story story(estate, Kind::kDevice);
+        story.host.primary = std::make_unique<sim::SimPrimary>(estate.world, 16 * kMiB, Kind::kDevice);
+        story.host.primary->tamper(make_write(0, estate.noise(16 * kMiB)));
+        co_await story.host.protect();
+        co_await lose_power_during(story, {{0, 8 * kMiB}, {4 * kMiB, 12 * kMiB}});
+        co_await estate.ship();
+        const Bytes before = co_await estate.restore(co_await Estate::moment());
+        co_await start_without_writing(story.host);
+        const Timestamp followed = co_await Estate::moment();
+        std::set<Timestamp> shipped;
+        for (; shipped.empty() || *shipped.rbegin() < followed; co_await sleep_for(5ms))
+          shipped.insert(
+              (co_await estate.admin.call_leader("g", ShipStatusRequest{}, 5s)).shipped_until.value());
+        for (const Timestamp time : shipped) {
+          const Bytes image = co_await estate.restore(time);
+          EXPECT_TRUE(image == before || image == story.host.primary->content());
+        }
       },
       {}, 1);
 }
