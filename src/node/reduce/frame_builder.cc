@@ -126,6 +126,12 @@ void FrameBuilder::add_step(CachedFrame& source, Step step, const FrameName& hom
     if (is_new) stored_.bases.push_back(home.content);
     known = block_sources_.insert(known, *stored);
   }
+  // On a node that has gone back with its memory, two frames may have one name. No commit will lean on
+  // either, but one may need this frame's other bytes, so its steps must fit its bases.
+  const bool is_namesake = known->second == Step::kSelf
+                               ? &source != built_.get()
+                               : stored_.bases[known->second - Step::kFirstBase] != home.content;
+  if (is_namesake) return add_new(content);
   const auto [cached, is_new] = cached_sources_.try_emplace(&source, Step::kFirstBase + built_->bases.size());
   if (is_new) built_->bases.push_back(source.self);
   step.source = cached->second;

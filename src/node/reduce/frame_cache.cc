@@ -59,6 +59,9 @@ bool FrameCache::make_room(size_t bytes) {
 }
 
 void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
+  // A node that has gone back with its memory may fetch a frame, and then draw its name. forget() would find
+  // only one of the two, so the older one leaves.
+  if (!frame->is_slice() && holds(frame->name.id)) remove(*by_id_.at(frame->name.id));
   make_room(0);
   if (by_age_.size() == slots_.size()) remove(*by_age_.front());
   // Slots are taken in turn, so that the tables' stale entries seldom name a live frame.

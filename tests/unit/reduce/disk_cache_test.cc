@@ -1,6 +1,7 @@
 #include "base/util/defer.h"
 #include "estate.h"
 #include "node/reduce/admission.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -90,6 +91,23 @@ TEST_F(DiskCacheTest, NothingLeansOnAPackThatIsGone) {
       EXPECT_FALSE((co_await visit(20)).leans_on.contains(first)) << how;
     });
   }
+}
+
+// A node that has gone back with its memory draws a name again, and has slices of the pack that had it first.
+TEST_F(DiskCacheTest, AFrameThatMeetsTwoPacksOfOneNameIsWellFormed) {
+  run([&]() -> Task<> {
+    start();
+    const PackId first = (co_await visit(0)).packs[0].id;
+    co_await flush_memory();
+    node_.reset();
+    writers_ = 0;
+    start();
+    const std::vector small{write_at(kGiB, noise(kPage, 2))};
+    EXPECT_EQ((co_await node_->reduce(small)).packs[0].id, first);
+    const std::vector both{small[0], write_at(0, table_)};
+    const NewPack pack = (co_await node_->reduce(both)).packs[0];
+    co_await verify_pack(key_, pack.id, flatten(pack.content));
+  });
 }
 
 TEST_F(DiskCacheTest, ADamagedOldOrFailingDiskCostsBytesOnly) {
@@ -192,6 +210,28 @@ TEST_F(DiskCacheTest, ItKeepsToItsSizeAndToTheDisks) {
       EXPECT_LE(disk_.bytes_used(), space == kGiB ? 8 * kMiB : space);
     });
   }
+}
+
+using KnownIssue = DiskCacheTest;
+
+// The node that has gone back dies before its first upload, at which it would have retired its writer.
+TEST_F(KnownIssue, NodeRevertedWithItsMemoryOverwritesPacks) {
+  expect_known_issue("it has no", [&](bool has_gone_back) {
+    run([&]() -> Task<> {
+      const std::vector known{write_at(0, noise(kMiB, world_.random()))};
+      const std::vector fresh{write_at(kGiB, noise(kMiB / 2, world_.random()))};
+      const std::vector both{fresh[0], known[0]};
+      const auto other_self = start_node(&index_);
+      co_await ship(*other_self, known);
+      if (has_gone_back) --writers_;
+      node_ = start_node(&index_, 64 * kMiB, &disk_, 256 * kMiB);
+      co_await node_->reduce(both);
+      co_await sleep_for(5s);
+      node_.reset();
+      start();
+      co_await expect_exact(co_await ship(*node_, fresh));
+    });
+  });
 }
 
 TEST(Admission, AVolumeThatNeverMatchesKeepsOnlyATrickle) {

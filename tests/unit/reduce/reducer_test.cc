@@ -131,6 +131,23 @@ TEST_F(ReducerTest, NothingLeansOnAForgottenOrCondemnedPack) {
   });
 }
 
+// A node that has gone back with its memory fetches a pack of its other self, and then draws that name.
+TEST_F(ReducerTest, ForgettingANameForgetsEveryPackThatHadIt) {
+  world_.run([&]() -> Task<> {
+    const Content content = noise(kMiB, 1);
+    const std::vector whole{write_at(0, content)};
+    const auto other_self = start_node(&index_);
+    const PackId pack = (co_await ship(*other_self, whole)).packs[0].id;
+    writers_ = 0;
+    const auto node = start_node(&index_);
+    const std::vector half{write_at(0, Content(content.begin(), content.begin() + (kMiB / 2)))};
+    EXPECT_EQ((co_await node->reduce(half)).packs[0].id, pack);
+    condemned_.insert(pack);
+    node->forget(pack);
+    EXPECT_FALSE((co_await node->reduce(whole)).leans_on.contains(pack));
+  });
+}
+
 // By the time that the fetch ends, the sweep is over and the pack is no longer listed as condemned.
 TEST_F(ReducerTest, APackForgottenWhileItIsFetchedIsNotKept) {
   world_.run([&]() -> Task<> {
