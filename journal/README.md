@@ -24,7 +24,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 5 | 0 | 91 |
+| [Lost data](#lost-data) | 0 | 6 | 0 | 90 |
 | [Wrong answers](#wrong-answers) | 0 | 5 | 4 | 92 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
@@ -37,6 +37,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [absent-base-loses-its-bases](bugs/absent-base-loses-its-bases.md) | Fixed |
@@ -90,7 +91,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [move-in-a-gap-group-voids-the-groups-history](bugs/move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bugs/new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bugs/node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
-| [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-nodes-join-a-cluster-that-never-listed-them](bugs/old-nodes-join-a-cluster-that-never-listed-them.md) | Fixed |
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bugs/one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bugs/one-node-ships-to-the-old-bucket.md) | Fixed |
