@@ -40,6 +40,18 @@ A refusal of labels that really were wrong stays too. Mapping such times by the 
 - That every leader leaves a useful reading. One that led for 70 ms had heard no host, and hid the step between its neighbours.
 - That dropping the oldest reading only needs the closed stretches kept. A property test found an open one that lost its start.
 
+## What 10,000 seeds showed
+
+| Seed, at `b186e667` | Cause | Now |
+| --- | --- | --- |
+| 6818: a time gave later writes | A leader that had been paused for 77 ms was in dispute with the only other node. The third returned on a link that lost packets. Its answer fitted both clocks, was counted for the leader, and so lifted the refusal. The correction a second later refused only that second | In a dispute, an answer that fits both sides counts as silence. If it is the only one, the dispute stands and writes go on. `Log.AnAnswerThatFitsBothSidesEndsNoDispute` |
+| 7594: the same | A paused leader found out, logged that, and died. The reading had no hosts yet, so its successor dropped it, and the refusal with it. It was first taken for the open bug of a leader that dies too soon, until the readings were printed | The list of what such a reading must not have is replaced by asking the judge: it is dropped only if all that is refused stays so. `ClockReadings.APauseStaysRefusedThoughItsLeaderIsLostBeforeItHearsAHost` |
+| 1149, once the first rule made disputes last | A node that sharpened its time by over 3 ms noted its former time as a rival. That refused right times for a round | A time that is held has no rival. `Log.ATimeThatIsSharpenedIsInNoDispute` |
+| 7009, 9078, 8194 | The simulator's judge | [Mended](loosened-tests.md#two-judges-of-clocks) |
+| 8934: a time gave later writes | [Open](bugs/paused-machine-mislabels-history.md#what-is-left) | |
+
+The first rule holds only once a dispute has been noted. Applied to any answer that fits any other node's clock, one clock that is 10 ms off would put a cluster with 20 ms round trips in dispute for good. That was reasoned, not run.
+
 ## Four witnesses, or all nodes
 
 Four fixed witnesses each second saved connections, and took 45 lines. They had to be quick to find a pause, which the hosts' frames now do. So a node reads all nodes, about 12 a second. At 120 nodes it

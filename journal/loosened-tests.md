@@ -147,3 +147,12 @@ These were made by the model that merged them, and nobody else has read them.
 | `test_a_primary_that_changed_behind_our_back_is_kept_and_copied[replaced]` | It expects a refusal, and then gives `--supersede` | Another disk now needs consent. Its other assertions stay |
 | `test_it_goes_on_after_the_clocks_have_stepped_back_over_its_moment` | The host's clock is as fast as the nodes' | Against both host and store, the fill's time was refused before the fill began. It still resumes a fill whose time has since been refused |
 | `test_the_console`, and the console's test of a step | They expect `position:` where they expected a bookmark's name | [The name could mean another moment](bugs/console-downloads-a-remade-bookmark.md) |
+
+## Two judges of clocks
+
+These were made by the model that traced the seeds, and await a second reader. Each accepts something that it did not, and takes its excuse from the faults.
+
+| Judge | Why it was wrong | The rule now |
+| --- | --- | --- |
+| Which times may be refused (seeds 7009 and 9078) | A spell of too few clocks was to last until the second node was back, but counted a node as back when a fault started it. In both seeds the other two nodes then failed at each start, since they could not read their disks. The paused leader had nobody to ask until then | A node's process that fails during a spell prolongs it to 2 s later, as for a node that a fault holds down. It begins none |
+| An unproven image must be a prefix of the log (seed 8194) | It took the label for the true time. The leader had stood still for 811 ms, so a write saved at 4.377 was labelled 3.564. That time was refused, and the right bytes were served as `latest` | As for proven images, the label binds unless the log refuses it and the point was not asked for by time. Even then the image may be later only by the longest pause |

@@ -46,3 +46,5 @@ The tests assert true labels where the host's clock is right. The row is not clo
 ## What is left
 
 If the host is paused with the leader, or its clock steps back just then, its frame looks like a slow one. A write is then labelled too early, and that stays unrefused if the leader dies within the second. If the leader lives, it refuses those times (`Log.AHostThatIsPausedWithANodeGivesNoWrongTime`). `KnownIssue.LeaderThatIsPausedWithItsHostAndDiesMislabelsHistory` shows it. A follower's clock in its answer would show the pause before the write is acknowledged.
+
+The simulator's seed 8934 shows it, at `b186e667` and since. A node and the host stand still together for 302 ms. The node takes the log over and labels writes, and loses power 0.87 s after it woke, before its next round. Its next life finds the dispute, and refuses times only from the log's end.

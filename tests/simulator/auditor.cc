@@ -370,6 +370,10 @@ bool Auditor::may_lack_writes_of(const Application& volume) const {
 // It must be as it once was: no later than the moment, and no earlier than at any earlier one in the store.
 Windows Auditor::prefixes_of(const Application& volume, const Restored& restored) const {
   Window allowed{.to = at(restored.label).window.to};
+  // A label that is refused as a time may be too early by its leader's pause. See judge().
+  const bool is_placed = final_.position != Position{} && !is_inside(unplaced_times(final_), restored.label);
+  if (estate_.plan.one_wrong_clock && !std::holds_alternative<Timestamp>(restored.target.point) && !is_placed)
+    allowed.to += estate_.excuses.longest_standstill;
   for (const Restored& other : restored_) {
     const Windows windows =
         other.from_store && other.label <= restored.label ? when_it_was_so(volume, other.images) : Windows{};

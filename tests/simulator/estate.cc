@@ -87,8 +87,16 @@ Task<> NodeMachine::live() {
       .mark_memory = world().chance(0.3) ? kKiB : kMiB, .read_memory = 8 * kMiB, .packs_in_share = 2};
   parts.ship.span_segments = 2 + world().below(4);
   parts.ship.block_entries = 4 + world().below(30);
-  const auto node = co_await Node::start(parts);
-  co_await node->wait_until_removed();
+  try {
+    const auto node = co_await Node::start(parts);
+    co_await node->wait_until_removed();
+  } catch (const Error&) {
+    // A spell of too few clocks lasts until this node has been started again, and has been read.
+    Windows& spells = estate_.excuses.too_few_clocks;
+    const Timestamp time = world().true_time();
+    if (!spells.empty() && spells.back().to >= time) spells.back().to = time + 2s;
+    throw;
+  }
 }
 
 Estate::Estate(uint64_t seed) : world(seed) {

@@ -147,11 +147,14 @@ Task<> ClusterClock::run() {
 }
 
 // Writes wait for the answer to an alarm. So that round ends as soon as most have borne the time out.
+//
+// In a dispute, an answer so slow that it fits both sides bears out neither, and counts as silence.
 Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes) {
   std::erase(nodes, self_);
   Round round;
   const Duration own = own_offset();
   round[self_] = update(self_, {.offset = own, .over_steady = own}, own);
+  Round undecided;  // Each with the other side's time.
   Signal answered;
   const auto read = [&](size_t index) -> Task<> {
     try {
@@ -161,7 +164,16 @@ Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes)
       const Peer peer{offset_of(health.wall_time, asked), now() - asked, health.life,
                       offset_of(health.wall_time, Instant(health.steady_time))};
       if (peer.round_trip > kLongestUsefulReading) co_return;
-      round[nodes[index]] = update(nodes[index], peer, peer.offset - peer.round_trip);
+      const Duration earliest = peer.offset - peer.round_trip;
+      const Peer known = update(nodes[index], peer, earliest);
+      for (const Duration lead : {reading_.least, reading_.most}) {
+        const Duration rival = offset_ + lead;
+        if (lead == 0s || rival < earliest || rival > peer.offset) continue;
+        if (abs(known.offset - offset_) > kTimeTolerance + margin_) continue;
+        undecided[nodes[index]] = {.offset = rival, .round_trip = peer.round_trip};
+        co_return;
+      }
+      round[nodes[index]] = known;
       answered.notify();
     } catch (const Error&) {  // The other clocks decide.
     }
@@ -172,6 +184,8 @@ Task<ClusterClock::Round> ClusterClock::read_clocks(std::vector<NodeName> nodes)
       co_await answered.wait_for(kLongestUsefulReading / 10);
   };
   co_await race(parallel_for(nodes.size(), kReadingsAtOnce, read), enough());
+  // If there is no other answer, the dispute stands as it was, and writes go on.
+  if (round.size() == 1 && !undecided.empty()) round.insert(*undecided.begin());
   co_return round;
 }
 
@@ -206,7 +220,7 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
   if (agreeing * 2 > listed) {
     for (const auto& [node, peer] : round) peers_.at(node).keeps_pace = true;
   }
-  const auto [least, most] = is_held ? std::pair(offset_, offset_) : medians_of(offsets);
+  auto [least, most] = is_held ? std::pair(offset_, offset_) : medians_of(offsets);
   const auto lead_of = [&](Duration offset) {
     return abs(offset - offset_) > kTimeTolerance + margin_ ? offset - offset_ : 0s;
   };
@@ -227,6 +241,7 @@ Task<> ClusterClock::compare(Round round, size_t listed) {
     if (decide_for(outside, least - offset_, most - offset_)) offset = least;
   }
   move_to(offset, round);
+  if (is_held) least = most = offset_;  // It may have been sharpened, and is no rival of its former self.
   if (has_changed()) {
     ++reading_.version;
     reading_.least = lead_of(least);

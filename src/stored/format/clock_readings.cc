@@ -172,6 +172,16 @@ bool completes(const ClockReading& earlier, const ClockReading& later) {
          (!store || store == later.outside.store) && (!hosts || hosts == later.outside.hosts);
 }
 
+// Whether all that is refused stays so, if `reading` takes the last one's place instead of following it.
+bool can_replace_last(std::vector<ClockReading> readings, ClockReading reading) {
+  readings.push_back(reading);
+  const std::vector<Outage> verdict = judge(readings);
+  readings.pop_back();
+  reading.after = readings.back().after;
+  readings.back() = reading;
+  return judge(readings, readings.size(), verdict) == judge(readings);
+}
+
 }  // namespace
 
 bool decide_for(const OutsideLeads& outside, Duration lead, Duration other) {
@@ -188,7 +198,7 @@ void add_reading(GroupState& log, ClockReading reading) {
   if (const size_t count = readings.size(); count > 1) {
     const ClockReading& last = readings.back();
     if (last.life != reading.life && last.life != readings[count - 2].life && !last.outside.hosts &&
-        !is_disputed(last) && !is_disputed(reading) && last.time - last.clock <= kTimeTolerance) {
+        !is_disputed(reading) && can_replace_last(readings, reading)) {
       reading.after = last.after;
       readings.pop_back();
     }

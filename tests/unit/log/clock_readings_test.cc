@@ -138,6 +138,24 @@ TEST(ClockReadings, ADisputeStandsIfTheLeaderWasCorrectedOrSlewedOrLost) {
   }
 }
 
+TEST(ClockReadings, APauseStaysRefusedThoughItsLeaderIsLostBeforeItHearsAHost) {
+  Story story;
+  const Timestamp before = story.pass(1h);
+  story.restart();
+  const Timestamp last_good = story.log.time;
+  const Timestamp paused = story.pass(1s);
+  // It is all that is left of that leader.
+  story.log.clock_readings.back() = {.after = last_good,
+                                     .time = story.log.time,
+                                     .clock = story.log.time,
+                                     .ends_error = true,
+                                     .life = story.reading.life,
+                                     .lost = 400ms};
+  story.restart();
+  EXPECT_TRUE(story.refuses(paused));
+  for (const Timestamp right : {before, story.pass(1h)}) EXPECT_FALSE(story.refuses(right));
+}
+
 TEST(ClockReadings, WhatAnEarlierReleaseRefusedStaysRefused) {
   Story story;
   const Timestamp refused = story.pass(1h);

@@ -347,6 +347,30 @@ TEST(Log, ADisputeRefusesTimesUntilAThirdNodeShowsThatTheyWereRight) {
   }
 }
 
+// The third node's first answers take longer than the two clocks differ by, so they fit both.
+TEST(Log, AnAnswerThatFitsBothSidesEndsNoDispute) {
+  for (const bool is_rival_up : {true, false}) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      const NodeName leader = (co_await test.cluster.status()).leader;
+      sim::Process& rival = test.cluster.machine(leader == "n1" ? "n2" : "n1").process;
+      co_await stand_still(test.cluster.machine(leader).process, 50ms);
+      const Timestamp disputed = co_await test.pass();
+      if (!is_rival_up) rival.pause();
+      co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+        if (part == 1) co_return co_await test.cluster.start("n3");
+        for (const Instant end = now() + 4s; now() < end; co_await sleep_for(10ms))
+          test.cluster.network.back_off("n3", leader, 20ms, 80ms);
+      });
+      rival.resume();
+      co_await test.pass();
+      EXPECT_TRUE(co_await test.refuses(disputed));
+      EXPECT_FALSE(co_await test.refuses(co_await test.pass()));
+      co_await test.expect_true_labels();
+    });
+  }
+}
+
 // A write is sent just before the leader's machine wakes.
 Task<> write_as_leader_wakes(Spells& test, Duration span) {
   const NodeName leader = (co_await test.cluster.status()).leader;
@@ -546,6 +570,27 @@ TEST(Log, SlowMessagesCostNoTimeAndNoReadings) {
     EXPECT_TRUE(unplaced_times(state).empty());
     EXPECT_LE(state.clock_readings.size(), 4);
   });
+}
+
+// After a pause its time is known only to within a slow round trip, and is sharpened later.
+TEST(Log, ATimeThatIsSharpenedIsInNoDispute) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        const NodeName leader = (co_await test.cluster.status()).leader;
+        sim::Process& process = test.cluster.machine(leader).process;
+        test.cluster.network.set_latency(1ms, 20ms);
+        co_await stand_still(process, 260ms);
+        co_await test.write();
+        co_await sleep_for(1s);
+        process.shift_wall_clock(260ms);
+        co_await sleep_for(1s);
+        const Timestamp later = test.cluster.world.true_time();
+        for (int look = 0; look < 60; ++look) {
+          co_await sleep_for(300ms);
+          EXPECT_FALSE(co_await test.refuses(later));
+        }
+      },
+      20);
 }
 
 TEST(Log, AHostWhoseClockRacesOrIsAbsurdCostsNoTime) {
