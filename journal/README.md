@@ -24,21 +24,23 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 6 | 0 | 90 |
-| [Wrong answers](#wrong-answers) | 0 | 5 | 4 | 92 |
+| [Lost data](#lost-data) | 0 | 8 | 0 | 88 |
+| [Wrong answers](#wrong-answers) | 1 | 5 | 5 | 93 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
-| [The rest](#the-rest) | 0 | 3 | 2 | 56 |
+| [The rest](#the-rest) | 0 | 2 | 2 | 56 |
 
 ## Lost data
 
 | Bug | State |
 | --- | --- |
+| [advice-after-an-older-crash-wipes-writes](bugs/advice-after-an-older-crash-wipes-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [absent-base-loses-its-bases](bugs/absent-base-loses-its-bases.md) | Fixed |
 | [added-volume-hides-saved-writes](bugs/added-volume-hides-saved-writes.md) | Fixed |
@@ -46,7 +48,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [adopt-as-of-destroys-plain-bucket](bugs/adopt-as-of-destroys-plain-bucket.md) | Fixed |
 | [adopt-as-of-takes-older-history](bugs/adopt-as-of-takes-older-history.md) | Fixed |
 | [adopt-drops-group-whose-catalogues-are-away](bugs/adopt-drops-group-whose-catalogues-are-away.md) | Fixed |
-| [advice-after-an-older-crash-wipes-writes](bugs/advice-after-an-older-crash-wipes-writes.md) | Fixed |
 | [alarm-pin-expires-while-off](bugs/alarm-pin-expires-while-off.md) | Fixed |
 | [alarm-pins-a-moment-that-has-expired](bugs/alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bugs/attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
@@ -118,7 +119,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [rollback-beside-a-stopped-added-volume-loses-its-undo](bugs/rollback-beside-a-stopped-added-volume-loses-its-undo.md) | Fixed |
 | [rollback-loses-its-target-at-its-question](bugs/rollback-loses-its-target-at-its-question.md) | Fixed |
 | [rollback-over-damaged-history-cannot-be-undone](bugs/rollback-over-damaged-history-cannot-be-undone.md) | Fixed |
-| [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | Fixed |
 | [shrink-beside-a-stopped-gap-host](bugs/shrink-beside-a-stopped-gap-host.md) | Fixed |
 | [shrink-does-not-wait-for-a-comparison](bugs/shrink-does-not-wait-for-a-comparison.md) | Fixed |
 | [shrink-in-a-gap-cuts-what-no-point-has](bugs/shrink-in-a-gap-cuts-what-no-point-has.md) | Fixed |
@@ -135,19 +135,19 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
+| [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | Fixed |
+| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
+| [leaderless-restore-ignores-an-unshipped-gap](bugs/leaderless-restore-ignores-an-unshipped-gap.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [lost-catalogue-while-deletes-fail](bugs/lost-catalogue-while-deletes-fail.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [relisted-points-bring-back-collected-moments](bugs/relisted-points-bring-back-collected-moments.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [returned-copy-hides-a-lost-catalogue](bugs/returned-copy-hides-a-lost-catalogue.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [a-while-ago-counts-a-clock-correction](bugs/a-while-ago-counts-a-clock-correction.md) | Fixed |
 | [alarm-names-a-moment-of-the-first-copy](bugs/alarm-names-a-moment-of-the-first-copy.md) | Fixed |
-| [disks-pass-unchecked](bugs/disks-pass-unchecked.md) | Fixed |
 | [bad-sector-ends-the-weekly-comparisons](bugs/bad-sector-ends-the-weekly-comparisons.md) | Fixed |
 | [bisect-loses-its-range-to-retention](bugs/bisect-loses-its-range-to-retention.md) | Fixed |
 | [bisect-names-a-moment-that-never-passed](bugs/bisect-names-a-moment-that-never-passed.md) | Fixed |
@@ -161,6 +161,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [deleted-groups-leader-answers-to-its-name](bugs/deleted-groups-leader-answers-to-its-name.md) | Fixed |
 | [deposed-leader-hides-a-gap-from-readers](bugs/deposed-leader-hides-a-gap-from-readers.md) | Fixed |
 | [diff-leaves-out-ranges](bugs/diff-leaves-out-ranges.md) | Fixed |
+| [disks-pass-unchecked](bugs/disks-pass-unchecked.md) | Fixed |
 | [drill-passes-as-its-brackets-are-dropped](bugs/drill-passes-as-its-brackets-are-dropped.md) | Fixed |
 | [drill-passes-on-an-old-point](bugs/drill-passes-on-an-old-point.md) | Fixed |
 | [fenced-cluster-without-etcd-restores-the-adopters-bytes](bugs/fenced-cluster-without-etcd-restores-the-adopters-bytes.md) | Fixed |
@@ -360,7 +361,6 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Bug | State |
 | --- | --- |
 | [fill-whose-sums-found-no-room-refuses-its-target](bugs/fill-whose-sums-found-no-room-refuses-its-target.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
-| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-wrong-clock-hides-an-overdue-drill](bugs/one-wrong-clock-hides-an-overdue-drill.md) | [Fixed in part](../docs/known-issues.md#the-rest) |
 | [mended-store-and-a-failover-refuse-right-times](bugs/mended-store-and-a-failover-refuse-right-times.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [no-memory-is-called-damage](bugs/no-memory-is-called-damage.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |

@@ -140,7 +140,7 @@ Another model that had written none of them read the changes to tests, judges an
 
 ## Three changes while the families were merged
 
-These were made by the model that merged them, and nobody else has read them.
+These were made by the model that merged them. A second model's reading: the first is stricter, and the second follows a documented step. The third is [weaker than it had to be](#a-second-models-reading-of-the-last-changes).
 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
@@ -150,9 +150,47 @@ These were made by the model that merged them, and nobody else has read them.
 
 ## Two judges of clocks
 
-These were made by the model that traced the seeds, and await a second reader. Each accepts something that it did not, and takes its excuse from the faults.
+These were made by the model that traced the seeds. Each accepts something that it did not.
+
+A second model's reading: both old rules were wrong. The second new one is bounded by the longest pause, and by a refusal that is itself judged.
+The first is wider than its reason. Any error that ends any node prolongs a spell, whether or not a fault caused it, so a node that fails by a bug excuses the refusals around it. It should ask for a failing disk.
 
 | Judge | Why it was wrong | The rule now |
 | --- | --- | --- |
 | Which times may be refused (seeds 7009 and 9078) | A spell of too few clocks was to last until the second node was back, but counted a node as back when a fault started it. In both seeds the other two nodes then failed at each start, since they could not read their disks. The paused leader had nobody to ask until then | A node's process that fails during a spell prolongs it to 2 s later, as for a node that a fault holds down. It begins none |
 | An unproven image must be a prefix of the log (seed 8194) | It took the label for the true time. The leader had stood still for 811 ms, so a write saved at 4.377 was labelled 3.564. That time was refused, and the right bytes were served as `latest` | As for proven images, the label binds unless the log refuses it and the point was not asked for by time. Even then the image may be later only by the longest pause |
+
+## A second model's reading of the last changes
+
+A model that had written none of them read every change to an existing test, judge or harness from `61adf5b5` to `429ff880`. It ran none of them, and read the new known-issue cases by name only.
+
+| Weaker, and may hide a fault | Verdict | The mend |
+| --- | --- | --- |
+| `Log.APausedLeaderOfThreeNodesMislabelsNothing` has lost `AndCostsNoTime` | It asked that no time is refused, and now asks only for two, a second away from the pause. No invariant changed that: one wrong clock of three was to cost no right time. It is [an open row](../docs/known-issues.md#the-rest) without a test | Keep the old assertion as a `KnownIssue` |
+| `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` starts the third node before it looks | A log that did leap 10 s has a minute to come right, and its wrong labels pass if they are refused. Only the leap of an hour would still show. At `6edc5e47` it looked first | Compare the log's time with the true time before the third node starts |
+| The console's test expects `g@position:` with any number | The old one named the bookmark. This one would pass with another moment's position in the command. Only the download is compared with its moment | Expect the bookmark's position |
+| The simulator excuses refusals from 2 s before to 2 s after any node's pause | Stricter than one dispute excusing a whole run. But the manual allows a second, and only for the group whose leader was paused. A spell of too few clocks also reaches back to when nothing at all was wrong, and lasts while any one node is down | Excuse only that leader's groups, by a second |
+
+| Weaker, with no fault in sight | Verdict |
+| --- | --- |
+| `Log.APausedLeaderBesideOneNode...`, `...BesideARestartedNode...` and `APausedFollowerAndAStalledLeader...` start the third node before they ask for a time | The hosts no longer decide a dispute, as documented, and these tests have no store that could. They still ask for true labels. That two nodes serve right times is the same open row |
+| `Log.ADisputeRefusesTimesUntilAThirdNode...` pauses a node, where it stepped its wall clock | The step has its own test, which is stricter. But once the third node is back, it asks for one time, and no longer that nothing is refused |
+| `Doubt.WhatAHostWroteAloneIsUnproven...` waits 1.5 s before its snapshot | The old one was wrong where a late report had the moment refused, which is safer than a warning. But a snapshot from just after the cut is no longer tried. It could run without the wait too, and accept either |
+| `create_groups_until_nodes_note_it` waits for two notes of every node, not one of any | Notes now move each second, so one change proves nothing. A lone witness is left to `EtcdRule` |
+| `test_a_power_cut_takes_no_acknowledged_write...` is skipped on a machine without ext4 | It failed there. It shares that helper with a test of other file systems |
+
+| A documented step changed | Verdict |
+| --- | --- |
+| A lagging member of etcd and a fresh one need the operator's word; `EtcdRule` expects a wait where it had a start | An old disk must not vote. The same groups must be there afterwards, and a word that is given too early must not count. A power cut that kills one machine has a new test, without an operator |
+| `EtcdTest.WithoutOneMemberACommitIsNoted...` is replaced | Its mechanism is gone. `test_a_commit_that_no_node_noted_outlasts...` has its situation with no note at all, which is stricter |
+| `Log.TimesAreRefusedWhileTheOnlyTwoClocksDisagree` is back | As at `6edc5e47`, and it compares each label with the true time |
+| `OlderSplitter.APrimaryThatLacksSavedWrites...` expects a time, not `latest` | Stricter: it restores the very point that the refusal names |
+
+| As strict, or stricter | Verdict |
+| --- | --- |
+| The simulator has no excuse for a wrong minority of twelve, matches gaps by time beside one wrong clock, and pauses a host with a node | Stricter. The first two are mends that the fifth reading asked for |
+| `Leaderless` has its three tests back; two tests of `Log` run idle and busy | Stricter, and also such mends |
+| The case `late-etcd-member-loses-saved-writes` | It shows what is left, and no longer by a race. Its old situation must now pass |
+| `etcd_status` waits for the member to listen; `case_lab.py` can run other programs; `Recovery` shares its set-up | The wait has a limit, and the faults and assertions are the same |
+| Three planted bugs are rewritten | Each follows its code, and plants the same bug |
+| The fixture of 0.4.0 is captured again, and `SeenOfEtcd` has a new last field | That release was not out. No earlier fixture changed |

@@ -1,6 +1,6 @@
 # The advice after an older splitter's crash wiped flushed writes
 
-**Found by** a model tester, before 0.4.0 was released. **State:** fixed.
+**Found by** a model tester, before 0.4.0 was released. **State:** fixed in part.
 
 ## How it showed
 
