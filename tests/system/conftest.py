@@ -4,6 +4,7 @@ Run some with: VARVE_BIN=build/dev/bin /usr/bin/python3 -m pytest tests/system/t
 A test that fails leaves its lab's files and logs, and says where.
 """
 
+import ctypes
 import os
 import secrets
 import shutil
@@ -23,7 +24,11 @@ from lab.harness.exports import free_port
 from lab.harness.programs import BIN, Background, wait_until
 
 os.environ["PATH"] = f"{BIN}:{os.environ['PATH']}"
-signal.signal(signal.SIGHUP, signal.SIG_DFL)  # Under nohup, the programs would ignore it too.
+# Under nohup or in the background, the programs would ignore these too. Python's own call works only in the
+# main thread, which a worker of xdist sometimes is not.
+for ignored in (signal.SIGHUP, signal.SIGINT):
+    if signal.getsignal(ignored) == signal.SIG_IGN:
+        ctypes.CDLL(None).signal(ignored, None)
 
 
 @pytest.hookimpl(tryfirst=True)
