@@ -64,12 +64,47 @@ A job runs for 4 s on a fresh lab, and every result restored exactly. The column
 
 Only one result repeated: deep small writes keep about three quarters, where the simple way kept half. They took 28 to 30 CPU s/GB on both sides.
 By the best run of each, a commit costs what it did, a lone write without a flush keeps three quarters, and skewed writes keep seven tenths.
-**Large writes and reads are unsettled.** The new code's best was 45% of the old code's for large writes, and its one run of reads was far slower. The old code itself varied sevenfold in one job,
-so these runs neither show nor rule out such a loss. They need a quiet host. The figures include the cost of [hashing each record](hash-chain.md), which was not timed apart.
+These runs left large writes and reads unsettled, since the old code itself varied sevenfold in one job, so [they were run again](#large-writes-and-reads-again).
+The figures include the cost of [hashing each record](hash-chain.md), which was not timed apart.
 
 The first table here was timed at a load of 110 to 220, with the new code at `-O1`. Its rates were mostly about a third of the best ones above. It had deep writes keeping four fifths, lone ones half, and large ones all.
 
 The gains of direct I/O and of several batches were not measured apart, and four batches is a guess.
+
+### Large writes and reads, again
+
+The same command on a fresh machine of the same kind, with `6edc5e47` and `bbe10573`. `commit8k-eight` used the new benchmark for both, through `VARVE_BIN`, and was left out of the second pair for time.
+Every result restored exactly. The host was still busy at times, so the wait was taken for each job, with its setting up, as steal time in `/proc/stat`. Runs that waited over 1 s are in italics.
+
+| Job | Pair | Old: MB/s | p50, p99, ms | CPU s/GB | Wait, s | New: MB/s | p50, p99, ms | CPU s/GB | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `seq256k` | 1 | 573 | 3.3, 7.0 | 14.1 | 0.03 | 490 | 4.1, 7.0 | 13.5 | 0.05 |
+| | 2 | *384* | 5.0, 11 | 17.7 | 5.9 | 485 | 4.1, 7.4 | 13.1 | 0.43 |
+| | 3 | *230* | 8.6, 20 | 22.5 | 19 | 435 | 4.7, 7.8 | 14.1 | 0.22 |
+| `read8k` | 1 | 2,419 | 0.19, 0.54 | 1.5 | 0.05 | 2,186 | 0.22, 0.59 | 1.6 | 0.09 |
+| | 2 | *1,509* | 0.28, 1.2 | 2.1 | 5.7 | *747* | 0.54, 2.8 | 2.8 | 39 |
+| | 3 | *2,488* | 0.19, 0.54 | 1.4 | 1.1 | 2,303 | 0.20, 0.56 | 1.5 | 0.17 |
+| `read256k` | 1 | 2,902 | 0.71, 1.2 | 0.7 | 0.05 | 3,751 | 0.52, 1.0 | 0.6 | 0.04 |
+| | 2 | 2,897 | 0.73, 1.1 | 0.8 | 0.40 | *1,977* | 0.84, 3.8 | 0.9 | 18 |
+| | 3 | 3,027 | 0.68, 1.0 | 0.7 | 0.12 | 3,675 | 0.54, 0.94 | 0.6 | 0.08 |
+| `commit8k-eight` | 1 | 35.2 | 1.1, 1.8 | 70 | 0.03 | *35.1* | 1.5, 5.1 | 76 | 2.0 |
+| | 3 | 31.8 | 1.2, 2.0 | 74 | 0.10 | 38.3 | 1.5, 2.5 | 62 | 0.09 |
+
+- **Large writes keep about four fifths:** 76 to 85% of the old code's one quiet run, at the same CPU for each byte. Beside its quiet run in the first table, 636 MB/s, they keep 68 to 77%. The medians favour the new code, but only because the host was busy in two of the old code's runs.
+- **Cached reads of a file did not collapse.** The slow runs here are those that waited for the host, so that very likely explains the first table too. Small reads were 5 to 12% below the old code's two best runs, and large ones a quarter above. The old code's quiet runs in the first table, 2,190 and 3,672, match the new code's here, so neither difference is established.
+- **Eight committing writers lose no throughput.** Their writes take longer, presumably because the sync has moved from the flush, which fio times apart, into the write.
+
+**Why large writes lose is inferred from the code, and not measured.** The old code answered after a copy into the page cache, and this job never flushes. Now a write waits for the journals, then for a direct write, then for `fdatasync`, all on one disk.
+At a fixed depth, 0.8 to 1.4 ms more for each write is the whole loss. The unchanged CPU points to waiting, and not to the aligned copy or the hash. Going 2 MiB at a time cannot be the cause, as the job never has more than that in flight.
+
+Direct writes emptying the cache was a wrong guess for the slow reads. The read jobs write nothing through the splitter, and both builds read the same from the disk in a whole job: 4,155 MiB in the first `read8k`, and 1,322 in every `read256k`.
+But by the code, a read of what was just written now goes to the disk, as does every read of a block device. **No job times either.**
+
+To try next, in order:
+
+1. A job that reads back what it wrote, and reads with a block device as the primary. That is where a large loss could hide.
+2. `seq256k` at depth 32, and with the primary on a disk of its own. If the loss goes, it is the wait, or the shared disk.
+3. Time the direct write and the sync apart. If the sync is the greater, try `RWF_DSYNC`, which a disk with FUA can serve without a flush. Otherwise write the primary and the journals [at the same time](#where-a-crash-may-leave-a-difference).
 
 ## What was lost with the clues
 
