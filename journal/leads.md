@@ -17,8 +17,3 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 | While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bugs/dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bugs/dead-rollback-keeps-clients-out-while-time-stands-still.md) |
 | A leader that is reverted with its memory has its older log believed | [Shown, and fixed in part](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) |
 | The limit of 20,000 gaps | Not tried, but for the unit tests of merging them |
-
-## A collection that kept one image too many
-
-`test_expired_history_is_refused_and_its_space_comes_back` failed once in nine runs, at a load average of about 250: 12.18 MB of packs after `gc`, where the other runs that were measured left 8.11.
-The catalogue had the right points, so thinning had worked, and the extra 4 MB is about one image of the volume. A routine collection had ended half a second before. We suspect that `gc` marked an older catalogue too, and have not shown it. Nothing was lost.

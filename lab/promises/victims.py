@@ -152,9 +152,9 @@ class Victims:
         return copies
 
     def host_crash(self, name: str) -> Iterator[str]:
-        """All of a host's primaries forget their last moments, and so do its files that are seldom synced.
+        """A host's files that are seldom synced forget their last moments. Its primaries lose nothing.
 
-        No power cut goes back past a checkpoint, so it waits for a stretch without one.
+        No power cut goes back past a saved note, so it waits for a stretch without one.
         """
         host, state = self.hosts[name], self.hosts[name].log.with_suffix("")
         while True:
@@ -166,10 +166,10 @@ class Victims:
             host.resume()
             shutil.rmtree(snapshot[state].parent)
         self.kill(name)
-        old_state = snapshot.pop(state)
-        snapshot |= {state / file.name: file for file in old_state.iterdir() if file.suffix in SELDOM_SYNCED}
-        for path, copy in snapshot.items():
-            disks.copy_over(copy, path)
+        old_state = snapshot[state]
+        for file in old_state.iterdir():
+            if file.suffix in SELDOM_SYNCED:
+                disks.copy_over(file, state / file.name)
         shutil.rmtree(old_state.parent)
         yield name
         self.start(name)

@@ -70,6 +70,19 @@ def test_expired_history_is_refused_and_its_space_comes_back(make_lab):
     lab.assert_exact(latest, from_store=True)
 
 
+def test_gc_frees_what_died_while_a_routine_collection_was_hollowing_the_pack(make_lab):
+    """The store lists late, so each hollowing takes half a minute."""
+    lab = make_lab(**FAST_STORE)
+    lab.create_group("g", keep_all="2s", keep="none")
+    host = lab.protect("g/v", size=4 * MiB)
+    overwrite(lab, host, "g", "12MiB")
+    wait_until(lambda: objects(lab, "packs", "*.1+object"), "a routine hollowing", 120)
+    overwrite(lab, host, "g", "20MiB")
+    time.sleep(2.5)
+    lab.varve("gc")
+    assert pack_bytes(lab) <= 1.4 * 4 * MiB
+
+
 def test_a_deleted_group_is_collected_and_nothing_else_is(make_lab, bucket_of):
     lab = make_lab(**FAST_STORE)
     strangers = ["notes.txt", "packs/readme", "packs/0123456789abcdef-00000001"]

@@ -124,6 +124,7 @@ Task<> Collection::examine() {
   Candidates candidates =
       co_await offload(Pool::kCompute, [&] { return choose_candidates(ledger_.table, rules); });
   has_more_ = candidates.has_more;
+  met_earlier_jobs_ = rules.queued.size() > 0;
   co_await needs_.examine(std::move(candidates.packs));
 }
 
@@ -240,6 +241,8 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
   if (settings_.kind == kOrdered) {
     doing_ = "hollowing half-dead packs";
     co_await dispatcher_.wait_until_hollowed();
+    // A pack that was already being hollowed has kept what an earlier collection needed of it.
+    has_more_ = has_more_ || (met_earlier_jobs_ && dispatcher_.pending().size() == 0);
     co_await reenter_outdated();
   } else {
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);

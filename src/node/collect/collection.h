@@ -72,6 +72,7 @@ class Collection {
   ObjectSet doomed_;                   // Every id that was drawn, and is neither needed, open nor held.
   std::vector<StoredObject> garbage_;  // Those of them that may be in the store.
   bool has_more_ = false;
+  bool met_earlier_jobs_ = false;
 };
 
 }  // namespace varve
