@@ -15,7 +15,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | Getting data back | [getting-data-back](getting-data-back.md), [linear-recovery](linear-recovery.md), [cold-reads](cold-reads.md), [many-groups](many-groups.md), [suspected-encryption](suspected-encryption.md) |
 | Speed | [baseline](baseline.md), [write-path](write-path.md), [data-plane](data-plane.md), [write-path-across-machines](write-path-across-machines.md), [cost-of-a-write](cost-of-a-write.md), [tail-latency](tail-latency.md), [cost-of-correctness](cost-of-correctness.md), [scale](scale.md), [coroutines](coroutines.md) |
 | Operating | [console](console.md), [what-needs-attention](what-needs-attention.md), [protection-report](protection-report.md), [first-use](first-use.md) |
-| Testing | [simulator](simulator.md), [the-judge](the-judge.md), [judges](judges.md), [loosened-tests](loosened-tests.md), [leads](leads.md) |
+| Testing | [simulator](simulator.md), [ci](ci.md), [the-judge](the-judge.md), [judges](judges.md), [loosened-tests](loosened-tests.md), [leads](leads.md) |
 | Designs that were replaced | [rolling-forward](rolling-forward.md), [splitter-trust](splitter-trust.md), [etcd-rejoin](etcd-rejoin.md) |
 
 ## Bugs
@@ -28,7 +28,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [Wrong answers](#wrong-answers) | 1 | 5 | 5 | 93 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
-| [The rest](#the-rest) | 0 | 2 | 2 | 56 |
+| [The rest](#the-rest) | 0 | 2 | 2 | 57 |
 
 ## Lost data
 
@@ -420,3 +420,4 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [status-blames-etcd-for-one-nodes-link](bugs/status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bugs/untrue-words-in-the-manual.md) | Fixed |
 | [upgrade-copies-every-volume-inside-a-gap](bugs/upgrade-copies-every-volume-inside-a-gap.md) | Fixed |
+| [gc-skips-a-pack-in-hand](bugs/gc-skips-a-pack-in-hand.md) | Fixed |

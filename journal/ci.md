@@ -1,0 +1,28 @@
+# Where CI spends its time
+
+## The problem
+
+A run took 42 minutes on 32 cores, and ran 40 seeds of the simulator, where 5 in 24,000 failed. Its steps ran one after another, and the longest, the system tests, mostly waits for a slow store.
+
+## What was tried
+
+| | Result |
+| --- | --- |
+| A precompiled header of the standard library, spdlog and fmt | 2 to 20% less for three typical files. Instantiating and optimising our own templates is most of the 9 to 14 s that a file takes. Not kept |
+| `-O0` | A tenth to two fifths less, and slower tests. Not kept |
+| Unity builds of eight files | 2.3 to 2.5 times faster, but 134 names collide between anonymous namespaces, and each edit would rebuild eight files. Not kept. It is the largest gain that is left |
+| **Computing in the idle class, beside the system tests** | Kept: 2,000 optimised seeds, the models and the linter |
+| **Unit tests beside the system tests** | Kept. Their slowest shard takes five minutes, in which the machine had been nearly idle |
+
+The time that this saved also pays for the upgrade from the last release, and for 30 s of each fuzzer in place of 5. The critical path is now the first share of the promise checker, at about 17 minutes under AddressSanitizer.
+
+## What a busier machine showed
+
+- A test of the idle class failed, since no core was ever idle. The tests of `base/` now run first.
+- A worker of xdist sometimes runs off the main thread, where Python refuses to set a signal's action. That failed the whole suite at its start.
+- [A real bug of `gc`](bugs/gc-skips-a-pack-in-hand.md), which needed slow writes.
+
+## Two traps for anyone who runs it by hand
+
+- Editing a header during a build can leave ccache with an object that was compiled from the new text under the old text's key. We believe that this, and not the product, caused a few crashes in a virtual call; none came back in a clean build.
+- A run whose shell exits while a test has stopped a process gets SIGHUP from the kernel. Start it with `setsid`.
