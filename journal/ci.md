@@ -20,6 +20,7 @@ The time that this saved also pays for the upgrade from the last release, and fo
 
 - A test of the idle class failed, since no core was ever idle. The tests of `base/` now run first.
 - A worker of xdist sometimes runs off the main thread, where Python refuses to set a signal's action. That failed the whole suite at its start.
+- Two tests of the upgrade failed beside two builds: an old splitter did not hand over within 4 s, so the switch was called off, three times. We take it to be its syncs on a busy disk. The upgrade now runs last, and alone.
 - [A real bug of `gc`](bugs/gc-skips-a-pack-in-hand.md), which needed slow writes.
 
 ## Two traps for anyone who runs it by hand
