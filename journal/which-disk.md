@@ -11,7 +11,7 @@ The first of those pages proves why: a stale disk and a restore of the moment at
 
 ## The rule
 
-A disk is the volume's present one if its state directory has the log's lineage and was written for that file or device. Any other must equal `latest`, or equal the point that `--from` names, in every byte and before it is served. Or else it needs `--supersede`.
+A disk is the volume's present one if its state directory has the log's lineage, is not behind what the log knows of it, and was written for that file or device. Any other must equal `latest`, or equal the point that `--from` names, in every byte and before it is served. Or else it needs `--supersede`.
 Nothing else is looked at. `models/lineage.pml` has the protocol, and `host/splitter/lineage.cc` the code.
 
 ## Options
@@ -47,16 +47,35 @@ Both were found by reading, and the model fails without either fix.
 
 ## A host's clone
 
-A clone has the state directory, the lineage, and the same inodes and UUIDs. The log does show that its note is out of date, but so is that of a host that was taken back to a snapshot, which the manual promises to serve inside a gap.
+A clone has the state directory, the lineage, and the same inodes and UUIDs. The log does show that its note is out of date, but so is that of a host that was taken back to a snapshot, which 0.3.0 served inside a gap.
 
 | Option | |
 | --- | --- |
-| Refuse every note that is out of date | It closes the case wholly. But a reverted virtual machine would boot without its data disks, although they are the volume's own, and the moment before is kept |
+| **A note that is behind the log makes no disk known** | Built. It treats both alike, so it needs no clue. A reverted virtual machine boots without its data disks until its operator gives `--supersede`, unless they equal `latest` |
 | Refuse it only while the volume is attached | A clone would still pass while its original reboots, and most reverts would be refused |
 | Take another machine's disk for another disk | A pair of hosts that share a disk and its state would pay a whole read at each failover, and be refused after a crash |
-| **Another machine draws a new lineage, and must have a note that is up to date** | Built. The machine is its SMBIOS UUID, which hypervisors renew for a clone and keep through a revert or a migration. A clone that lacks nothing takes over, and its original is then the disk that was left behind |
+| Refuse it only on another machine, by its SMBIOS UUID | Built first, and last in f5c3c319. A clone that kept the UUID, or whose splitter was not root, still became `latest`. We called that a limit, and a second model did not accept it: nothing tells the two apart, but refusing survives both |
 
-What is left is a clone that keeps the UUID, or whose splitter is not root and cannot read it. Everything that its splitter can see is as on the reverted host.
+A refusal costs a revert one option, from an operator who is at work on that host anyway. A wrong guess cost a clone's victim its present. The revert still stands: no start writes the primary.
+
+Dropping the UUID was not enough. Reading found three more ways in, which a clone with a new UUID had too:
+
+| The clone passed if | Now |
+| --- | --- |
+| The log had lost its end, and with it the session that showed the note to be old | The write that the log knows to be noted is compared in any case, and an attachment no longer clears it |
+| The original wrote between the clone's verdict and its attachment | Every first attachment names the last record that it saw. The model fails without that |
+| The original had reported writes as acknowledged, but not yet as noted | A note that trails them counts only if the disk is found as it was left, which includes a page of the last of them. So a disk that lies about syncs, or is repaired after a power cut amid writes, can need `--supersede` too |
+
+The tests are `Lineage.AnOldCloneIsRefusedThoughItsOriginalIsSilent`, `Lineage.ACloneIsRefusedThoughItsOriginalHadNotedNothingMore`, `Lineage.ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog` and `Blackout.WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites`.
+
+### What is left
+
+A clone that lacks only the last 0.3 s or so before its original fell silent can still pass. Take two histories. In both, the log saves a write, and hears nothing more.
+In one, the host loses power before the write reaches its primary, and boots. In the other, the host is cloned at that same instant, makes the write, acknowledges it and falls silent, and the clone boots.
+The disk, the state directory and the log are the same, byte for byte, and the first must be served with no operator. Another round trip before the acknowledgement would close it, as would writing the log's tail to the primary, which 0.3.0 did and which overwrote others' data.
+Both belong to how a crash is followed, not to which disk is known. The write stays in the moments before the clone's start.
+
+Between a write's report as acknowledged and as noted, only one page of the last write is checked. A clone from that interval which has that page passes too. The comparison after its start then finds the rest, opens a gap, and pins the moment before.
 
 ## Cost
 
@@ -65,8 +84,8 @@ What is left is a clone that keeps the UUID, or whose splitter is not root and c
 | A start on the volume's own disk | Nothing. `Lineage.ItsOwnDiskIsNotReadBeforeItIsServedAndNeedsNoStore` counts the bytes |
 | A start on another disk | One more read of it, before it is served, and it needs the store. A refusal mostly comes within the first 64 MiB |
 | The write path | The first writes on a new disk no longer read what they overwrite, and the log's state no longer samples each write |
-| Users | One option after restoring an earlier point, or after a fill. After a crash that also lost the state directory, `--supersede` if writes were in flight |
-| Evidence | A disk that had lost its state directory was compared before its copy, and a difference made earlier points suspect. That also [condemned restored devices](bugs/restored-device-makes-history-suspect.md). Now a difference is a refusal, and `--supersede` marks nothing |
+| Users | One option after restoring an earlier point, after a fill, or after a host goes back to a snapshot. After a crash that also lost the state directory, `--supersede` if writes were in flight |
+| Evidence | A disk that had lost its state directory was compared before its copy, and a difference made earlier points suspect. That also [condemned restored devices](bugs/restored-device-makes-history-suspect.md). Now a difference is a refusal, and `--supersede` [marks them](bugs/recopy-hides-an-outside-write.md#one-rule-for-full-copies) |
 
 The comparison uses the stored checksums, 32 bits for each piece or block. So a block that differs passes once in four billion times, and the copy that follows still makes history equal to the disk.
 
@@ -80,7 +99,3 @@ Lines of `.h` and `.cc` files.
 | `recheck` and `verify`, which held the comparison before a copy | 574 | 496 |
 | New: the printed command, parsing `--from`, and a node's answer about a point | 0 | 170 |
 | In all | 1,199 | 977 |
-
-## A second model's reading
-
-The clone that keeps its UUID is not accepted as a limit, and stays open. Nothing tells it from a reverted host, but refusing every note that is out of date survives both, at the price of an operator after a revert. That is a choice between two promises.

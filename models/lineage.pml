@@ -3,6 +3,8 @@
  * A content is a number, and each write makes a new one. A disk's splitter may stand still at any step, so
  * another may begin beside it, and it may crash at any step, which keeps only its note. Nobody gives
  * `--supersede`. A `--from` differs only in the content that is compared, so it is left out.
+ * A disk and its note may become copies of a snapshot of any host, which is a clone or a revert. A write and
+ * its note are one step, so a snapshot from amid a write is left out.
  *
  * Checked at each attachment: the disk holds every write that the log has.
  */
@@ -15,6 +17,7 @@
 #define WRITES 2
 
 byte latest, last_write, lineage = 1, session, drawn = 1, sessions;
+byte old_content, old_ours, old_noted, old_replaced, old_replaced_write; /* The snapshot. */
 
 active [DISKS] proctype disk() {
   byte content, starts, ours;
@@ -28,11 +31,20 @@ start:
   if
   :: atomic { content = latest; noted = 0 } /* It is restored, and gets an empty state directory. */
   :: noted = 0                              /* It only loses that. */
+  :: atomic {
+      old_noted != 0 ->
+      content = old_content; ours = old_ours; noted = old_noted;
+      replaced = old_replaced; replaced_write = old_replaced_write
+    }
   :: skip
   fi;
   atomic { seen_latest = latest; seen_write = last_write; seen_lineage = lineage; seen_session = session }
   if
+#ifdef BUG_KNOW_A_NOTE_THAT_IS_BEHIND
   :: noted != 0 && noted == seen_lineage
+#else
+  :: noted != 0 && noted == seen_lineage && ours == seen_session && content >= seen_write
+#endif
 #ifdef BUG_A_VERDICT_LASTS
   :: noted != 0 && replaced == seen_lineage
 #else
@@ -55,7 +67,7 @@ start:
 #ifdef BUG_ATTACH_AFTER_A_LATER_WRITE
       session == seen_session ->
 #else
-      session == seen_session && (noted == seen_lineage || last_write == seen_write) ->
+      session == seen_session && last_write == seen_write ->
 #endif
       assert(content == latest);
       sessions++; session = sessions; ours = sessions; lineage = noted
@@ -63,6 +75,11 @@ start:
   fi;
   do
   :: atomic { session == ours && last_write < WRITES -> last_write++; latest = last_write; content = latest }
+  :: atomic {
+      old_noted == 0 ->
+      old_content = content; old_ours = ours; old_noted = noted;
+      old_replaced = replaced; old_replaced_write = replaced_write
+    }
   :: goto start
   od;
 end:

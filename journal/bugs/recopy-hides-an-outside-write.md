@@ -40,4 +40,28 @@ A copy is the same case: it is of bytes that are expected to differ, and nothing
 
 The limit is accepted only for a write that is gone again before any design could have read it. The row stays open for the rest. Reading a range before it is overwritten would find nearly all of them, and is rejected for its price, which is a trade-off.
 
-The row has also grown. After a lost state directory, 0.3.0 marked the earlier points as suspect if the disk differed. Now that start is refused, and `--supersede` marks nothing, though the difference was seen. The known-issue case of this name shows that.
+The row had also grown. After a lost state directory, 0.3.0 marked the earlier points as suspect if the disk differed. That start was now refused, and `--supersede` marked nothing, though the difference had been seen.
+
+## One rule for full copies
+
+A full copy makes the points since the last comparison suspect, unless all of the disk has just been found equal to a point. It no longer matters why the copy is made: consent, a change that was found, or writes that the cluster lost.
+A change that was found used to mark only the time since the last look, though its copy took in older ones too.
+
+This is the first option above. What has changed is that a failback now proves its disk with `--from`, and so marks nothing.
+
+| Option | |
+| --- | --- |
+| Mark only if the superseding disk is the volume's former one | Without its state directory nothing says so. The log could keep each primary's identity, but a copy of the disk has the same outside write and another identity |
+| Compare under `--supersede` too, and mark only on a difference | Consent is given because the disk differs, so the read would change nothing |
+| **Mark at every full copy that no comparison preceded** | Built. It is one condition in `Protection::lapse`, with no new field or read |
+
+The price is a warning on up to a week of points that are probably sound, after a fill's handover, a revert, or a loss of the cluster's. So the warning now says that a primary *may* have been changed.
+
+The tests are `Lineage.AFullCopyThatNoComparisonPrecededLeavesThePointsSinceTheLastOneSuspect` and `test_superseding_after_a_lost_state_directory_leaves_a_warning_on_what_lacks_an_outside_write`.
+
+## What is left
+
+A write without a trace marks nothing if, before a comparison, it is overwritten by the application or a restore, or lies in a granule that is copied because the application wrote there inside a gap. The known-issue case now shows the first.
+
+Only a write that its author undoes is beyond every design. The rest could be found by reading each range before its first overwrite since the last comparison, and checking that against history.
+For random writes that is a read of the primary before nearly each one. We have not built that, and do not claim that it cannot be done.

@@ -32,7 +32,7 @@ Such a start reads one page from history, and waits up to 3 s for it. A device t
 
 ## The fix
 
-By [one rule for every disk](../which-disk.md), a disk without its state directory is compared before it is served. A difference is a refusal, which `--from` or `--supersede` answers, and casts no doubt on any point.
+By [one rule for every disk](../which-disk.md), a disk without its state directory is compared before it is served. A difference is a refusal, which `--from` answers with no doubt cast on any point. `--supersede` proves nothing, and so [does mark them](recopy-hides-an-outside-write.md#one-rule-for-full-copies).
 
 ## Tests
 

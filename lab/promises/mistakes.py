@@ -28,6 +28,9 @@ CLOCK_ERROR = 2
 # From a splitter's end to a change. A script takes no time, and a change is dated otherwise after 3 s.
 PAUSES = (0, 0.3, 2 * CLOCK_ERROR)
 
+# A host that went back needs this. The time is beyond any wrong clock.
+CONSENT = ("--supersede", "2100-01-01T00:00:00Z")
+
 
 def clone_host(v: Victims) -> Iterator[str]:
     """The clone must give up by itself. That the original writes on undisturbed is judged with the rest."""
@@ -77,7 +80,10 @@ def revert_disks(v: Victims) -> Iterator[str]:
         for path, copy in chosen:
             disks.copy_over(copy, path)
 
+    host = v.hosts[v.host_of(VOLUME)]
+    usual, host.command = host.command, [*host.command, *CONSENT]
     _meddle(v, how, put_back, CLOCK_ERROR)
+    host.command = usual
     shutil.rmtree(copies[0][1].parent)
     yield f"{' and '.join(path.name for path, _ in chosen)}, {how}"
 

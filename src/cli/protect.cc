@@ -2,8 +2,6 @@
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/listening.h"
@@ -69,13 +67,6 @@ std::map<std::string, std::string> parse_claims(const std::vector<std::string>& 
   return claims;
 }
 
-// A hypervisor gives each clone its own. Only root can read it.
-std::string machine_uuid() {
-  std::string uuid;
-  std::ifstream("/sys/class/dmi/id/product_uuid") >> uuid;
-  return uuid;
-}
-
 Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announcer) {
   for (;; co_await invocation.renewed().wait())
     announcer.note_certificate(inspect_certificate(invocation.config().credentials.certificate).serial);
@@ -117,7 +108,6 @@ Task<> run(Invocation& invocation, const Options& options) {
   settings.splitter = {
       .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
   settings.splitter.claims = parse_claims(options.from, settings.paths);
-  settings.splitter.machine = machine_uuid();
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);

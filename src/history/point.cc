@@ -433,9 +433,8 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {
     caveats.warnings.push_back(
-        fmt::format("{}@{} is suspect: it has every saved write, but a primary was changed behind its "
-                    "splitter's back at some "
-                    "time after {}",
+        fmt::format("{}@{} is suspect: it has every saved write, but a primary may have been changed "
+                    "behind its splitter's back at some time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
   }
   if (source.may_lack_gaps()) {

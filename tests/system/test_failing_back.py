@@ -231,6 +231,49 @@ def test_another_disk_under_a_loop_device_is_refused(lab, folder, offset):
         assert "looks stale" in run(*host.command, expect=2, timeout=60, **host.options).stderr
 
 
+def restart_with_consent(lab, host):
+    refusal = run(*host.command, expect=2, **host.options).stderr
+    host.command += ["--supersede", CONSENT.search(refusal)[1]]
+    host.start()
+    lab.wait("g", "protected")
+
+
+@pytest.mark.parametrize("was_running", [False, True])
+def test_a_host_that_went_back_to_a_snapshot_needs_consent_and_then_stays_back(lab, was_running):
+    lab.create_group("g")
+    disk = lab.primary("g/v")
+    disk.write_bytes(content := os.urandom(4 * MiB))
+    host = lab.protect("g/v")
+    lab.wait("g", "protected")
+    state = host.log.with_suffix("")
+    host.pause() if was_running else host.stop()
+    snapshot = shutil.copytree(state, lab.fresh_path("snapshot"), ignore=shutil.ignore_patterns("*.sock"))
+    host.resume() if was_running else host.start()
+    work_and_stop(lab, host)
+    shutil.copytree(snapshot, state, dirs_exist_ok=True)
+    disk.write_bytes(content)
+
+    restart_with_consent(lab, host)
+    assert disk.read_bytes() == content
+    assert_latest_is(lab, disk)
+
+
+def test_superseding_after_a_lost_state_directory_leaves_a_warning_on_what_lacks_an_outside_write(lab):
+    lab.create_group("g")
+    disk = lab.primary("g/v")
+    disk.write_bytes(os.urandom(8 * MiB))
+    host = lab.protect("g/v")
+    lab.wait("g", "protected")
+    host.stop()
+    with disk.open("r+b") as file:
+        file.write(b"outsider")
+    lacking = lab.bookmark("g", "lacking")
+    shutil.rmtree(host.log.with_suffix(""))
+
+    restart_with_consent(lab, host)
+    assert " is suspect: " in lab.varve("restore", lacking, "--to", lab.fresh_path("restored")).stderr
+
+
 def test_a_gap_host_does_not_start_alone_on_a_disk_that_it_knows_to_be_superseded(lab):
     lab.create_group("g", on_overload="gap", max_stall="1s")
     disk = lab.primary("g/v")

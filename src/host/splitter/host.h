@@ -11,9 +11,8 @@ struct Host {
   ClusterClient& cluster;
   CopyThrottle throttle;
   size_t volumes = 1;
-  Timestamp supersedes_until;  // These three are as in SplitterOptions.
+  Timestamp supersedes_until;  // These two are as in SplitterOptions.
   std::map<std::string, std::string> claims;
-  std::string machine;
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore rechecking{1};
   Semaphore checking_content{8};

@@ -12,6 +12,12 @@ bool has_points(const VolumeView& view) {
   return view.id != VolumeId{} && view.state.phase != VolumePhase::kFirstCopy;
 }
 
+// The volume has gone on without this copy of its note. A log that has lost its session still shows that.
+bool is_behind(const Note& note, const VolumeView& view) {
+  const std::optional<Objection> objection = object_to_log(note, view, true);
+  return view.state.noted > note.acknowledged || (objection && objection->outdates_note);
+}
+
 // Waiting would not mend it.
 bool is_final(const Error& error) {
   return error.code() == ErrorCode::kInGap || error.code() == ErrorCode::kNotRetained ||
@@ -33,40 +39,38 @@ uint64_t Lineage::claim_sum() const {
   return point ? checksum(Bytes(*point)) | 1 : 0;
 }
 
-// Devices change places in a reboot, so one without a name is known only while it is found as it was left.
-bool Lineage::may_be_another_device() const {
-  return !is_vetted_ && note_.primary == kNamelessDevice && replica_.was_changed_while_away;
-}
-
-bool Lineage::has_moved() const {
-  return !note_.machine.empty() && !replica_.host.machine.empty() && note_.machine != replica_.host.machine;
+// Devices without names change places in a reboot, and a note that trails the last writes may be a clone's.
+// Such a disk is known only while it is found as it was left.
+bool Lineage::may_be_a_twin() const {
+  return !is_vetted_ && replica_.was_changed_while_away &&
+         (note_.primary == kNamelessDevice || trails_last_writes_);
 }
 
 bool Lineage::is_in_question() const {
-  return (replica_.has_another_primary && !is_vetted_) || may_be_another_device() ||
+  return (replica_.has_another_primary && !is_vetted_) || may_be_a_twin() ||
          (named_point() && claim_sum() != note_.claim);
 }
 
 bool Lineage::is_known(const VolumeView& view) const {
   const VolumeState& volume = view.state;
-  if (may_be_another_device()) return false;
-  if (note_.lineage == 0) {  // As in a note of 0.1.0, which goes by its sessions.
-    return volume.lineage == 0 && !note_.sessions.empty() && !replica_.has_another_primary &&
-           (volume.session == Session{} || note_.is_ours(volume.session));
-  }
+  if (may_be_a_twin()) return false;
   // The log has not had our attachment, or has lost it. The other disk must not have gone on meanwhile.
   if (volume.lineage != note_.lineage) {
-    return volume.lineage == 0 || (volume.lineage == note_.replaced_lineage &&
-                                   volume.last_write <= note_.replaced_write.value_or(volume.last_write));
+    return note_.lineage != 0 &&
+           (volume.lineage == 0 || (volume.lineage == note_.replaced_lineage &&
+                                    volume.last_write <= note_.replaced_write.value_or(volume.last_write)));
   }
-  // A host's clone has the lineage too, but not what the original has done since.
-  const std::optional<Objection> objection = object_to_log(note_, view, true);
-  return !(has_moved() && objection && objection->outdates_note);
+  if (is_behind(note_, view)) return false;
+  // A note of 0.1.0 has no lineage, and goes by its sessions.
+  return note_.lineage != 0 || (!note_.sessions.empty() && !replica_.has_another_primary &&
+                                (volume.session == Session{} || note_.is_ours(volume.session)));
 }
 
 Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience) {
   refuse_half_a_rollback(view);
   is_vetted_ = is_vetted_ || is_served;
+  trails_last_writes_ =
+      view.state.unacknowledged.reported.write > note_.acknowledged && !replica_.is_last_splitter_dead(view);
   const bool is_present = is_known(view);
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
   if (!is_present && !is_served && std::exchange(note_.max_stall, std::nullopt))
@@ -87,12 +91,15 @@ Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience)
   }
   const bool was_left_behind = note_.lineage != 0 && view.id != VolumeId{};
   const bool has_consent = replica_.host.supersedes_until >= std::max(view.state.written_at, Timestamp(1ns));
-  if (!is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind))
-    co_await require_latest(view, is_served, patience);
-  if (is_claimed || !is_present) begin_anew(view);
-  if (!is_present || has_moved() || note_.lineage == 0) draw(view);
+  const bool must_hold_latest =
+      !is_present && !is_claimed && !has_consent && (has_points(view) || was_left_behind);
+  if (must_hold_latest) co_await require_latest(view, is_served, patience);
+  if (is_claimed || !is_present) {
+    holds_a_point_ = is_claimed || must_hold_latest;
+    begin_anew(view);
+  }
+  if (!is_present || note_.lineage == 0) draw(view);
   if (named_point()) note_.claim = claim_sum();
-  if (!replica_.host.machine.empty()) note_.machine = replica_.host.machine;
 }
 
 // False if that point does not have the volume.
@@ -117,7 +124,7 @@ Task<bool> Lineage::check_named_point(const VolumeView& view, Duration patience)
 
 Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration patience) {
   std::optional<std::string> difference;
-  if (is_served) difference = "another disk has been protected in its place";
+  if (is_served) difference = "the volume has gone on without it";
   try {
     if (!is_served) difference = co_await content_.compare(view, std::nullopt);
     // In a gap, or while a host is awaited, `latest` is from before the log's end.
@@ -143,16 +150,16 @@ Task<> Lineage::require_latest(const VolumeView& view, bool is_served, Duration 
 }
 
 Task<> Lineage::confirm() {
-  if (!may_be_another_device()) co_return;
+  if (!may_be_a_twin()) co_return;
   note_.lineage = 0;
   co_await replica_.ledger.save();
-  throw Error(ErrorCode::kExists, "its device has no name, and is not as it was left");
+  throw Error(ErrorCode::kExists, "its disk is not as it was left, and may be another");
 }
 
 void Lineage::begin_anew(const VolumeView& view) {
   is_vetted_ = true;
   replica_.give_up_history();
-  if (note_.lineage == 0 || (note_.lineage == view.state.lineage && !has_moved())) return;
+  if (note_.lineage == 0 || note_.lineage == view.state.lineage) return;
   // What became of this disk casts no doubt on the other's history, so the gap begins only now.
   note_.synced.position = {};
   note_.outside_change.reset();

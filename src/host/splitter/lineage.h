@@ -1,8 +1,9 @@
 // Keeps any disk from becoming its volume's present on a guess.
 //
-// A lineage is a random number for one primary with one state directory on one machine. The log has that of
-// the last attachment, so that disk is known without a read. Any other must hold `latest` or the point that
-// its operator has named, which all of its content has to show. Or else the operator must consent.
+// A lineage is a random number for one primary with one state directory. The log has that of the last
+// attachment, so that disk is known without a read, unless its note is behind the log, as on a clone or a
+// reverted host. Any other must hold `latest` or the point that its operator has named, which all of its
+// content has to show. Or else the operator must consent.
 #pragma once
 
 #include "host/splitter/content_check.h"
@@ -23,11 +24,13 @@ class Lineage {
   // After an attachment, and before the disk is served. Throws kExists if it must be claimed anew.
   Task<> confirm();
 
+  // The disk was taken because all of it equalled a point.
+  bool holds_a_point() const { return holds_a_point_; }
+
  private:
   std::optional<std::string> named_point() const;
   uint64_t claim_sum() const;
-  bool may_be_another_device() const;
-  bool has_moved() const;
+  bool may_be_a_twin() const;
   bool is_known(const VolumeView& view) const;
   Task<bool> check_named_point(const VolumeView& view, Duration patience);
   Task<> require_latest(const VolumeView& view, bool is_served, Duration patience);
@@ -39,6 +42,8 @@ class Lineage {
   Note& note_;
   ContentCheck content_;
   bool is_vetted_ = false;  // This process serves the disk, or has accepted it without the note's word.
+  bool holds_a_point_ = false;
+  bool trails_last_writes_ = false;  // The note, as after a power cut, or on a clone from just before them.
 };
 
 }  // namespace varve::splitter

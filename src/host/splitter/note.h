@@ -98,7 +98,7 @@ struct Note {
 
   std::optional<WriteId> replaced_write;  // The last record of `replaced_lineage`.
   uint64_t claim = 0;                     // A checksum of the `--from` that it was last started with.
-  std::string machine;                    // As in SplitterOptions.
+  Unused machine;
 
   // Every acknowledged write is durable on the primary. A splitter before 0.4.0 did not see to that.
   bool is_written_through = false;

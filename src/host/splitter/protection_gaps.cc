@@ -44,7 +44,8 @@ void Protection::lapse() {
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
   has_found_difference_ = has_found_difference_ || note_.outside_change;
   details.differs = has_found_difference_;
-  details.forestalls_comparison = note_.comparison.has_cause && replica_.ledger.dirty().all();
+  const bool was_compared = !is_serving() && opener_.lineage().holds_a_point() && !note_.comparison.has_cause;
+  details.forestalls_comparison = replica_.ledger.dirty().all() && !was_compared;
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};

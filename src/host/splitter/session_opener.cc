@@ -51,15 +51,15 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
 
-  const bool changes_disks = note_.lineage != view.state.lineage;
-  const AttachRequest request{
-      .volume = name.volume,
-      .size = replica_.primary.size(),
-      .session = next_session_,
-      .replaces = current,
-      .lineage = note_.lineage,
-      .last_write = changes_disks ? std::optional(view.state.last_write) : std::nullopt,
-      .last_seen = note_.clean.in_log};
+  // The verdict on the disk is void once another has written, be it the original of this clone.
+  const bool takes_over = !returns || note_.lineage != view.state.lineage;
+  const AttachRequest request{.volume = name.volume,
+                              .size = replica_.primary.size(),
+                              .session = next_session_,
+                              .replaces = current,
+                              .lineage = note_.lineage,
+                              .last_write = takes_over ? std::optional(view.state.last_write) : std::nullopt,
+                              .last_seen = note_.clean.in_log};
   replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
   // The log may have been through a recovery in between.

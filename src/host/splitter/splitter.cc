@@ -21,8 +21,7 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
             CopyThrottle(options.copy_rate, options.copy_head_start, options.volumes.size()),
             options.volumes.size(),
             options.supersedes_until,
-            options.claims,
-            options.machine},
+            options.claims},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
   for (const auto& [name, primary] : options.volumes) {

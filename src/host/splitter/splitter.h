@@ -24,7 +24,6 @@ struct SplitterOptions {
   Shell shell;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
   std::map<std::string, std::string> claims;  // By GROUP or GROUP/VOLUME: the point that its disks hold.
-  std::string machine;                        // What tells the host from its clones. Empty if nothing does.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};
   std::function<void(const std::string& volume)> on_start = [](auto&) {};
 };

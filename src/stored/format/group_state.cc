@@ -170,7 +170,6 @@ void attach(GroupState& state, const Record& record) {
   volume.lineage = details.lineage;
   volume.attached = true;
   volume.is_replaced = false;
-  volume.noted = {};
   if (volume.clean_at == Timestamp{})
     volume.clean_at =
         details.last_seen == Timestamp{} ? record.time : std::min(details.last_seen, record.time);

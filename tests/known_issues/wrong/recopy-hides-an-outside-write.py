@@ -1,15 +1,13 @@
 """Another program changes a primary through a mapping, which the kernel does not report. Before any
-comparison, the host loses its state directory. Its start is refused, since the disk differs, and is repeated
-with --supersede. The copy takes in the change, and a bookmark that lacks it restores with no warning.
+comparison, the application overwrites those bytes. A bookmark from in between restores with no warning.
 
-Right: that bookmark is suspect. CONTROL=1 runs `varve verify` before the state directory is lost.
+Right: that bookmark is suspect. CONTROL=1 runs `varve verify` before they are overwritten.
 """
 
 import mmap
 import os
-import shutil
 
-from case_lab import Lab, MiB, main, say, stamp
+from case_lab import Lab, MiB, main, say
 
 CONTROL = os.environ.get("CONTROL")
 
@@ -19,7 +17,7 @@ def scenario():
     with Lab("--store-latency", "1ms-5ms", "--store-errors", "0") as lab:
         lab.varve("group", "create", "g")
         disk = lab.primary("v", os.urandom(8 * MiB))
-        splitter = lab.protect("h", f"g/v={disk}")
+        lab.protect("h", f"g/v={disk}")
         lab.varve("wait", "g", "--protected", "--shipped")
         with open(disk, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
             lab.varve("verify", "g")  # The splitter has seen the open. This settles that doubt.
@@ -29,13 +27,8 @@ def scenario():
             truth = mapping[:]
             if CONTROL:
                 say("verify: exit", lab.varve("verify", "g", check=False).returncode)
-                lab.varve("wait", "g", "--protected")
-            splitter.terminate()
-            splitter.wait()
-        shutil.rmtree(lab.dir / "h.state")
-        if not lab.listens("h", lab.protect("h", f"g/v={disk}", wait=False)):
-            say("refused:", lab.log("h")[-600:])
-            lab.protect("h", "--supersede", stamp(), f"g/v={disk}")
+            lab.write("h", "g/v", 5 * MiB, os.urandom(4096))
+        lab.varve("verify", "g")
         lab.varve("wait", "g", "--protected", "--shipped")
         code, images = lab.restore("g@after")
         suspect = lab.show("g")["suspect"]

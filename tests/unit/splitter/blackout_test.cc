@@ -427,6 +427,9 @@ TEST(Blackout, WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites) {
     co_await site.restart_nodes();
     site.estate.store.faults().down = false;
     EXPECT_EQ((co_await site.estate.state()).volumes.begin()->second.session, Session{});
+    EXPECT_EQ(co_await failure_of(site.host.start()), ErrorCode::kUsage);
+    site.host.kill();
+    site.host.options.supersedes_until = co_await Estate::moment();
     co_await site.host.start();
     co_await site.host.volume().wait_until_started();
     EXPECT_TRUE(site.host.primary->content() == ours);

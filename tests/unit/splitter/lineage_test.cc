@@ -380,7 +380,6 @@ TEST(Lineage, DevicesWithoutNamesThatChangePlacesInARebootAreRefused) {
 void clone_host(TestHost& original, TestHost& clone) {
   clone.state.put_back(original.state.take_copy());
   clone.primary = std::make_unique<sim::SimPrimary>(*original.primary);
-  clone.options.machine = "clone";
   clone.power_cut();
 }
 
@@ -388,7 +387,6 @@ TEST(Lineage, AnOldCloneIsRefusedThoughItsOriginalIsSilent) {
   for (const bool restarts : {false, true}) {
     simulate([&](Estate& estate) -> Task<> {
       TestHost original(estate);
-      original.options.machine = "original";
       co_await original.protect();
       TestHost clone(estate);
       clone_host(original, clone);
@@ -406,10 +404,81 @@ TEST(Lineage, AnOldCloneIsRefusedThoughItsOriginalIsSilent) {
   }
 }
 
+// The log has heard that the write was acknowledged, but not that any state directory knows of it.
+TEST(Lineage, ACloneIsRefusedThoughItsOriginalHadNotedNothingMore) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await original.protect();
+    original.state.fail_syncs(true);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+    co_await sleep_for(1s);
+    original.kill();
+    co_await expect_refused(estate, clone, original);
+  });
+}
+
+TEST(Lineage, ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await work_and_stop(original);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await work_and_stop(original);
+    clone.cut_off();
+    co_await clone.start();
+    co_await clone.scribble(3);
+    estate.network.heal();
+    EXPECT_EQ(co_await failure_of(with_timeout(1min, "", clone.wait_for_failure())), ErrorCode::kFailed);
+    clone.kill();
+    co_await work_and_stop(original);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+  };
+  simulate(body, kGapPolicy);
+}
+
+TEST(Lineage, AFullCopyThatNoComparisonPrecededLeavesThePointsSinceTheLastOneSuspect) {
+  for (const bool loses_state : {true, false}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await host.protect();
+      host.primary->tamper(make_write(768 * kKiB, estate.noise(10)), sim::SimPrimary::Trace::kNone);
+      const Timestamp lacking = co_await Estate::moment();
+      co_await sleep_for(2min);
+      co_await host.stop();
+      if (loses_state) {
+        host.state.wipe();
+        host.options.supersedes_until = co_await Estate::moment();
+      } else {
+        flip_byte(host, 0);
+      }
+      co_await work_and_stop(host);
+      const GroupState state = co_await estate.state();
+      EXPECT_NE(find_outage(state.suspect, lacking), nullptr);
+      EXPECT_EQ(find_outage(state.suspect, state.time), nullptr);
+    });
+  }
+}
+
+TEST(Lineage, ADiskThatEqualsLatestNeedsNoConsentAndMakesNoPointSuspect) {
+  for (const bool loses_state : {true, false}) {
+    simulate([&](Estate& estate) -> Task<> {
+      TestHost host(estate);
+      co_await work_and_stop(host);
+      const auto old_state = host.state.take_copy();
+      const Timestamp earlier = co_await Estate::moment();
+      co_await work_and_stop(host);
+      loses_state ? host.state.wipe() : host.state.put_back(old_state);
+      co_await work_and_stop(host);
+      EXPECT_EQ(find_outage((co_await estate.state()).suspect, earlier), nullptr);
+    });
+  }
+}
+
 TEST(Lineage, AHostMayMoveWithItsDisksAndWhatItLeavesBehindIsRefused) {
   simulate([](Estate& estate) -> Task<> {
     TestHost original(estate);
-    original.options.machine = "original";
     co_await work_and_stop(original);
     TestHost clone(estate);
     clone_host(original, clone);

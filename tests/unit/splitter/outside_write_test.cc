@@ -85,7 +85,7 @@ TEST(Proof, WhatLiesBetweenATracelessWriteAndACrashIsSuspect) {
     co_await story.expect_start_inside_a_gap();
     const GroupState state = co_await story.estate.state();
     EXPECT_TRUE(find_outage(state.suspect, after) != nullptr || state.outage_at(after) != nullptr);
-    EXPECT_EQ(find_outage(state.suspect, story.point), nullptr);
+    EXPECT_NE(find_outage(state.suspect, story.point), nullptr) << "no comparison has followed it";
   });
 }
 

@@ -61,6 +61,7 @@ TEST(Proof, AHostThatWentBackStaysBack) {
           }
           host.state.put_back(state);
           if (world.chance(0.7)) host.primary->put_back(primary);
+          host.options.supersedes_until = co_await Estate::moment();
           co_await story.expect_start_inside_a_gap();
         },
         {Kind::kDevice});
@@ -82,6 +83,7 @@ TEST(Proof, AHostThatWentBackToJustBeforeItsStopIsSuspectFromTheStop) {
     const Timestamp changed = co_await Estate::moment();
     co_await sleep_for(1s);
     host.primary->change_metadata();
+    host.options.supersedes_until = co_await Estate::moment();
     co_await story.expect_start_inside_a_gap();
     EXPECT_NE(find_outage((co_await story.estate.state()).suspect, changed), nullptr);
   };
@@ -100,6 +102,7 @@ TEST(Proof, AHostThatHadNoLeaveToGoOnAloneTakesBackNoPointWhateverThePolicyIsNow
     co_await story.estate.set_policy(kGapPolicy);
     host.state.put_back(state);
     host.primary->put_back(primary);
+    host.options.supersedes_until = co_await Estate::moment();
     co_await story.expect_start_inside_a_gap();
   });
 }
@@ -118,6 +121,7 @@ TEST(Proof, AHostThatWentBackIntoAGapAndStartsAloneOpensItsGapAtTheStop) {
     co_await host.stop();
     host.state.put_back(state);
     host.primary->put_back(primary);
+    host.options.supersedes_until = co_await Estate::moment();
     host.cut_off();
     co_await host.start();
     co_await story.write(kElsewhere);
