@@ -100,7 +100,7 @@ decides. restic gets 4.45. One run each at effort 4, on a busy machine:
 | Ask for every anchor | | | 41.1 | |
 | **Ask for every anchor that is no mark here, and let no lent mark replace a local one** | | | **39.5** | **40.8** |
 
-- **The proof that a pack was stored** turned out cheap: a note in the same log when its commit ends. That it is *still* stored needs nothing new, since
+- **The proof that a pack was stored** turned out cheap: a note in the same log when its commit ends. (It proved only the name, so slices now [wait for the upload](bugs/node-reverted-with-its-memory-overwrites-packs.md#slices-wait-for-their-upload).) That it is *still* stored needs nothing new, since
   the objects of a writer that is not enrolled count as condemned.
 - **Lending, not copying.** Copying a group's slices at a move needs to know whose they are, and a slice may serve several groups. Lending
   moves only what is written again, and the index already says who has it.

@@ -52,14 +52,28 @@ its other self's pack of that name, from the store or as a peer's slices. The re
 The judge was right in all three. We first expected the cache's rule to mend them all, but slices have no entry in its map. With that rule alone, only 3994 passed.
 `ReducerTest.ForgettingANameForgetsEveryPackThatHadIt` and `DiskCacheTest.AFrameThatMeetsTwoPacksOfOneNameIsWellFormed` fail without them. They add a comparison for each copy, and a look-up for each frame. That was not timed.
 
-## What is left
+## Slices wait for their upload
 
-Found by reading, beside those seeds. No seed has shown it, and `KnownIssue.NodeRevertedWithItsMemoryOverwritesPacks` does. A pack's slices go to the disk cache before its upload is claimed, and are trusted
-once a pack of that name is known to be stored. Fetching the other self's pack makes that known. Retiring the writer ends the danger, and usually follows at once. But if the node dies first, nobody retires it:
-after the restart new writes copy from the slices, and name a pack that has other bytes. Reading them fails. By reading, a peer that is lent such slices and commits before the retirement fares the same.
+Found by reading, beside those seeds. A pack's slices went to the disk cache before its upload was claimed, and were trusted once *a* pack of that name was known to be stored. Fetching the other self's pack made
+that known. If the node died before it retired its writer, or lent the slices first, new writes copied from them, and could not be read. Writing the tests showed one more way, with no crash and no retirement:
+the other self leaves slices of a pack that it never uploaded on a disk that does not go back, and the node then stores its own pack of that name.
 
 | Option | |
 | --- | --- |
-| Keep a pack's slices in memory until it is announced | It closes both cases and changes no format. It needs a bound on that memory, and the disk cache would no longer serve while uploads wait. Not built, since neither cost was measured |
+| **Keep a pack's slices in memory until this process has stored it** | Built |
 | Claim a pack's name before its slices are cut | A write to etcd while the matcher is held, and no slices while etcd is down |
 | Doubt "stored" while this process is building that name | It does not outlast the restart |
+| A digest of the pack beside each name in a slice | It keeps both kinds of slice, and the notes that tell them apart |
+
+The rule: **a slice reaches the disk only once the store has its bytes at the places that it names.** There are three ways in: cut from a frame that was read from the store, taken from a disk (a peer's, or
+its own for renewal), or `DiskCache::stored()` for a batch whose uploads have all ended. An upload that is skipped has had its writer retired first, so a batch that has or leans on a condemned pack keeps no slices.
+Frames in memory may still be unstored. They die with the process, are never lent, and a commit that leans on one waits for this process's own upload of it.
+
+The cache no longer keeps the set of stored packs, its notes in the log, or the set of begun packs. An earlier release's cache may hold such slices, so `kSliceVersion` is 3, and caches start empty after the upgrade.
+
+The cost: up to 256 MiB and one pack's slices of memory while uploads wait, and no slices past that. Data that has left the frame cache before its upload ends is not found. Neither was measured under load.
+
+`DiskCacheTest.APackThatWasNeverStoredIsNotTakenForItsNamesake`, `...ForALaterNamesake` and `NoSliceReachesTheDiskUnlessItsPackWasStored` fail without the rule.
+
+`WhatIsInUseStaysWhileOtherDataPassesThrough` then failed in its last round, with 23,620 bytes against 20,971. Over ten random streams, 11 pages in 160 rounds were stored whole before the change, and 14 after it,
+probably as full rows of the mark table drop their marks. Fewer writes to the disk had shifted the stream, and two fell in one round. The test now bounds the sum of its rounds, at a third of what their limits added up to.

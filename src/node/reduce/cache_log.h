@@ -11,10 +11,9 @@ namespace varve {
 
 struct CacheNote {
   enum Kind : uint8_t {
-    kMark,    // `first` is an anchor's key, and `second` says where its slice is.
-    kFrame,   // The slices of this frame follow. `first` is its writer.
-    kStored,  // This pack is in the store. `first` is its writer.
-    kEnd,     // `first` is how much has been written to the slices' file, in all.
+    kMark,     // `first` is an anchor's key, and `second` says where its slice is.
+    kFrame,    // The slices of this frame follow. `first` is its writer.
+    kEnd = 3,  // `first` is how much has been written to the slices' file, in all.
   };
   uint64_t first = 0;
   uint64_t second : 62 = 0;
@@ -35,9 +34,6 @@ class CacheLog {
 
   // Writes the full pages, and the last one too if `all`. One call at a time.
   Task<> save(bool all);
-
-  // How many times a quarter of the file has been written.
-  uint64_t quarters() const { return next_page_ * 4 / pages(); }
 
  private:
   struct Page {

@@ -1,6 +1,7 @@
 #include "node/reduce/disk_cache.h"
 
 #include <atomic>
+#include <ranges>
 
 #include "base/runtime/offload.h"
 
@@ -17,6 +18,9 @@ constexpr int kRounds = 4;
 constexpr size_t kReadsInJob = 32;
 
 constexpr Duration kPatience = 2s;
+
+// While so many bytes of slices wait for their uploads, no more are cut.
+constexpr size_t kMaxUnstored = 256 * kMiB;
 
 // One write of a database's log holds many pages, known and unknown.
 constexpr size_t kMissingUnit = 2 * kBytesPerMark;
@@ -64,9 +68,9 @@ void for_each_page_without(const auto& clues, const Block& block, const auto& vi
 
 }  // namespace
 
-Task<bool> DiskCache::takes_more_within(Duration patience) {
+Task<bool> DiskCache::takes_built_within(Duration patience) {
   if (file_.is_behind() && patience > Duration{}) co_await race(file_.catch_up(), sleep_for(patience));
-  co_return takes_more();
+  co_return takes_more() && unstored_bytes_ < kMaxUnstored;
 }
 
 void DiskCache::keep(std::vector<Parcel> parcels) {
@@ -74,18 +78,32 @@ void DiskCache::keep(std::vector<Parcel> parcels) {
   file_.keep(std::move(parcels));
 }
 
-void DiskCache::stored(PackId pack) {
-  begun_.erase(pack);
-  file_.note_stored(pack);
+void DiskCache::keep_once_stored(PackId pack, std::vector<Parcel> parcels) {
+  for (const Parcel& parcel : parcels) unstored_bytes_ += parcel.stored.size();
+  std::ranges::move(parcels, std::back_inserter(unstored_[pack]));
+}
+
+std::vector<Parcel> DiskCache::take_unstored(PackId pack) {
+  auto entry = unstored_.extract(pack);
+  if (!entry) return {};
+  for (const Parcel& parcel : entry.mapped()) unstored_bytes_ -= parcel.stored.size();
+  return std::move(entry.mapped());
+}
+
+// An upload is skipped if its name may have other content, and that name is condemned first.
+void DiskCache::stored(const Announcement& batch) {
+  const auto usable = [&](PackId pack) { return is_usable(pack); };
+  const auto own = std::views::keys(batch.packs);
+  const bool is_as_built = std::ranges::all_of(own, usable) && std::ranges::all_of(batch.leans_on, usable);
+  for (const PackId pack : own) {
+    std::vector<Parcel> parcels = take_unstored(pack);
+    if (is_as_built) keep(std::move(parcels));
+  }
 }
 
 void DiskCache::forget(PackId pack) {
-  begun_.erase(pack);
-  file_.forget(pack);
-}
-
-bool DiskCache::is_usable(PackId pack) const {
-  return is_lendable(pack) || (begun_.contains(pack) && !is_condemned_(pack));
+  take_unstored(pack);
+  forgotten_.add(pack);
 }
 
 bool DiskCache::is_in_use() const { return resembled_.rate() > kShareInUse * kept_.rate(); }
@@ -335,7 +353,7 @@ Task<DiskCache::Missing> DiskCache::missing(const Batch& batch) {
 }
 
 bool DiskCache::is_lendable(const StoredSlice& slice) const {
-  return std::ranges::all_of(slice.names, [&](const FrameName& name) { return is_lendable(name.id.pack); });
+  return std::ranges::all_of(slice.names, [&](const FrameName& name) { return is_usable(name.id.pack); });
 }
 
 Task<std::vector<LentSlice>> DiskCache::to_lend(std::vector<Placed<StoredSlice>> slices) {
@@ -385,7 +403,6 @@ Task<std::vector<OldFrame>> DiskCache::take_in(std::vector<LentSlice> lent, Slic
         marked.push_back({slices.emplace_back(open_slice(*slice)), std::move(one.marks)});
     }
   });
-  for (const PackId pack : co_await packs_of(slices)) file_.note_stored(pack);
   if (origin == SliceOrigin::kOwn && file_.is_ready()) {
     recalled_.add(slices.size() * kUsualSlice);
     resembled_.add(slices.size() * kUsualSlice);
@@ -410,15 +427,10 @@ Task<std::vector<LentSlice>> DiskCache::next_to_mirror(uint64_t& position) {
   // The next read takes the slice that this one has cut in two.
   const size_t whole = wanted.end == held.end ? kMirrorRead : kMirrorRead - kMaxSliceSize;
   position = std::min(wanted.begin + whole, wanted.end);
-  const auto is_on_its_way = [&](const FrameName& name) { return begun_.contains(name.id.pack); };
   std::vector<Placed<StoredSlice>> mirrored;
   for (const StoredSlice& slice : co_await offload(Pool::kCompute, [&] { return split_slices(stored); })) {
     const size_t offset = slice.stored.data() - stored.data();
     if (offset >= whole) break;
-    if (std::ranges::any_of(slice.names, is_on_its_way)) {
-      position = wanted.begin + offset;
-      break;
-    }
     const Span place{wanted.begin + offset, wanted.begin + offset + slice.stored.size()};
     if (slice.origin == SliceOrigin::kOwn) mirrored.emplace_back(place, slice);
   }

@@ -1,13 +1,16 @@
 // What this node wrote or used last, as slices on its own disk. It reaches much further back than memory,
 // and gives back only the slices that a batch resembles.
 //
-// Every slice is checked when it is read, and is used only if each pack that it names is in the store, or is
-// being uploaded by this process. So a disk that is slow, full, old or damaged costs bytes only.
+// A node that goes back to a snapshot with its memory builds other bytes under a name that it has used. So a
+// slice reaches the disk, and with that other nodes, only once the store has its bytes at the places that it
+// names. Every slice is checked when it is read. So a disk that is slow, full, old or damaged costs bytes
+// only.
 #pragma once
 
 #include "base/runtime/rate_meter.h"
 #include "node/reduce/batch.h"
 #include "node/reduce/slice_file.h"
+#include "stored/catalogue/object_set.h"
 
 namespace varve {
 
@@ -28,12 +31,16 @@ class DiskCache {
 
   // False while the disk is behind or failing.
   bool takes_more() const { return file_.is_ready() && !file_.is_behind(); }
-  Task<bool> takes_more_within(Duration patience);
-  void keep(std::vector<Parcel> parcels);
 
-  // A pack's life: this process begins it, or anyone has stored it, or it must not be leaned on.
-  void begun(PackId pack) { begun_.insert(pack); }
-  void stored(PackId pack);
+  // For slices of frames that were read from the store.
+  void keep_fetched(std::vector<Parcel> parcels) { keep(std::move(parcels)); }
+
+  // Slices of a pack that was built here wait in memory, and serve nobody, until their batch is stored.
+  Task<bool> takes_built_within(Duration patience);
+  void keep_once_stored(PackId pack, std::vector<Parcel> parcels);
+  void stored(const Announcement& batch);
+
+  // The pack must not be leaned on.
   void forget(PackId pack);
 
   bool holds(FrameId id) const { return file_.holds(id); }
@@ -91,8 +98,9 @@ class DiskCache {
   using Visit = std::function<void(size_t share, const Block& block, std::vector<Clue> clues)>;
 
   uint64_t held() const { return file_.extent().end - file_.extent().begin; }
-  bool is_usable(PackId pack) const;
-  bool is_lendable(PackId pack) const { return file_.is_stored(pack) && !is_condemned_(pack); }
+  void keep(std::vector<Parcel> parcels);
+  std::vector<Parcel> take_unstored(PackId pack);
+  bool is_usable(PackId pack) const { return !forgotten_.contains(pack) && !is_condemned_(pack); }
   bool is_lendable(const StoredSlice& slice) const;
   std::vector<Clue> look_up(const Block& block) const;
   void look_up_pages(const Block& block, std::vector<Clue>& clues);
@@ -109,8 +117,10 @@ class DiskCache {
 
   SliceFile file_;
   std::function<bool(PackId)> is_condemned_;
-  std::set<PackId> begun_;  // By this process, and not stored yet.
-  Admission guesses_;       // Of reading slices for their addresses alone.
+  std::map<PackId, std::vector<Parcel>> unstored_;
+  size_t unstored_bytes_ = 0;
+  ObjectSet forgotten_;
+  Admission guesses_;  // Of reading slices for their addresses alone.
   RateMeter kept_{10min};
   RateMeter resembled_{10min};
   RateMeter recalled_{10min};

@@ -89,10 +89,7 @@ class Reducer::Pipeline {
   }
 
   void announce(Announcement announcement) {
-    if (disk_) {
-      for (const auto& [pack, hooks] : announcement.packs) disk_->stored(pack);
-      for (const PackId pack : announcement.leans_on) disk_->stored(pack);
-    }
+    if (disk_) disk_->stored(announcement);
     if (index_ != nullptr && announcements_.size() < kMaxAnnouncements)
       announcements_.spawn(tell_index(std::move(announcement)));
   }
@@ -189,9 +186,6 @@ class Reducer::Pipeline {
                           });
     std::vector<Parcel> parcels;
     const bool keeps_borrowed = plan.cuts_slices && disk_->takes_more();
-    for (const OldFrame& old : borrowed) {
-      if (disk_) disk_->stored(old.frame->name.id.pack);
-    }
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
         cache_.adopt(old);
@@ -200,19 +194,18 @@ class Reducer::Pipeline {
       for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
       batch.skip_zeros();
     });
-    if (disk_) disk_->keep(std::move(parcels));
+    if (disk_) disk_->keep_fetched(std::move(parcels));
     std::vector<std::vector<BuiltFrame>> packs;
     co_await parallel_for(batch.has_folds() ? batch.shares() : 0, kParallelJobs, [&](size_t share) {
       return offload(Pool::kCompute, [&, share] { batch.match_early(share, cache_, plan.refines); });
     });
     while (!batch.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
-      if (disk_) disk_->begun(pack);
       packs.push_back(co_await offload(
           Pool::kCompute, [&] { return batch.build_pack(cache_, pack, plan, reduced.leans_on); }));
       dial_.matched(lap());
-      if (plan.cuts_slices && co_await disk_->takes_more_within(call.waits_until - now()))
-        co_await cut_slices(packs.back());
+      if (plan.cuts_slices && co_await disk_->takes_built_within(call.waits_until - now()))
+        co_await cut_slices(pack, packs.back());
       dial_.used_disk(lap());
     }
     for (const auto& [volume, bytes] : batch.savings()) unfolder_.saved(volume, bytes);
@@ -220,12 +213,12 @@ class Reducer::Pipeline {
     co_return packs;
   }
 
-  Task<> cut_slices(std::vector<BuiltFrame>& frames) {
+  Task<> cut_slices(PackId pack, std::vector<BuiltFrame>& frames) {
     std::vector<std::vector<Parcel>> parcels(frames.size());
     co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) {
       return offload(Pool::kCompute, [&, i] { parcels[i] = frames[i].cutter->finish(); });
     });
-    for (std::vector<Parcel>& some : parcels) disk_->keep(std::move(some));
+    for (std::vector<Parcel>& some : parcels) disk_->keep_once_stored(pack, std::move(some));
   }
 
   Task<> seal(std::vector<BuiltFrame>& frames, NewPack& pack) {

@@ -13,7 +13,7 @@ namespace varve {
 // One for its directory, and one for the frame.
 constexpr int kTripsToAnotherPack = 2;
 
-constexpr uint32_t kSliceVersion = 2;  // Slices of another fail their checksums.
+constexpr uint32_t kSliceVersion = 3;  // Slices of another fail their checksums.
 constexpr size_t kSliceAlignment = 64;
 constexpr uint32_t kUsualSlice = 8 * kKiB;  // Short writes share one.
 constexpr size_t kMaxSliceSize = 1023 * kSliceAlignment;

@@ -10,14 +10,13 @@ namespace varve {
 namespace {
 
 constexpr size_t kMaxWaitingParcels = 256;
-constexpr size_t kMaxWaitingPacks = 64 * kKiB;
 constexpr Duration kRestAfterFailure = 10s;
 
 // Bounds the memory for a long row of small frames.
 constexpr size_t kLeastMeanFrame = 256 * kKiB;
 constexpr size_t kFewFrames = 4096;
 
-// The log has room for twice the marks of the slices, so a pack's note outlasts the slices that name it.
+// The log has room for twice the marks of the slices, so a mark outlasts its slice.
 constexpr uint64_t kLogShare = kBytesPerMark / sizeof(CacheNote) / 2;
 
 // The default size follows the disk's free space. Within a tenth, the last run's stands.
@@ -75,13 +74,6 @@ void SliceFile::keep(std::vector<Parcel> parcels) {
   has_work_.notify();
 }
 
-void SliceFile::note_stored(PackId pack) {
-  stored_.add(pack);
-  if (newly_stored_.size() == kMaxWaitingPacks || !noted_.add(pack)) return;
-  newly_stored_.push_back(pack);
-  has_work_.notify();
-}
-
 std::optional<SliceFile::Span> SliceFile::find(uint64_t key) const {
   const MarkTable::Entry* entry = marks_.find(key);
   if (entry == nullptr) return std::nullopt;
@@ -104,16 +96,11 @@ Task<> SliceFile::open() {
 
 Task<> SliceFile::write_waiting() {
   for (co_await open();;) {
-    while (waiting_.empty() && newly_stored_.empty()) co_await has_work_.wait();
-    for (const PackId pack : std::exchange(newly_stored_, {}))
-      log_->add({pack.writer, pack.serial, CacheNote::kStored});
-    if (!waiting_.empty()) {
-      if (is_ready()) co_await write(waiting_.front());
-      waiting_.pop_front();
-      wrote_.notify();
-    }
+    while (waiting_.empty()) co_await has_work_.wait();
+    if (is_ready()) co_await write(waiting_.front());
+    waiting_.pop_front();
+    wrote_.notify();
     co_await log_->save(waiting_.empty());
-    if (std::exchange(noted_in_, log_->quarters()) != log_->quarters()) noted_ = {};
   }
 }
 
@@ -140,8 +127,6 @@ Task<> SliceFile::apply(std::span<const CacheNote> notes) {
   for (const CacheNote& note : notes) {
     if (note.kind == CacheNote::kEnd) {
       end_ = note.first;
-    } else if (note.kind == CacheNote::kStored) {
-      stored_.add({note.first, static_cast<uint32_t>(note.second)});
     } else if (note.kind == CacheNote::kFrame) {
       const FrameId id{{note.first, static_cast<uint32_t>(note.second >> kFrameBits)},
                        static_cast<uint8_t>(note.second)};

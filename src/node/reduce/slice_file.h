@@ -1,7 +1,4 @@
 // The disk cache's slices on disk, and the table that finds them by their marks. Both survive a restart.
-//
-// A slice names the packs that hold its bytes, and is cut before they are uploaded. So this also remembers
-// which packs are known to have reached the store.
 #pragma once
 
 #include <deque>
@@ -9,7 +6,6 @@
 #include "base/runtime/scope.h"
 #include "node/reduce/cache_log.h"
 #include "node/reduce/mark_table.h"
-#include "stored/catalogue/object_set.h"
 
 namespace varve {
 
@@ -37,9 +33,6 @@ class SliceFile {
   // Writes in the background.
   void keep(std::vector<Parcel> parcels);
 
-  void note_stored(PackId pack);
-  void forget(PackId pack) { stored_.remove(pack); }
-  bool is_stored(PackId pack) const { return stored_.contains(pack); }
   bool holds(FrameId id) const { return frames_.contains(id); }
 
   // These need is_ready().
@@ -67,7 +60,6 @@ class SliceFile {
   Instant resting_until_;
 
   std::deque<Parcel> waiting_;
-  std::vector<PackId> newly_stored_;
   Signal has_work_;
   Signal wrote_;
 
@@ -78,9 +70,6 @@ class SliceFile {
   std::set<FrameId> frames_;
   std::deque<std::pair<uint64_t, FrameId>> by_age_;  // With the position of its first slice.
 
-  ObjectSet stored_;
-  ObjectSet noted_;  // In this quarter of the log. A pack that stays in use is noted again in each.
-  uint64_t noted_in_ = 0;
   Scope tasks_;
 };
 

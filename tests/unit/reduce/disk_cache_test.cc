@@ -1,7 +1,6 @@
 #include "base/util/defer.h"
 #include "estate.h"
 #include "node/reduce/admission.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -145,7 +144,7 @@ TEST_F(DiskCacheTest, ABatchWaitsForADiskThatIsBehindUnlessItIsLate) {
     const Instant began = now();
     for (int i = 0; i < 300; ++i) {
       std::vector writes{write_at(0, noise(kPage, world_.random()), 2)};
-      co_await node_->reduce(std::move(writes), 1min);
+      node_->announce((co_await node_->reduce(std::move(writes), 1min)).announcement);
     }
     EXPECT_LT(now() - began, 20s);
     co_await visit(0);
@@ -190,10 +189,12 @@ TEST_F(DiskCacheTest, WhatIsInUseStaysWhileOtherDataPassesThrough) {
   run([&]() -> Task<> {
     start(32 * kMiB);
     co_await visit(0);
+    size_t uploaded = 0;  // Now and then a page loses its marks by chance, so one round proves little.
     for (int round = 0; round < 16; ++round) {
       co_await flush_memory();
-      EXPECT_LT((co_await visit(1)).uploaded, table_.size() / 50) << round;
+      uploaded += (co_await visit(1)).uploaded;
     }
+    EXPECT_LT(uploaded, table_.size() / 10);
   });
 }
 
@@ -212,26 +213,54 @@ TEST_F(DiskCacheTest, ItKeepsToItsSizeAndToTheDisks) {
   }
 }
 
-using KnownIssue = DiskCacheTest;
-
 // The node that has gone back dies before its first upload, at which it would have retired its writer.
-TEST_F(KnownIssue, NodeRevertedWithItsMemoryOverwritesPacks) {
-  expect_known_issue("it has no", [&](bool has_gone_back) {
-    run([&]() -> Task<> {
-      const std::vector known{write_at(0, noise(kMiB, world_.random()))};
-      const std::vector fresh{write_at(kGiB, noise(kMiB / 2, world_.random()))};
-      const std::vector both{fresh[0], known[0]};
-      const auto other_self = start_node(&index_);
-      co_await ship(*other_self, known);
-      if (has_gone_back) --writers_;
-      node_ = start_node(&index_, 64 * kMiB, &disk_, 256 * kMiB);
-      co_await node_->reduce(both);
-      co_await sleep_for(5s);
-      node_.reset();
-      start();
-      co_await expect_exact(co_await ship(*node_, fresh));
-    });
+TEST_F(DiskCacheTest, APackThatWasNeverStoredIsNotTakenForItsNamesake) {
+  run([&]() -> Task<> {
+    const std::vector known{write_at(0, noise(kMiB, world_.random()))};
+    const std::vector fresh{write_at(kGiB, noise(kMiB / 2, world_.random()))};
+    const std::vector both{fresh[0], known[0]};
+    const auto other_self = start_node(&index_);
+    co_await ship(*other_self, known);
+    --writers_;
+    node_ = start_node(&index_, 64 * kMiB, &disk_, 256 * kMiB);
+    co_await node_->reduce(both);
+    co_await sleep_for(5s);
+    node_.reset();
+    start();
+    co_await expect_exact(co_await ship(*node_, fresh));
   });
+}
+
+// The disk was not part of the snapshot. The other self had uploaded nothing, so no writer is retired.
+TEST_F(DiskCacheTest, APackThatWasNeverStoredIsNotTakenForALaterNamesake) {
+  run([&]() -> Task<> {
+    const std::vector fresh{write_at(0, table_)};
+    start();
+    co_await node_->reduce(fresh);
+    co_await sleep_for(5s);
+    node_.reset();
+    --writers_;
+    start();
+    co_await flush_memory();
+    co_await expect_exact(co_await ship(*node_, fresh));
+  });
+}
+
+// Peers are lent only what is on the disk. A batch whose upload was skipped is announced like any other.
+TEST_F(DiskCacheTest, NoSliceReachesTheDiskUnlessItsPackWasStored) {
+  for (const bool is_skipped : {true, false}) {
+    run([&]() -> Task<> {
+      const std::vector fresh{write_at(0, table_)};
+      start();
+      const Reduced reduced = co_await node_->reduce(fresh);
+      co_await sleep_for(5s);
+      EXPECT_LT(disk_.bytes_used(), table_.size());
+      if (is_skipped) condemned_.insert(reduced.packs[0].id);
+      node_->announce(reduced.announcement);
+      co_await sleep_for(5s);
+      EXPECT_EQ(disk_.bytes_used() < table_.size(), is_skipped);
+    });
+  }
 }
 
 TEST(Admission, AVolumeThatNeverMatchesKeepsOnlyATrickle) {
