@@ -17,7 +17,7 @@ Each record has a hash of itself and of the hash before it. Wherever one party t
 | Two copies differ. Which is right? | The longer; the one that etcd's note names; the follower's | The note's, and then the follower's. Only a leader makes records, and none is committed until the follower has it. "The longest chain" was the plan, and is a planted bug in the model: a leader that has gone back soon has the longer log |
 | How many copies does a failover hear? | The first live one; all; all that are up, for 200 ms | The last. A node that is known to be down costs no wait, so the usual failover is no slower. A leader that changes its own epoch now asks its followers too, which costs a round trip |
 | How is a closed span kept from a holder with other records? | Bar it at the seal; check links while reading; let later records vouch through their `uncommitted` counts; require the span's last record | The last. A node can go back after the seal. Both logs link soundly from their common parent. Vouching reads up to 2 MiB ahead for each fetch, and fails beside a damaged record. The price is one more small read for each fetch of a closed span, and that a holder with only part of a span gives none of it |
-| What do splitters remember? | A hash, or nothing new | Nothing new. A splitter names a write by its session and number, which no node can fill with other content. That does not cover a *host* that goes back with its memory |
+| What do splitters remember? | A hash, or nothing new | Nothing new. A splitter names a write by its session and number, which no node can fill with other content. That did not cover [a *host* that goes back with its memory](#a-host-that-goes-back-with-its-memory) |
 
 ## Wrong guesses
 
@@ -49,3 +49,27 @@ See [etcd's note](etcds-note.md) for the size of both. A record is 9 bytes longe
 
 Of the ten that were added or changed, one did not compile, and one was caught by no test of going back: `stop-at-the-first-live-copy`. In each of those tests the sound copy took over, so its answer came first anyway.
 `GoneBack.ALeaderThatMovesItsLogHearsTheFollowerThatItLeaves` has the other order.
+
+## A host that goes back with its memory
+
+A splitter is at write 100 in the snapshot, and the log reaches 120. Taken back, it sends new writes 101 to 140 before it hears an answer. The leader dropped 20 as resends, acknowledged them, and appended the rest.
+History then had a disk that never was. Writing the test showed a second hole. With fewer new writes the splitter did notice, but it only attached again, and nothing objected unless the log had heard of a later note.
+
+**A write number counts only with a hash of the volume's records up to it.** It is compared wherever one party takes a number from the other: when the leader appends, when the splitter is acknowledged, and when it attaches again.
+
+| Option | Verdict |
+| --- | --- |
+| Send nothing new on a channel until its first answer | A round trip more in each failover, and not enough: the splitter has already "sent" its new writes into the snapshot's dead connection |
+| Let the splitter keep the log's hash | It learns that only from answers, so it cannot tell whose the records in flight were |
+| Compare each resend with the journal | Reads on the write path, and the record may be shipped |
+| Ask the hypervisor for a generation id | One more clue, and not every machine has one |
+| **A chain for each volume, in its state** | Built. It outlasts failovers as any state does |
+
+A record on its way to the leader had 8 unused bytes for the log's hash, and the chain travels in those. An answer is 8 bytes longer, and a journal's records are as before. The splitter hashes 48 bytes for each record, as does the leader's check and each `apply()`.
+No payload is read again, and nothing waits. It was not timed.
+
+At first such a splitter copied its volume again inside a gap. But a running clone looks the same, and no disk may become `latest` on a guess. Its volume now fails, and it forgets its lineage, so that a restart does not pass for one after a crash.
+Our first check also refused sound hosts, in 5 of 150 seeds: their logs had lost writes, and so ended before any record that the splitter remembered. A shorter log is no other log.
+
+Tests: `GoneBack.AHostThatUsesItsNumbersAgainIsNeitherAcknowledgedNorAppended` and `ReusedNumbers.HistoryNeverMixesTheTwoLivesOfAHost`. Each of the three comparisons is a planted bug that one of them catches.
+They move the log forward, since the simulator takes only nodes back with their memory.

@@ -6,7 +6,8 @@
  * Checked:
  *   - A write is acknowledged only while both copies have that very record.
  *   - A moment that was called exact is in the next epoch, or that opens with a gap.
- *   - If one machine went back, and both then answered the seal, the next epoch has every acknowledged write.
+ *   - If one machine went back, the next epoch has every acknowledged write, or its moments are unproven.
+ *     They are so only if a copy did not answer the seal.
  *   - A holder of the closed span gives only the records that the next epoch continues.
  */
 #ifndef RECORDS /* That are ever made. */
@@ -142,7 +143,7 @@ inline give(n) {
 
 active proctype successor() {
   byte known, last[2];
-  bool answered[2], is_live[2], agree, fits[2];
+  bool answered[2], is_live[2], agree, fits[2], is_unproven;
 end_idle:
   d_step { made > 0 -> known = note }
 end_sealing:
@@ -180,8 +181,11 @@ end_sealing:
     :: i != 0 -> chosen[depth[i]] = i; i = parent[i]
     :: else -> break
     od;
-    for (i : 1 .. RECORDS) { assert(!acknowledged[i] || KEPT(i) || reverts > 1 || !answered[L] || !answered[F] ||
-                                   is_unsealed) }
+#ifndef BUG_CALL_AN_UNHEARD_END_EXACT
+    is_unproven = !answered[L] || !answered[F];
+#endif
+    for (i : 1 .. RECORDS) { assert(!acknowledged[i] || KEPT(i) || is_unproven || reverts > 1 || is_unsealed) }
+    is_unproven = false;
     for (i : L .. F) { last[i] = 0; answered[i] = false; is_live[i] = false; fits[i] = false }
     for (i : 1 .. RECORDS) { acknowledged[i] = false }
     agree = false;

@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed in part.
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [two narrow cases](#still-open).
 
 ## How it showed
 
@@ -114,3 +114,48 @@ The second would never restore wrongly, and the third never without a warning. B
 
 Two witnesses could still be heard, and are not. The silent copy could show its committed writes when it returns, if the host never does: `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort`. And a splitter that crashes
 does not know of unflushed writes from its last 200 ms, so it reports no loss of only those.
+
+## An end that one copy gave is unproven
+
+That choice broke the rule that a moment is exact only on evidence that outlasts the faults, so we took the third row after all. **An end is proven by every copy of its epoch, or by every attached splitter.** Until then later moments come with a warning.
+
+What had put us off was a warning that stays. It need not: a running splitter vouches as it reaches the new leader, and a dead one is spoken for by the silent copy when that returns.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| How is it kept? | A stretch of its own; a slight doubt that holds nothing back | The doubt. A splitter that crashed then compares its primary, which finds the writes of its last 200 ms |
+| From when? | The end; the later of etcd's note and the splitter's last record | The second. A leader that has gone back ends in ticks of its own |
+| The silent copy has writes that the log lacks | Drop them and open a gap; append them | Append them. If the host is gone, nothing else has them. The moments between are a gap if a later record shows the commit |
+| And if none shows it? | Append at once; never; after 15 s | After 15 s. Every crash of a busy leader leaves such records, and a host that was only cut off can still prove those moments |
+| A deposed leader whose follower forgot the seal | A lease; let the splitter refuse earlier epochs | The second. If the splitter never met the successor, it has not vouched there. If it has, it goes back only on etcd's word |
+
+The price: a host that dies together with one of its group's nodes leaves a warning until one of them is back. If the host is first, it compares its volumes, and that stretch stays unproven.
+A failover costs each volume one vouch, and no more commits of etcd: the list of silent copies goes in with the swap, and out with a release. The write path is as before. The code grew by about 300 lines, and we found nothing that it makes needless.
+
+Writes are put back only up to the volume's first lost record that is no write or routine check, such as a vouch or an attachment: replayed late, those would say what is no longer true. The rest are then only on the primary, and later moments keep their warning.
+
+| Test in `GoneBack` | Planted bug that it catches |
+| --- | --- |
+| `NothingIsExactWhileTheOtherCopyIsSilentAndItsWritesComeBackWithIt`, `TheSilentCopysVeryLastWriteComesBackToo`, `ASilentCopyThatReturnsEmptyProvesNothing` | `call-an-unheard-end-exact`, which is the old rule |
+| `EitherTheSilentCopyOrTheSplitterProvesAnOrdinaryFailover` | `trim-an-unheard-copy` |
+| `ASplitterDoesNotReturnToALeaderWhoseFollowerHasForgottenItsSeal` | `return-to-an-earlier-epoch` |
+
+## The limit
+
+*Every* copy of an epoch goes back, at least one with its memory, past writes that etcd had not noted, and their splitter dies or is cut off before it can tell.
+
+Take two histories. In the first a host dies at the instant T, and the copies' machines are paused then, and resumed. In the second the host lives 100 ms longer and saves a write, and the machines go back to T.
+Every node's memory and disk, etcd and the store have the same bytes in both, and the host says nothing. The first is lawful, and restoring `latest` after a host's death is what the product is for. So any design that calls it exact there does so in the second.
+The same holds for copies that all go back to before their seal, and serve a host that is cut off with them: to the rest that is a dead host, and to them an outage of etcd.
+
+Only one more witness of each write could tell, which is one more copy: `--copies 3`, or etcd on the write path. The argument then holds for that number. A splitter that knows of the write opens a gap from before it as soon as it is heard.
+One that crashed before its state directory knew cannot, and leaves the write on its primary for the next comparison to find.
+
+## Still open
+
+Both were found by reading, have no test, and are no limits.
+
+| Case | What would close it |
+| --- | --- |
+| A splitter remembers its last epoch only while it runs. If it vouches to the successor, crashes before its state directory knows that, and then reaches only the deposed leader, it writes there while the successor's moments count as exact | Saving the epoch in the state directory before each vouch |
+| Writes behind a lost vouch or attachment are not put back, though a journal has them. Their moments are not called exact | A record that takes such a one's number and hash, and says nothing |

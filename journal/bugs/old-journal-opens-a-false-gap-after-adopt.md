@@ -42,3 +42,27 @@ The test is `Recovery.NorDoesItInALogThatAnEarlierReleaseAdopted`. It used to ad
 The row is narrower, and not closed: by the last section the first failover after the upgrade can still open the gap. The test's input changed with the fix, and was not run in that form on 0.3.0. Its old journal is also written by today's code, so it has hashes, which a real one lacks.
 
 `KnownIssue.OldJournalOpensAFalseGapAfterAdopt` shows what is left. Today's [jumps](../position-jumps.md) put an adopter beyond every old journal, so it stands in for the old ones with fast clocks.
+
+## A successor continues the log
+
+Along a log both positions and times rise, and only the first was asked of a successor. **Records without hashes count as a later epoch only if they could continue the log: their last time is after its last committed one.**
+We had turned times down because they rest on clocks. They do so in one direction only: a leader labels each record later than the one before, whatever its clock says, so an epoch that continues the log always passes.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore records without hashes | An etcd that goes back around the upgrade would lose saved writes with no gap |
+| Cast doubt, and let splitters vouch | A volume that only the forgotten epoch had has nobody to vouch, and restores would lack it |
+| Require the exact position of a jump | Holds only for the very next epoch, which may have been on other nodes |
+| Ask which stream the journal got first | It keeps no such order: compaction and repairs write records again, and a stream that is never trimmed is the first to be compacted |
+| **Compare with the log's end in time** | Built |
+
+The test is `Recovery.RecordsWithoutHashesShowAForgottenEpochOnlyIfTheyCouldContinueTheLog`, and the old rule is the planted bug `take-any-old-stream-for-a-successor`. It writes what an earlier release did: no hashes, and a jump of 2³².
+It replaces the known issue's test, whose fast clocks and hashes only stood in for that. That input still opens a gap.
+
+## The limit
+
+The old site's clocks ran ahead after its last shipment, by more than all the time from then to the upgrade. Or the old journal's last record cannot be read.
+
+In one history that is so. In the other the adopted log goes on through some epochs on other nodes, with a recovery among them, comes back to this node, and then etcd goes back. In both, this node has a stream with a higher count,
+later positions and later times, and earlier releases wrote neither an era nor a parent into it. Once its journal has been compacted, not even the order on its disk differs. The second has lost saved writes, so both must get the gap.
+That costs a full copy and the moments until it ends, and never gives wrong bytes.

@@ -34,13 +34,15 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
     : cluster_(cluster),
       group_(attached.group),
       volume_(attached.id),
+      volume_name_(attached.state.name),
       session_(attached.state.session),
       progress_{.saved = attached.state.last_write,
                 .position = attached.position,
                 .time = attached.time,
                 .doubted = attached.state.doubt != Doubt::kNone,
                 .on_overload = group_.policy.on_overload,
-                .max_stall = group_.policy.max_stall},
+                .max_stall = group_.policy.max_stall,
+                .write_hash = attached.state.write_hash},
       began_(attached.state.session_began) {
   tasks_.spawn(run());
 }
@@ -48,10 +50,18 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
 WriteId Attachment::append(Record record) {
   record.volume = volume_;
   record.write = last_appended() + 1;
+  record.hash =
+      write_hash_after(unsaved_.empty() ? progress_.write_hash : unsaved_.all().back().hash, record);
   if (record.kind == RecordKind::kStep) step_ends_ = record.write + record.length;
   if (!awaits_answer()) quiet_since_ = now();
   sending_.request();
   return unsaved_.push_back(std::move(record)).write;
+}
+
+OwnWrites Attachment::own_writes() const {
+  OwnWrites own{{progress_.saved, progress_.write_hash}};
+  for (const Record& record : unsaved_.all()) own.emplace(record.write, record.hash);
+  return own;
 }
 
 Task<> Attachment::wait_until_saved(WriteId write) {
@@ -70,6 +80,13 @@ Task<> Attachment::run() {
         at = co_await cluster_.locate(group_.name, kSplitterLocates, {{volume_, session_, progress_.saved}});
       if (at->group.id != group_.id)
         throw Error(ErrorCode::kNotFound, "the group {} was deleted", group_.name);
+      // Its copies may have forgotten their seal, and a later leader takes what it has heard as the last
+      // word.
+      if (at->epoch < epoch_) {
+        const DescribeVolumeRequest check{.group = group_.id, .volume = volume_name_, .needs_etcd = true};
+        co_await cluster_.rpc().call(at->leader, check, kWriteTimeout);
+      }
+      epoch_ = at->epoch;
       at = co_await stream_to(*at);
       continue;
     } catch (const Error& error) {
@@ -158,7 +175,8 @@ void Attachment::on_answer(const FrameBody& answer) {
   if (reply.saved < progress_.saved ||
       (reply.saved == progress_.saved && reply.position < progress_.position))
     return;
-  if (reply.saved > last_appended())
+  const uint64_t count = reply.saved - progress_.saved;
+  if (count > unsaved_.size() || (count > 0 && unsaved_.all()[count - 1].hash != reply.write_hash))
     return on_failure(Error(ErrorCode::kFenced, "the log holds writes of this session that it never made"));
   while (!unsaved_.empty() && unsaved_.front().write <= reply.saved) {
     const Record saved = unsaved_.take_front();

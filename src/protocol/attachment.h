@@ -5,6 +5,7 @@
 #include "base/runtime/deferred.h"
 #include "base/util/fifo.h"
 #include "protocol/cluster_client.h"
+#include "stored/format/write_chain.h"
 
 namespace varve {
 
@@ -18,6 +19,7 @@ class Attachment final : Channel::Listener {
   // longer.
   WriteId append(Record record);
   WriteId last_appended() const { return progress_.saved + unsaved_.size(); }
+  OwnWrites own_writes() const;
 
   // The newest answer: which records are saved, the log's time, and the group's policy. It is refreshed
   // twice a second even without writes. When `doubted` is set, append a kVouch.
@@ -30,7 +32,8 @@ class Attachment final : Channel::Listener {
   void on_progress(std::function<void()> watcher) { watcher_ = std::move(watcher); }
 
   // Set once the attachment is over, and nothing more will be saved:
-  //   kFenced    another session has the volume, or it was retired or given to another host
+  //   kFenced    another session has the volume, it was retired or given to another host, or it has records
+  //              that this attachment has not made
   //   kInGap     the log has lost saved writes: attach again, append a kLapse, and copy everything
   //   kNotFound  the group was deleted
   const std::optional<Error>& failure() const { return failure_; }
@@ -55,6 +58,8 @@ class Attachment final : Channel::Listener {
   ClusterClient& cluster_;
   GroupInfo group_;
   VolumeId volume_;
+  std::string volume_name_;
+  Epoch epoch_;  // Of the last leader that it has sent to.
   Session session_;
   WriteReply progress_;
   Fifo<Record> unsaved_;

@@ -113,6 +113,7 @@ struct WriteReply {
   double journal_pressure = 0;  // The share in use of the fullest journal. Copying should yield above a half.
   Position released;            // The store has the log up to here.
   bool in_first_copy = false;
+  uint64_t write_hash = 0;  // Of the record `saved`: see write_chain.h.
 };
 
 // Retires the volume or, if `host` is set, lets that host attach it instead.

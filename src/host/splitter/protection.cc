@@ -234,6 +234,7 @@ void Protection::leave() {
   replica_.path.unlink();
   resending_.cancel();
   reporting_.cancel();
+  if (log_) opener_.remember(log_->own_writes());
   log_.reset();
   changed_.notify();
 }

@@ -1,5 +1,6 @@
 #include "host/splitter/session_opener.h"
 
+#include "base/util/units.h"
 #include "protocol/attachment.h"
 #include "protocol/orders.h"
 
@@ -65,6 +66,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write);
   replica_.hear_time(view.time);
+  remember({{view.state.last_write, view.state.write_hash}});
   volume_ = view.id;
   session_ = next_session_;
   began_ = view.state.session_began;
@@ -73,7 +75,17 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
 }
 
 Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
-  if (const auto objection = object_to_log(note_, view, knows_last_write)) {
+  const auto objection = object_to_log(note_, view, knows_last_write);
+  if (objection) own_writes_.clear();  // All of it is copied again, whatever the log has.
+  if (has_other_writes(view.state, own_writes_)) {
+    note_.lineage = 0;  // Its next start must not pass for one after a crash.
+    co_await replica_.ledger.save();
+    throw Error(ErrorCode::kUsage,
+                "the volume has writes that this splitter never made: its host has gone back to a snapshot, "
+                "or is a clone.\nTo go on from this disk, restart with `--supersede {}`: earlier points stay",
+                format_time(view.time));
+  }
+  if (objection) {
     replica_.distrust(*objection);
     note_.acknowledged = view.state.noted;  // Less would pass for a snapshot at the next attempt.
   } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/splitter/lineage.h"
+#include "stored/format/write_chain.h"
 
 namespace varve::splitter {
 
@@ -25,6 +26,9 @@ class SessionOpener {
   VolumeId volume() const { return volume_; }
   Session session() const { return session_; }
 
+  // When an attachment ends. The next one must find the volume at one of these.
+  void remember(OwnWrites own) { own_writes_ = std::move(own); }
+
  private:
   Task<> judge(const VolumeView& view, bool knows_last_write);
   Task<> refuse_to_fence_a_live_splitter(WriteId last_write, Duration patience);
@@ -39,6 +43,7 @@ class SessionOpener {
   Position began_;         // Of that session,
   Timestamp attached_at_;  // and the log's time then.
   Session next_session_;   // Noted, and perhaps attached without our knowing.
+  OwnWrites own_writes_;
 };
 
 }  // namespace varve::splitter

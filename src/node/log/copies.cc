@@ -147,13 +147,15 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;
   }
-  reply.has_later_records = co_await has_later_records(request);
+  reply.later_until = co_await later_until(request);
   co_return reply;
 }
 
 // A log that a release up to 0.2.0 adopted counts its epochs from 1 again, so a higher count may be from
-// before the adoption. A true successor has later positions, and has hashes if this epoch has.
-Task<bool> Copies::has_later_records(SealRequest request) {
+// before the adoption. So records without hashes count only if they could continue the log: they have later
+// positions and later times, and it has no hashes either.
+Task<Timestamp> Copies::later_until(SealRequest request) {
+  Timestamp latest;
   for (const StreamId stream : streams_of(request.stream.group)) {
     const auto extent = journal_.streams().find(stream);
     if (epoch_count(stream.epoch) <= epoch_count(request.stream.epoch) ||
@@ -161,13 +163,14 @@ Task<bool> Copies::has_later_records(SealRequest request) {
         extent->second.last <= request.opened)
       continue;
     try {
-      if (!request.has_hashes || (co_await journal_.read(stream, extent->second.last, 1)).front().hash != 0)
-        co_return true;
+      const Record last = (co_await journal_.read(stream, extent->second.last, 1)).front();
+      if (last.hash != 0) co_return Timestamp::max();
+      if (!request.has_hashes) latest = std::max(latest, last.time);
     } catch (const Error&) {
-      co_return true;
+      co_return Timestamp::max();
     }
   }
-  co_return false;
+  co_return latest;
 }
 
 // Throws as Journal::read() unless the stream has that very record.
@@ -231,7 +234,9 @@ Task<Done> Copies::handle(TrimRequest request) {
   co_return Done{};
 }
 
-void Copies::tidy(GroupId group, const Placement& placement, const GroupState& released) {
+void Copies::tidy(GroupId group, const Placement& placement, const GroupState& released,
+                  const NodeName& self) {
+  const std::set<Epoch> kept = placement.deleted ? std::set<Epoch>() : placement.unheard_epochs(self);
   // An epoch with a later count may be in the making.
   const auto is_over = [&](Epoch epoch) {
     return placement.deleted ||
@@ -240,7 +245,7 @@ void Copies::tidy(GroupId group, const Placement& placement, const GroupState& r
   std::erase_if(
       spent_, [&](StreamId stream) { return stream.group == group || !journal_.streams().contains(stream); });
   for (const StreamId stream : streams_of(group)) {
-    if (!is_over(stream.epoch)) continue;
+    if (!is_over(stream.epoch) || kept.contains(stream.epoch)) continue;
     Position last;
     for (const LogSpan& span : placement.closed) {
       if (span.epoch == stream.epoch) last = std::max(last, span.last);
@@ -250,7 +255,7 @@ void Copies::tidy(GroupId group, const Placement& placement, const GroupState& r
   }
   std::erase_if(live_,
                 [&](const auto& entry) { return entry.first.group == group && is_over(entry.first.epoch); });
-  trim({group, released.position});
+  trim({group, released.position, kept});
 }
 
 std::set<StreamId> Copies::tries_after(StreamId open) const {
@@ -272,7 +277,9 @@ void Copies::drop(const std::set<StreamId>& tries) {
 
 void Copies::trim(const TrimRequest& request) {
   const GroupId group = request.group;
-  for (const StreamId stream : streams_of(group)) journal_.trim(stream, request.through);
+  for (const StreamId stream : streams_of(group)) {
+    if (!request.kept.contains(stream.epoch)) journal_.trim(stream, request.through);
+  }
   for (auto it = live_.lower_bound({group, {}}); it != live_.end() && it->first.group == group; ++it)
     it->second.trimmed = now();
 }

@@ -44,7 +44,7 @@ class Copies {
   bool has_gone_back(StreamId stream) const;
 
   // Drops what the placement shows to be of no more use. It must have been read from etcd, not from a mirror.
-  void tidy(GroupId group, const Placement& placement, const GroupState& released);
+  void tidy(GroupId group, const Placement& placement, const GroupState& released, const NodeName& self);
 
   // The epochs that were prepared here to follow that one, and have only their opening snapshots.
   std::set<StreamId> tries_after(StreamId open) const;
@@ -108,7 +108,7 @@ class Copies {
   bool has_room(uint64_t bytes, double limit) const;
   void need_room(std::span<const Record> records, double limit) const;
   Task<> require(StreamId stream, LogMark mark);
-  Task<bool> has_later_records(SealRequest request);
+  Task<Timestamp> later_until(SealRequest request);
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 

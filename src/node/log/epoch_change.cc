@@ -4,6 +4,7 @@
 
 #include "node/log/choose_nodes.h"
 #include "node/log/log_notes.h"
+#include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
 
@@ -23,6 +24,16 @@ Position position_after_loss(Position last_known, Timestamp time) {
   return by_time > last_known + 1 ? by_time : last_known + kPositionJump;
 }
 
+// Lost writes would lie after etcd's note and after their splitter's last record. Such a doubt refuses
+// nothing.
+void await_copies(VolumeState& volume, Timestamp noted) {
+  if (volume.doubt != Doubt::kNone) return;
+  volume.doubt = Doubt::kSlight;
+  volume.doubted_since = std::max(noted, volume.clean_at);
+  volume.doubt_expires = Timestamp{};
+  volume.awaits_copies = true;
+}
+
 // Only the splitter's word, or an operator's, ends it. A host that was given up stays so until it attaches.
 void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement, Timestamp recovered) {
   for (auto& [id, volume] : state.volumes) {
@@ -30,6 +41,11 @@ void cast_doubt(GroupState& state, const LogEnd& end, const Placement& placement
     const bool attached_since =
         announced != placement.announced.end() && announced->second.attachments > state.attachments;
     if (!may_have_a_splitter(volume) && !attached_since) continue;
+    if (end.doubt == Doubt::kNone) {
+      await_copies(volume, std::min(end.served_until, state.time));
+      continue;
+    }
+    volume.awaits_copies = false;
     if (volume.doubt == Doubt::kNone) volume.doubted_since = state.time;
     if (!volume.is_held_at(state.time)) volume.held_since = state.time;
     if (attached_since) volume.given_up = false;
@@ -82,7 +98,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
-  if (end.doubt != Doubt::kNone) {
+  if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
   }
@@ -239,6 +255,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement = old.value;
     next.placement.open = open;
     next.placement.abandoned.clear();
+    std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
+    if (!awaits_copies(next.state)) next.placement.unheard.clear();
     next.placement.opened = make_note(open.epoch, next.state, released.value);
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);

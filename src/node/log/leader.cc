@@ -4,6 +4,7 @@
 
 #include "node/log/log_notes.h"
 #include "node/log/read_span.h"
+#include "node/log/unheard_copies.h"
 #include "stored/format/clock_readings.h"
 
 namespace varve {
@@ -337,7 +338,9 @@ Task<> Leader::release(GroupState shipped) {
         const auto is_known = [&](const auto& entry) {
           return entry.second.attachments <= shipped.attachments;
         };
-        return std::erase_if(placement.closed, is_unwanted) + std::erase_if(placement.announced, is_known) >
+        const auto is_needless = [&](const UnheardCopy&) { return !awaits_copies(committed_); };
+        return std::erase_if(placement.closed, is_unwanted) + std::erase_if(placement.announced, is_known) +
+                   std::erase_if(placement.unheard, is_needless) >
                0;
       },
       {.expect = {{key, recorded.revision}}, .changes = {{key, encode(shipped)}}});
@@ -387,7 +390,8 @@ Task<> Leader::note_served(Timestamp time) {
 
 Task<> Leader::send_trim(NodeName node) {
   try {
-    co_await context_.ask(node, TrimRequest{group_.id, released_.position}, 5s, Lane::kControl);
+    const TrimRequest request{group_.id, released_.position, placement_.unheard_epochs(node)};
+    co_await context_.ask(node, request, 5s, Lane::kControl);
   } catch (const Error&) {  // Its own tidying will read the release from etcd.
   }
 }

@@ -16,6 +16,25 @@ bool is_believable(const Holder& holder, const SealReply& answer, const LogSpan&
          (answer.extent || released >= open.first);
 }
 
+void count_witnesses(LogEnd& end, const SealedCopies& sealed, Position released, Position noted) {
+  const LogSpan& open = sealed.open();
+  noted = std::max({noted, released, open.first});
+  const auto is_witness = [&](const Holder& holder, const SealReply& answer) {
+    return answer.live || (is_believable(holder, answer, open, released) &&
+                           (answer.extent ? answer.extent->last : released) >= noted);
+  };
+  for (const Holder& holder : open.holders) {
+    const auto answer = sealed.answers().find(holder.node);
+    const bool is_heard = answer != sealed.answers().end() && is_witness(holder, answer->second);
+    // If it has more than the end, its records could not be fetched.
+    if (is_heard && answer->second.extent.value_or(StreamExtent{}).last <= end.tail.end().position) {
+      ++end.believable;
+    } else {
+      end.unheard.push_back({holder, open.epoch, released, noted});
+    }
+  }
+}
+
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
 Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement,
                     const GroupState& released, const SealedCopies& sealed) {
@@ -81,10 +100,13 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   co_await sealed.seal(std::max(released.position, known.note.value.last.position), known.own);
   const auto& answers = sealed.answers();
   const auto leader = answers.find(placement.leader());
-  const bool is_outdated =
-      std::ranges::any_of(answers, [](const auto& entry) { return entry.second.has_later_records; });
+  Timestamp later_until;
+  for (const auto& [node, answer] : answers) later_until = std::max(later_until, answer.later_until);
   if (std::optional<LogTail> live = co_await sealed.find_live_end(known.note.value)) {
+    const bool is_outdated = later_until > live->committed.time;
     LogEnd end{std::move(*live), is_outdated, is_outdated ? Doubt::kStrong : Doubt::kNone, 0, is_outdated};
+    end.served_until = known.note.value.time;
+    if (!is_outdated) count_witnesses(end, sealed, released.position, known.note.value.last.position);
     if (leader == answers.end() || !leader->second.live) end.rests_on = known.note;
     co_return end;
   }
@@ -119,7 +141,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   // A damaged record that a believable copy never got was not committed, unless that copy's disk is old.
   const bool met_damage = std::exchange(
       end.cut_short, end.cut_short && (awaited || believable.empty() || last < *believable.begin()));
-  end.cut_short = end.cut_short || last < note.value.news.position || is_outdated;
+  end.cut_short = end.cut_short || last < note.value.news.position || later_until > end.tail.committed.time;
   const auto reaches_note = [&](const auto& entry) {
     return entry.second.extent && entry.second.extent->last >= note.value.news.position;
   };

@@ -1,7 +1,8 @@
 // Seals a log's open epoch, and decides where it ends.
 //
 //   Who answers the seal                              The end                  Doubt
-//   a copy that has not restarted                     the furthest             none
+//   all copies, believable; one has not restarted     the furthest             none
+//   not all of them, but one that has not restarted   the furthest             see unheard_copies.h
 //   all copies, restarted; two or more believable     the furthest             slight
 //   all copies, restarted, wiped or removed           the furthest             strong
 //   this node, restarted, and every splitter agrees   the furthest             none
@@ -21,13 +22,16 @@ struct LogEnd {
   LogTail tail;
   bool from_disks = false;  // No copy was live, so records past the end may have been committed.
   Doubt doubt = Doubt::kNone;
-  size_t believable = 0;   // Restarted copies that answered with their own sound journal.
+  size_t believable = 0;   // Copies that answered with their own sound journal.
   bool cut_short = false;  // A later record is known to have existed, and every copy is damaged or gone.
   Timestamp served_until;  // No later record may have a time before it.
   Position noted;          // Nor a position up to this.
 
   // Set if no journal reaches etcd's note, so nothing shows that the records after this time are the log's.
   std::optional<Timestamp> verified_until;
+
+  // If a live copy gave the end: the others that gave no believable answer.
+  std::vector<UnheardCopy> unheard;
 
   // What the end was compared with, if the epoch's leader may yet note more.
   std::optional<Versioned<LogNote>> rests_on;

@@ -347,7 +347,7 @@ class RunningLogService : public LogService {
       const auto placement = co_await load<Placement>(context_.kv, placement_key(groups[index]));
       const auto released = co_await load<GroupState>(context_.kv, released_key(groups[index]));
       if (!placement.exists()) co_return;
-      context_.copies.tidy(groups[index], placement.value, released.value);
+      context_.copies.tidy(groups[index], placement.value, released.value, context_.self);
       co_await drop_failed_tries(groups[index], placement);
     });
   }

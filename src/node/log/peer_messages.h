@@ -45,8 +45,8 @@ struct SealReply {
   std::optional<LogTail> live;  // Set if the node has neither restarted nor gone back in this epoch.
   std::optional<StreamExtent> extent;
   uint64_t journal = 0;
-  bool has_later_records = false;  // Of a later epoch, which was chosen: the placement has gone back in time.
-  bool has_gone_back = false;      // To a snapshot with its memory.
+  Timestamp later_until;       // If the log ends before this time, the placement has forgotten a later epoch.
+  bool has_gone_back = false;  // To a snapshot with its memory.
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.
@@ -104,6 +104,7 @@ struct TrimRequest {
   using Reply = Done;
   GroupId group;
   Position through;
+  std::set<Epoch> kept;  // As in Placement::unheard.
 };
 
 // Sent before the group is deleted.

@@ -54,6 +54,14 @@ struct LogNote {
   bool operator==(const LogNote&) const = default;
 };
 
+// A copy whose word was missing when its epoch was ended: see unheard_copies.h.
+struct UnheardCopy {
+  Holder holder;
+  Epoch epoch;
+  Position released;  // At that time.
+  Position noted;     // Up to here the log is known to be whole.
+};
+
 struct Placement {
   std::string group;
   std::vector<LogSpan> closed;  // In order. A position in no span was released, lost or jumped over.
@@ -67,8 +75,18 @@ struct Placement {
   std::vector<Restart> unused_restarts;
   uint32_t era = 0;  // Of the bucket, if the log was adopted.
   LogNote opened;    // At the open epoch's snapshot, unless a release up to 0.3.0 opened that.
+  std::vector<UnheardCopy> unheard;  // They keep those epochs' records while they are listed.
 
   const NodeName& leader() const { return open.holders.front().node; }
+
+  // The epochs on whose ends that node has yet to be heard.
+  std::set<Epoch> unheard_epochs(const NodeName& node) const {
+    std::set<Epoch> epochs;
+    for (const UnheardCopy& copy : unheard) {
+      if (copy.holder.node == node) epochs.insert(copy.epoch);
+    }
+    return epochs;
+  }
 };
 
 // An epoch is a count and a random tag. Rivals may each prepare the next epoch, and the tag keeps their

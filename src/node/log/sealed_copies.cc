@@ -139,7 +139,7 @@ Task<> SealedCopies::drop_other_logs(LogNote note) {
     for (const LogMark& mark : marks)
       differs = differs || mark.contradicts(co_await mark_at(node, mark.position, kSealTimeout));
     if (differs) {
-      answer = {.has_later_records = answer.has_later_records, .has_gone_back = true};
+      answer = {.later_until = answer.later_until, .has_gone_back = true};
       std::erase_if(open_.holders, [&](const Holder& holder) { return holder.node == node; });
     } else if (!furthest || last > furthest->second) {
       furthest = {node, last};

@@ -4,6 +4,7 @@
 
 #include "node/log/choose_nodes.h"
 #include "node/log/span_repair.h"
+#include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
 
 namespace varve {
@@ -426,11 +427,15 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
 
   stop_leading(group);
   const auto leader = std::make_shared<Leader>(context_, info, *next);
-  group.led = {leader, std::make_shared<WriteAdmission>(context_, leader),
-               std::make_shared<VolumeRoster>(leader), std::make_shared<VolumeReports>(leader)};
+  const auto admission = std::make_shared<WriteAdmission>(context_, leader);
+  group.led = {leader, admission, std::make_shared<VolumeRoster>(leader),
+               std::make_shared<VolumeReports>(leader)};
   leaders_[id] = leader;
   group.repairing.spawn(repeat("restoring the copies of " + name, kRepairInterval,
                                [this, leader] { return repair_spans(context_, *leader); }));
+  group.repairing.spawn(
+      repeat("hearing the late copies of " + name, kRepairInterval,
+             [this, leader, admission] { return hear_late_copies(context_, *leader, *admission); }));
 }
 
 Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies) {

@@ -5,6 +5,7 @@
 #include "base/util/defer.h"
 #include "node/log/gap_reach.h"
 #include "stored/format/outages.h"
+#include "stored/format/write_chain.h"
 
 namespace varve {
 namespace {
@@ -95,6 +96,12 @@ void WriteAdmission::drop_waiting(const std::string& host, const std::string& vo
     refuse(found->second, Error(ErrorCode::kUnavailable, "a splitter is about to attach the volume"));
 }
 
+void WriteAdmission::put_back(std::span<const Record> step) {
+  if (const auto feed = feeds_.find(step.front().volume); feed != feeds_.end())
+    refuse(feed->second, Error(ErrorCode::kUnavailable, "the log has found more of the volume's records"));
+  for (const Record& record : step) leader_->append(record, &record != &step.front());
+}
+
 void WriteAdmission::admit_waiting() {
   for (size_t passed = 0; passed < waiting_.size();) {
     Feed& feed = *waiting_.take_front();
@@ -167,6 +174,8 @@ void WriteAdmission::append(Feed& feed, size_t count) {
     const VolumeState& volume = head.volumes.at(id);
     if (!volume.attached) throw Error(ErrorCode::kFenced, "the volume has been detached");
     invariant(record.write == volume.last_write + 1, "only its feed adds to a volume");
+    if (!may_follow(volume, record))
+      throw Error(ErrorCode::kFenced, "the log holds writes of this session that it never made");
     check_record(volume, record);
     limit_reach(head, volume, record);
     record.volume = id;
@@ -185,7 +194,8 @@ void WriteAdmission::append(Feed& feed, size_t count) {
                          policy.max_stall,
                          leader_->pressure().fullness,
                          leader_->released().position,
-                         volume.phase == VolumePhase::kFirstCopy};
+                         volume.phase == VolumePhase::kFirstCopy,
+                         volume.write_hash};
   if (reply.position <= leader_->committed().position) return feed.back.answer(reply);
   if (std::exchange(feed.last_answer, reply.position) != reply.position)
     answers_.push_back({&feed, feed.head.session, feed.back.channel(), reply});

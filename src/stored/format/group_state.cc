@@ -9,6 +9,7 @@
 #include "base/util/defer.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
+#include "stored/format/write_chain.h"
 
 namespace varve {
 namespace {
@@ -184,7 +185,7 @@ bool vouch(GroupState& state, VolumeState& volume, const Record& record) {
   const bool was_away = says_it_was_away && !volume.may_start_alone;
   if (was_away && volume.vouched_until) {
     const bool was_served = volume.doubt != Doubt::kNone && (volume.given_up || volume.doubt_expires);
-    leave_unproven(state, was_served ? volume.doubted_since : *volume.vouched_until,
+    leave_unproven(state, std::min(was_served ? volume.doubted_since : record.time, *volume.vouched_until),
                    std::min(until.value_or(record.time), record.time));
   }
   const bool routine = volume.doubt == Doubt::kNone && !says_it_was_away &&
@@ -292,6 +293,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
     volume.silent_until = record.time;
   }
   volume.last_write = record.write;
+  volume.write_hash = write_hash_after(volume.write_hash, record);
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
   if (record.changes_content()) volume.written_at = record.time;
   if (record.changes_content()) volume.unacknowledged.see(record, volume.size);
@@ -344,6 +346,7 @@ void VolumeState::give_up(Timestamp time) {
   doubted_since = doubt == Doubt::kNone ? proven : std::min(proven, doubted_since);
   doubt = std::max(doubt, Doubt::kSlight);
   given_up = true;
+  awaits_copies = false;
 }
 
 void GroupState::apply(const Record& record) {
@@ -433,7 +436,7 @@ void GroupState::lose_history(Timestamp since) {
   open_outage(gaps, since);
   for (auto& [id, volume] : volumes) {
     withhold(*this, volume, since);
-    if (volume.given_up)
+    if (volume.doubt != Doubt::kNone && !volume.is_held_at(time))
       lapse(*this, volume, time);  // Its unproven moments have been accepted, and stay points.
     lose_volume(id);
   }

@@ -34,7 +34,7 @@ enum class VolumePhase : uint8_t { kFirstCopy, kProtected, kResync };
 // Whether a recovery may have lost writes that this volume's splitter saw acknowledged.
 enum class Doubt : uint8_t {
   kNone,
-  kSlight,  // Every copy restarted, and two came back. Only if all had old disks is anything lost.
+  kSlight,  // Nothing is lost unless every copy that answered has gone back: two disks, or a machine.
   kStrong,  // A copy is gone, and the others restarted. Only a splitter that knows its last write may vouch.
 };
 
@@ -92,6 +92,8 @@ struct VolumeState {
   Unused host_lead;
   Unacknowledged unacknowledged;
   std::vector<Divergence> divergences;  // The oldest first.
+  uint64_t write_hash = 0;              // Of the record `last_write`: see write_chain.h.
+  bool awaits_copies = false;           // Its doubt also ends by the word of Placement::unheard.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -113,7 +115,7 @@ struct VolumeState {
 
   void end_doubt() {
     doubt = Doubt::kNone;
-    given_up = false;
+    given_up = awaits_copies = false;
   }
 
   // In a log that has reached `time`, the last moment that does not wait for its splitter's word.

@@ -1,7 +1,7 @@
 // A copy's machine goes back to a snapshot with its memory. No process can be copied here, so all else is
 // moved forward instead: the other copy's journal and etcd get records that this one has never seen.
 #include "log_cluster.h"
-#include "world/known_issue.h"
+#include "node/log/peer_messages.h"
 
 namespace varve {
 namespace {
@@ -74,12 +74,17 @@ struct GoneBack {
     co_await failure_of(cluster.admin_rpc.call(reverted + ":1", LogStatusRequest{stream.group}, 50ms));
   }
 
-  Task<> expect_no_loss() {
+  template <class Key>
+  Task<> expect_unseen_in_log(Key Record::* key) {
     std::vector<Record> log = co_await cluster.read_all();
     for (const Record& record : unseen) {
-      const auto found = std::ranges::find(log, record.position, &Record::position);
+      const auto found = std::ranges::find(log, record.*key, key);
       EXPECT_TRUE(found != log.end() && found->payload == record.payload) << "a saved write is lost";
     }
+  }
+
+  Task<> expect_no_loss() {
+    co_await expect_unseen_in_log(&Record::position);
     EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
   }
 
@@ -307,17 +312,158 @@ TEST(GoneBack, EveryCopyAtOnceIsAGap) {
   }
 }
 
-TEST(KnownIssue, NodeRevertedWithItsMemoryCutsTheLogShort) {
-  expect_known_issue("a saved write is lost", [](bool is_other_copy_silent) {
+bool is_exact(const GroupState& state, Timestamp time) {
+  const std::vector<Outage> unproven = state.unproven_stretches();
+  return time <= state.settled_until() && state.outage_at(time) == nullptr &&
+         find_outage(unproven, time) == nullptr;
+}
+
+// The host never returns. The log is shipped past the lost positions before the other copy does.
+TEST(GoneBack, NothingIsExactWhileTheOtherCopyIsSilentAndItsWritesComeBackWithIt) {
+  for (const bool is_leader : {false, true}) {
+    SCOPED_TRACE(is_leader ? "the leader" : "the follower");
     simulate([&](LogCluster& cluster) -> Task<> {
       GoneBack test(cluster);
-      co_await test.happen(false, false);
+      co_await test.happen(is_leader, false);
       cluster.heal();
-      if (is_other_copy_silent) co_await sleep_for(5s);
+      co_await sleep_for(5s);
+      const GroupState meanwhile = (co_await cluster.status()).state;
+      EXPECT_FALSE(is_exact(meanwhile, test.unseen.front().time));
+      EXPECT_FALSE(is_exact(meanwhile, meanwhile.time));
+      co_await cluster.drain();
       co_await cluster.start(test.other);
-      co_await test.expect_no_loss();
+      co_await sleep_for(5s);
+      co_await test.expect_unseen_in_log(&Record::write);
+      const GroupState state = (co_await cluster.status()).state;
+      EXPECT_NE(state.outage_at(test.unseen.front().time), nullptr);
+      EXPECT_NE(state.outage_at(meanwhile.time), nullptr);
+      EXPECT_EQ(state.outage_at(state.time), nullptr);
     });
+  }
+}
+
+// Nothing has gone back here, which only one of the two can tell.
+TEST(GoneBack, EitherTheSilentCopyOrTheSplitterProvesAnOrdinaryFailover) {
+  for (const bool does_copy_return : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      TestHost host(cluster);
+      co_await host.attach();
+      co_await sleep_for(1s);
+      co_await host.write();
+      const NodeName silent = (co_await cluster.status()).copies.at(cluster.world.below(2));
+      cluster.kill(silent);
+      co_await sleep_for(5s);
+      const GroupState meanwhile = (co_await cluster.status()).state;
+      EXPECT_FALSE(is_exact(meanwhile, meanwhile.time));
+      EXPECT_TRUE(meanwhile.is_protected() && meanwhile.settled_until() == meanwhile.time);
+      co_await cluster.drain();
+      if (does_copy_return) {
+        co_await cluster.start(silent);
+      } else {
+        host.attachment->append(make_record(RecordKind::kVouch, encode(Vouch{})));
+      }
+      co_await sleep_for(5s);
+      EXPECT_TRUE(is_exact((co_await cluster.status()).state, meanwhile.time));
+      co_await cluster.drain();
+      const std::string key = placement_key((co_await cluster.status()).group.id);
+      EXPECT_TRUE((co_await load<Placement>(*cluster.kv, key)).value.unheard.empty());
+    });
+  }
+}
+
+// No later record shows whether it was acknowledged.
+TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(false);
+    test.unseen.resize(1);
+    cluster.kill(test.other);
+    co_await (co_await Journal::open(cluster.machine(test.other).disk, 64 * kMiB))
+        ->append(test.stream, test.unseen);
+    cluster.heal();
+    const Timestamp meanwhile = (co_await cluster.status()).state.time;
+    co_await cluster.start(test.other);
+    co_await sleep_for(20s);
+    co_await test.expect_unseen_in_log(&Record::write);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_TRUE(state.gaps.empty() && !is_exact(state, meanwhile));
   });
+}
+
+// A third node stands in for the follower as it was when it took the seal. The follower itself knows of none.
+TEST(GoneBack, ASplitterDoesNotReturnToALeaderWhoseFollowerHasForgottenItsSeal) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    const auto part = [&](const std::vector<NodeName>& some, const std::vector<NodeName>& others) {
+      for (const NodeName& one : some) {
+        for (const NodeName& other : others) {
+          cluster.network.cut(one, other);
+          cluster.network.cut(other, one);
+        }
+      }
+    };
+    co_await cluster.begin(4);
+    const MoveLogRequest move{.copies = {"n1", "n2"}};
+    co_await cluster.admin.call_leader("g", move, 5s);
+    TestHost host(cluster);
+    co_await host.attach();
+    const LogStatus last = co_await cluster.status();
+    for (const NodeName& node : last.copies) cluster.etcd.cut(node);
+    part({"n1", "n2"}, {"n3", "n4", "host"});
+    const std::string key = placement_key(last.group.id);
+    Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+    OpenRequest open{{last.group.id, placement.open.epoch},
+                     make_record(RecordKind::kSnapshot, encode(last.state))};
+    open.snapshot.position = last.state.position;
+    open.snapshot.time = last.state.time;
+    open.snapshot.hash = last.state.hash;
+    const auto network = cluster.network.attach({Role::kNode, "peer"});
+    RpcClient peer(*network);
+    co_await peer.call(Address("n3:1"), open, 1s);
+    placement.open.holders.back().node = "n3";
+    co_await cluster.kv->commit({.changes = {{key, encode(placement)}}});
+    co_await sleep_for(20s);
+    EXPECT_TRUE(host.attachment->progress().doubted) << "it has not reached the successor";
+
+    cluster.network.heal();
+    part({"n1", "n2", "host"}, {"n3", "n4"});
+    EXPECT_EQ(co_await failure_of(with_timeout(1min, "a write", host.write())), ErrorCode::kUnavailable);
+  });
+}
+
+TEST(GoneBack, ASilentCopyThatReturnsEmptyProvesNothing) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.happen(false, false);
+    cluster.heal();
+    co_await sleep_for(5s);
+    cluster.machine(test.other).disk.wipe();
+    co_await cluster.start(test.other);
+    co_await sleep_for(5s);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_FALSE(is_exact(state, state.time));
+  });
+}
+
+// Two attachments from one view are a splitter's lives before and after it has gone back.
+TEST(GoneBack, AHostThatUsesItsNumbersAgainIsNeitherAcknowledgedNorAppended) {
+  for (const size_t at_once : {size_t{1}, kUnseen, 2 * kUnseen}) {
+    SCOPED_TRACE(fmt::format("{} writes at once", at_once));
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(2);
+      TestHost host(cluster);
+      co_await host.attach();
+      const VolumeView snapshot =
+          co_await host.client.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 1s);
+      for (size_t count = 0; count < kUnseen; ++count) co_await host.write();
+      host.attachment = std::make_unique<Attachment>(host.client, snapshot);
+      for (size_t count = 0; count < at_once; ++count) host.send();
+      EXPECT_EQ(co_await failure_of(host.attachment->wait_until_saved(snapshot.state.last_write + 1)),
+                ErrorCode::kFenced);
+      EXPECT_EQ((co_await cluster.status()).state.volumes.at(snapshot.id).last_write,
+                snapshot.state.last_write + kUnseen);
+    });
+  }
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // Every copy of the open epoch has restarted, with its own, an old or an empty disk.
 #include "log_cluster.h"
-#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -309,20 +308,14 @@ TEST(Recovery, APlacementFromThePastIsAGap) {
   });
 }
 
-Task<> restart_all(LogCluster& cluster, Duration clock_step = {}) {
-  for (const NodeName node : {"n1", "n2", "n3"}) {
-    cluster.kill(node);
-    cluster.machine(node).process.shift_wall_clock(clock_step);
-  }
+Task<> restart_all(LogCluster& cluster) {
+  for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
   for (const NodeName node : {"n1", "n2", "n3"}) co_await cluster.start(node);
   co_await cluster.status();
 }
 
-Task<> adopt_without_n3(LogCluster& cluster, LogStatus shipped, uint32_t era, Duration clock_step = {}) {
-  for (const NodeName node : {"n1", "n2", "n3"}) {
-    cluster.kill(node);
-    cluster.machine(node).process.shift_wall_clock(clock_step);
-  }
+Task<> adopt_without_n3(LogCluster& cluster, LogStatus shipped, uint32_t era) {
+  for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
   auto only_nodes = cluster.etcd.snapshot();
   std::erase_if(only_nodes.entries, [](const auto& entry) { return !entry.first.starts_with(node_key("")); });
   cluster.etcd.roll_back(only_nodes);
@@ -349,8 +342,7 @@ TEST(Recovery, AnAdopterUsesNoPositionThatAnEarlierSiteDid) {
   });
 }
 
-void fail_over_to_a_disk_from_before_an_adoption(uint32_t era, bool has_unshipped_recovery = false,
-                                                 bool is_just_upgraded = false) {
+void fail_over_to_a_disk_from_before_an_adoption(uint32_t era) {
   simulate([=](LogCluster& cluster) -> Task<> {
     const auto move = [&](NodeName leader, NodeName follower) {
       return cluster.admin.call_leader("g", MoveLogRequest{.copies = {leader, follower}}, 5s);
@@ -361,24 +353,12 @@ void fail_over_to_a_disk_from_before_an_adoption(uint32_t era, bool has_unshippe
       co_await move("n3", "n2");
     }
     const LogStatus shipped = co_await cluster.status();
-    if (has_unshipped_recovery) {
-      // Fast clocks put its positions beyond the adopter's, as the fixed jumps of earlier releases did.
-      co_await restart_all(cluster, 1h);
-      co_await move("n3", "n2");
-      for (int tick = 0; tick < 20; ++tick) co_await cluster.status();
-    }
-    co_await adopt_without_n3(cluster, shipped, era, has_unshipped_recovery ? -1h : 0h);
+    co_await adopt_without_n3(cluster, shipped, era);
     co_await cluster.start("n3");
     co_await sleep_for(1s);
     co_await move("n1", "n3");
     TestHost host(cluster);
     co_await host.attach();
-    if (is_just_upgraded) {
-      const std::string key = placement_key(shipped.group.id);
-      Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
-      placement.opened = {};
-      co_await cluster.kv->commit({.changes = {{key, encode(placement)}}});
-    }
     cluster.kill("n1");
     const auto failure = co_await failure_of(host.write());
     EXPECT_TRUE((co_await cluster.status()).state.gaps.empty()) << "a false gap";
@@ -393,10 +373,36 @@ TEST(Recovery, ADiskFromBeforeAnAdoptionTurnsNoFailoverIntoAGap) {
 // Earlier releases gave a placement no era.
 TEST(Recovery, NorDoesItInALogThatAnEarlierReleaseAdopted) { fail_over_to_a_disk_from_before_an_adoption(0); }
 
-TEST(KnownIssue, OldJournalOpensAFalseGapAfterAdopt) {
-  expect_known_issue("a false gap", [](bool has_unshipped_recovery) {
-    fail_over_to_a_disk_from_before_an_adoption(0, has_unshipped_recovery, true);
-  });
+// The first failover after an upgrade meets records of an earlier release, in an epoch that counts higher and
+// whose positions have jumped further. They are from before the adoption, or from an epoch that etcd forgot.
+TEST(Recovery, RecordsWithoutHashesShowAForgottenEpochOnlyIfTheyCouldContinueTheLog) {
+  for (const bool is_successor : {false, true}) {
+    SCOPED_TRACE(is_successor ? "a successor" : "from before the adoption");
+    simulate([&](LogCluster& cluster) -> Task<> {
+      co_await cluster.begin(3);
+      const LogStatus shipped = co_await cluster.status();
+      co_await sleep_for(1s);
+      const Timestamp before_adoption = cluster.world.true_time();
+      co_await adopt_without_n3(cluster, shipped, 0);
+      const LogStatus last = co_await cluster.status();
+      for (const NodeName& node : last.copies) cluster.kill(node);
+
+      std::vector<Record> old(2, make_record(RecordKind::kTick));
+      for (size_t i = 0; i < old.size(); ++i) {
+        old[i].position = last.state.position + (uint64_t{1} << 32) + i;
+        old[i].time = (is_successor ? last.state.time : before_adoption) + ((i + 1) * 1us);
+      }
+      const StreamId stream{shipped.group.id, {uint64_t{10} << 32}};
+      co_await (co_await Journal::open(cluster.machine("n2").disk, 64 * kMiB))->append(stream, old);
+      const std::string key = placement_key(stream.group);
+      Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+      placement.opened = {};
+      co_await cluster.kv->commit({.changes = {{key, encode(placement)}, {notes_key(last.leader)}}});
+
+      for (const NodeName& node : last.copies) co_await cluster.start(node);
+      EXPECT_EQ(!(co_await cluster.status()).state.gaps.empty(), is_successor);
+    });
+  }
 }
 
 TEST(Recovery, WhatAnEarlierReleaseNotedStillShowsALoss) {
