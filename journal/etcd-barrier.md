@@ -23,7 +23,7 @@ The member holds its disk's lock and its port, so its old self is not running. I
 
 - **Entries.** Whatever it acknowledged came before that entry, and a majority without it now has the whole log up to there. A leader needs a vote from that majority, so it has all of it.
 - **Later terms.** It may have voted in a term after the barrier's. That candidate's log lacks the barrier, so nobody in that majority will vote for it.
-- **This term and earlier ones.** If its disk has an entry of the barrier's term, it has forgotten no term, nor a vote that counted. Otherwise a paused leader or candidate of a forgotten term could still use it. With three members both others
+- **This term and earlier ones.** A paused leader or candidate of a forgotten term could still use it. With three members both others
   took part in the barrier, so there is none. With five, each other member must answer a read or refuse the connection. If one stays silent for 5 s, the member joins as a new one, as before. A firewall that rejects, in front of a paused member, would fool this.
 
 After that an old disk is a member that lags, which Raft allows. So it may vote before it has caught up, if the leader dies just then, but never before all that it forgot is safe without it.
@@ -41,6 +41,8 @@ The other way was to count failed starts in a file. That needs a supervisor and 
 - Readiness was first to stand alone. But etcd also reports it when it stops because its member was removed, so the id is checked first.
 
 ## A member that a start did without
+
+This section and the next describe rules that [a simpler one](etcd-stalest-stays-out.md) has replaced.
 
 Without a quorum there is no barrier. The first version let a member that was late for such a start keep its disk. Suppose that it alone had entries of some term, and an old disk has forgotten that term. The others elect a second
 leader in it, whose entries have the same terms and indexes, so Raft takes the two logs for one. The model's late members never returned. Once they do, it finds this in 3,500 states, and on real members the late one then served a key that the others never had.
@@ -63,8 +65,8 @@ The rule: **a member that a start without a quorum did without joins as a new on
 
 ## What is left
 
-A member that was left out learns of it only at a barrier. If it was paused and wakes, or returns when there is again no quorum and is among those that start, its log can still differ, as in 0.3.0.
-That takes an election in the last second before the start, or [the faults that lose commits anyway](bugs/late-etcd-member-loses-saved-writes.md#what-remains), besides an old disk.
+A member that was left out learned of it only at a barrier. If it was paused and woke, or returned when there was again no quorum, its log could still differ.
+Now [no term is used twice](etcd-stalest-stays-out.md), so nobody has to be left out.
 
 ## Changing the members
 
@@ -89,7 +91,8 @@ The live members could tell them, but founders would have to wait some guessed t
 - There are at most six members, so without the founders there is no quorum. Founders that were all removed can still found an etcd, if their services are started on empty disks. So:
 - Once the members have changed, a node notes etcd's cluster id, and takes a member with another for unavailable. Before that a founding needs every member, so there is no second one to fear.
 
-A node with an empty disk and a config that names only such founders would still join theirs.
+A node with an empty disk and a config that names only such founders would still join theirs, and lists no groups. [Its test](../tests/known_issues/truth/empty-node-joins-a-second-etcd.py) is expected to fail.
+Those empty disks and configs are just what [the way back from a lost etcd](../docs/operate.md#losing-etcd) starts from. A mend needs a founding to take something that an old config lacks, such as an operator's word, and that is not built.
 
 ## etcd 3.7
 
@@ -104,4 +107,4 @@ No etcd after 3.4.23 could be installed, so a script that refuses the old spelli
 | Changes of membership, and copies of the database, for a restart | 2, and 1 | None |
 | Lines in `node/etcd`, without `revoked` | 673 | 1203, of which 231 change members and place them in racks |
 
-The code has grown. The rule for a start without a quorum, and the nodes' notes, could go only if a power cut that kills one machine of three were left to an operator.
+The code has grown. The rule for a start without a quorum, and the nodes' notes, could go only if a power cut that kills one machine of three were left to an operator. [They have since gone](etcd-stalest-stays-out.md).

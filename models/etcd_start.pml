@@ -2,13 +2,11 @@
  *
  * The copy of member 0's disk is taken at any step, also while it is stopped. A call between two members is
  * one step, and may be put off for ever, so an old leader or candidate may act at any later time. Without CUT,
- * member 0 alone restarts, up to STARTS times. With CUT all stop at once, and LATE of them miss the start.
- * A member that joins as a new one stays out. The nodes' notes only hold a start up. With NOTED they have every
- * commit, and without it there are none.
+ * member 0 alone restarts, up to STARTS times. With CUT any of the others stop with it.
+ * A member that is late or paused is one that takes no step. A member that joins as a new one stays out.
  *
- * Checked: every later leader has all that was committed, no commit undoes another, no member returns with an
- * entry that differs from another of the same index and term, and, while the others keep running, no term has
- * two leaders.
+ * Checked: every later leader has all that was committed, no commit undoes another, no two entries have the
+ * same index and term, and, while the others keep running, no term has two leaders.
  */
 #ifndef N
 #define N 3
@@ -21,9 +19,6 @@
 #endif
 #ifndef STARTS
 #define STARTS 1
-#endif
-#ifndef LATE
-#define LATE 0
 #endif
 #ifndef FIRST_CANDIDATE /* If it is set, only this member and the next ever stand. */
 #define FIRST_CANDIDATE 0
@@ -52,10 +47,9 @@ byte role[N], agreed[N]; /* Those who have voted for it, or have its last entry.
 byte running = BIT(N) - 1, waiting;
 byte copy_term, copy_vote = NOBODY, copy_log;
 byte barrier; /* The log that ends with it, once it is proposed. */
-byte left_out; /* Those that the start did without. */
-byte forked;   /* Those that had an entry of some index and term before a leader made another. */
+bool some_ran_on;
 byte committed, led_terms, writes, starts;
-hidden byte k, best, chosen;
+hidden byte k;
 
 #define IS_UP(member) (running & BIT(member))
 
@@ -93,9 +87,7 @@ inline ask(i, j) {
 
 inline append(i) {
   log[i] = log[i] * 4 + term[i]; agreed[i] = BIT(i);
-#ifdef CUT
-  for (k : 0 .. N - 1) { forked = forked | (!IS_UP(k) && HAS(log[k], log[i]) -> BIT(k) : 0) }
-#endif
+  for (k : 0 .. N - 1) { assert(k == i || !HAS(log[k], log[i])) }
   skip
 }
 
@@ -133,41 +125,29 @@ bool copy_was_stopped;
 #endif
 
 /* choose_etcd_return() */
-#define KEEPS_IDENTITY(m) \
-  (PASSED && !(left_out & BIT(m)) && \
-   (barrier == 0 || LAST_TERM(log[m]) == LAST_TERM(barrier) || \
-    LAST_TERM(log[m]) < LAST_TERM(barrier) && !HAS_RIVAL))
+#define KEEPS_IDENTITY(m) (PASSED && (barrier == 0 || LAST_TERM(log[m]) <= LAST_TERM(barrier) && !HAS_RIVAL))
 
-/* choose_etcd_move(), once the members that are late have been waited for. */
-inline start_bare_majority() {
-  chosen = 0;
-  do
-  :: COUNT(chosen) == MAJORITY -> break
-  :: else ->
-    best = NOBODY;
-    for (k : 0 .. N - 1) {
-      if
-#ifdef BUG_STALEST_FIRST
-      :: (waiting & ~chosen & BIT(k)) && (best == NOBODY || FRESHNESS(log[k]) < FRESHNESS(log[best % N])) -> best = k
+/* choose_etcd_move(), without the waits that only hold a start up. Of equal disks, either may go first. */
+#define BALLOT(m) (term[m] * 2 + (vote[m] != NOBODY || LAST_TERM(log[m]) == term[m]))
+#ifdef BUG_ANY_MAY_STAY_OUT
+#define IS_STALER(o, m) (o != m && (waiting & BIT(o)) != 0)
 #else
-      :: (waiting & ~chosen & BIT(k)) && (best == NOBODY || FRESHNESS(log[k]) > FRESHNESS(log[best % N])) -> best = k
+#define IS_STALER(o, m) (o != m && (waiting & BIT(o)) != 0 && FRESHNESS(log[o % N]) <= FRESHNESS(log[m]))
 #endif
-      :: else
-      fi
-    }
-    chosen = chosen | BIT(best)
-  od;
-#ifdef BUG_START_ALL
-  chosen = waiting;
+#ifdef BUG_COMPARE_ONLY_LOGS
+#define KNOWS_NO_MORE(o, m) IS_STALER(o, m)
+#else
+#define KNOWS_NO_MORE(o, m) (IS_STALER(o, m) && BALLOT(o % N) <= BALLOT(m))
 #endif
-#ifdef NOTED
-  for (k : 0 .. N - 1) { chosen = (HAS(log[k], committed) -> chosen : chosen & ~BIT(k)) }
+#define HOW_MANY(IS, m) (IS(0, m) + IS(1, m) + IS(2, m) + IS(3, m) + IS(4, m))
+#ifdef BUG_DO_WITHOUT_A_LATE_MEMBER
+#define RESUMES(m) (m < MAJORITY)
+#elif defined(BUG_FORGET_A_CANDIDATE_THAT_RAN_ON)
+#define RESUMES(m) (HOW_MANY(IS_STALER, m) >= N - MAJORITY)
+#else
+#define RESUMES(m) \
+  (HOW_MANY(IS_STALER, m) >= N - MAJORITY && (N == 3 || !some_ran_on) || HOW_MANY(KNOWS_NO_MORE, m) > 0)
 #endif
-#ifndef BUG_A_LATE_MEMBER_KEEPS_ITS_DISK
-  left_out = BIT(N) - 1 - waiting;
-#endif
-  running = chosen; waiting = BIT(N) - 1 - chosen
-}
 
 #define CALLS(i, j) \
   :: d_step { j < N && j != i && IS_UP(j) && role[i] == CANDIDATE && term[j % N] <= term[i] -> ask(i, j % N) } \
@@ -179,8 +159,7 @@ end:
   :: d_step { IS_UP(_pid) && _pid >= FIRST_CANDIDATE && _pid <= LAST_CANDIDATE && term[_pid] < TERMS -> stand(_pid) }
   :: d_step { role[_pid] == LEADER && writes < WRITES -> writes++; append(_pid) }
   :: d_step { role[_pid] == LEADER && waiting && barrier == 0 -> append(_pid); barrier = log[_pid] }
-  :: d_step { (waiting & BIT(_pid)) && running && KEEPS_IDENTITY(_pid) ->
-       assert(!(forked & BIT(_pid)));
+  :: d_step { (waiting & BIT(_pid)) && (running && KEEPS_IDENTITY(_pid) || RESUMES(_pid)) ->
        waiting = waiting & ~BIT(_pid); running = running | BIT(_pid) }
   CALLS(_pid, 0) CALLS(_pid, 1) CALLS(_pid, 2) CALLS(_pid, 3) CALLS(_pid, 4)
   od
@@ -198,19 +177,21 @@ end:
      }
 #ifdef CUT
   :: atomic { has_copy && starts == 0 ->
-       starts++; put_the_copy_back(); waiting = BIT(N) - 1;
+       starts++; put_the_copy_back(); waiting = 1;
        do
-       :: COUNT(waiting) == N - LATE -> break
-       :: COUNT(waiting) > N - LATE ->
-         if
-         :: waiting & 1 -> waiting = waiting & ~1
-         :: waiting & 2 -> waiting = waiting & ~2
-         :: waiting & 4 -> waiting = waiting & ~4
-         :: waiting & 8 -> waiting = waiting & ~8
-         :: waiting & 16 -> waiting = waiting & ~16
-         fi
+       :: waiting < BIT(N) - 1 -> waiting = waiting + 2
+       :: break
        od;
-       d_step { for (k : 0 .. N - 1) { follow(k, 0) }; start_bare_majority() }
+       running = BIT(N) - 1 - waiting; some_ran_on = running > 0;
+       d_step {
+         for (k : 0 .. N - 1) {
+           if
+           :: !IS_UP(k) -> follow(k, 0)
+           :: else
+           fi
+         }
+         skip
+       }
      }
 #else
   :: atomic { IS_UP(0) && starts < STARTS ->

@@ -1,6 +1,6 @@
 # An old and a lagging member of etcd outvoted a late one
 
-Found by a model that reviewed the code, and then showed it on the real programs.
+Found by a model that reviewed the code, and then showed it on the real programs. It is fixed, by [the last](#waiting-after-all) of the steps below.
 
 ## How it showed
 
@@ -65,20 +65,22 @@ An index is noted only if the quorum outlives it by 250 ms, since machines do no
 A disk that is behind may still start beside a member that has run on, or beside two current disks of five, if those that may be behind make no majority. Otherwise it waits, and names the file by which an operator lets it go on.
 The price: if one member is down and a second machine then dies, the first needs that operator when it returns. That holds even beside a third that has run on, unless the dead machine refuses connections.
 
-## What remains
+## What remained
 
 The two disks, and the note of every node that answers, must all end within about a second of each other. So one member stops, and either the power fails within that second, or the copy that is put back is from that second and holds
 the only witness too. Snapshots taken while the whole site is shut down are such copies, if one machine then stays down. Those disks are, byte for byte, what a power cut that killed the third machine leaves.
-Only waiting after every such cut would survive it, so the row stays open.
+Only waiting after every such cut would survive it.
+
+## Waiting after all
+
+Each step above refused to wait, and bought a narrower hole with more code. A fault may cost time, but not a saved write. So [the stalest member that waits now stays out](../etcd-stalest-stays-out.md), and the nodes' notes are gone.
 
 ## Tests
 
-`test_a_commit_that_no_node_noted_outlasts_a_member_down_an_old_disk_and_a_late_one`, which lost its key before, `test_a_power_cut_that_kills_one_machine_needs_no_operator`,
-`test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operators_word`, `test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one`,
-`test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late` and `EtcdRule.*`.
-[The case](../../tests/known_issues/loss/late-etcd-member-loses-saved-writes.py) shows what remains, and is expected to fail.
+`test_a_late_members_commit_outlasts_two_disks_that_look_as_after_a_power_cut` lost its key before, with the late member stopped. With it paused, the old programs happened to pass.
+Also `test_a_commit_outlasts_a_member_down_an_old_disk_and_a_late_one`, `test_five_members_outlast_one_that_was_down_one_old_disk_and_one_that_is_late` and `EtcdRule.*`.
+That no two logs differ is checked by `models/etcd_start.pml`.
 
 ## Cost
 
-On each node, each second: one entry in etcd's log, which changes no revision, two more calls, and one small sync of `journal/etcd.seen`. No commit waits for a note.
-Nodes that have never reached etcd are no witnesses. The way on is then to start the third member, on an empty disk if need be.
+With three members, a lost quorum returns only with all three, or at an operator's word.

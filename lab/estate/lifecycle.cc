@@ -24,10 +24,12 @@ bool is_ready(const Estate& estate, const Process& process) {
   return accepts_connections(process.ports[0]);
 }
 
-bool has_etcd_majority(const Estate& estate) {
+// A member does not count itself, since it may have to wait until the others have a quorum.
+bool has_etcd_majority(const Estate& estate, const Process& starting) {
   int margin = 0;
   for (const Process& process : estate.processes()) {
-    if (process.role == "etcd") margin += estate.daemon(process).pid() ? 1 : -1;
+    if (process.role == "etcd")
+      margin += process.name != starting.name && estate.daemon(process).pid() ? 1 : -1;
   }
   return margin > 0;
 }
@@ -59,7 +61,7 @@ void start_process(Estate& estate, const Process& process) {
     throw Error(ErrorCode::kFailed, "{} is running already", process.name);
   }
   estate.launch(process);
-  const auto needs_others = [&] { return process.role != "store" && !has_etcd_majority(estate); };
+  const auto needs_others = [&] { return process.role != "store" && !has_etcd_majority(estate, process); };
   bool ready = false;
   holds_within(20s, [&] { return (ready = is_ready(estate, process)) || needs_others(); });
   if (!ready)

@@ -154,13 +154,15 @@ class Lab(Cluster):
         tls = self.data_dir(name) / "tls"
         context = ssl.create_default_context(cafile=tls / "ca.pem")
         context.load_cert_chain(tls / "member.pem")
-        # A start returns at once if the other members have not been launched yet.
-        address, process = self.process(name)["address"], psutil.Process(self.process(name)["pid"])
-        port = int(address.rpartition(":")[2])
-        wait_until(
-            lambda: any(each.laddr.port == port for each in process.connections()), f"{name} to listen"
-        )
-        with closing(HTTPSConnection(address, context=context, timeout=60)) as member:
+        with closing(HTTPSConnection(self.process(name)["address"], context=context, timeout=60)) as member:
+
+            def is_listening() -> bool:
+                with suppress(ConnectionRefusedError):
+                    member.connect()
+                return member.sock is not None
+
+            # A start returns at once if the other members have not been launched yet.
+            wait_until(is_listening, f"{name} to listen")
             member.request("POST", "/v3/maintenance/status", "{}")
             return json.load(member.getresponse())
 

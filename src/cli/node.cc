@@ -12,7 +12,7 @@
 #include "node/admin/disk_room.h"
 #include "node/admin/upgrade_desk.h"
 #include "node/etcd/member.h"
-#include "node/etcd/witness.h"
+#include "node/etcd/node_client.h"
 #include "node/web/site.h"
 
 namespace varve::cli {
@@ -41,9 +41,7 @@ Task<> serve(Invocation& invocation) {
   LocalDisk journal_disk(config.node.data_dir / "journal");
   LocalDisk index_files(config.node.data_dir / "index");
   PacedDisk index_disk(index_files);
-  TlsNetwork to_etcd(config.etcd.credentials);
-  WitnessedEtcd etcd(etcd_options(config.etcd), journal_disk, to_etcd,
-                     co_await load_seen_of_etcd(journal_disk));
+  NodeEtcdClient etcd(etcd_options(config.etcd), journal_disk, co_await load_seen_of_etcd(journal_disk));
   Scope upkeep;
   upkeep.spawn(repeat("watching etcd's quota", 30s, [&]() -> Task<> {
     co_await sleep_for(30s);

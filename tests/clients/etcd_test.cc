@@ -4,16 +4,13 @@
 
 #include <csignal>
 
-#include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
 #include "clients/etcd/table.h"
 #include "clients/firewall.h"
 #include "clients/net/http.h"
-#include "clients/net/tls_network.h"
 #include "clients/servers.h"
 #include "config/pki.h"
-#include "node/etcd/witness.h"
 
 namespace varve {
 namespace {
@@ -223,25 +220,6 @@ TEST_F(EtcdTest, GoesOnWithoutAnyOneMember) {
       EXPECT_EQ(co_await put("k", "dead"), paused + 1);
       start_member(member);
     }
-  });
-}
-
-TEST_F(EtcdTest, ANodesNotePassesAStoppedMemberThoughNothingChanges) {
-  start(3);
-  loop_.run([&]() -> Task<> {
-    while (!(co_await etcd_->silent_members()).empty()) co_await sleep_for(50ms);
-    const Revision revision = co_await put("k", "v");
-    const uint64_t before = co_await etcd_->committed_index_of(etcd_->chosen_member());
-    members_[2].reset();
-    LocalDisk disk(folder_ / "node");
-    TlsNetwork network({authority_.certificate, node_.certificate, node_.key});
-    const WitnessedEtcd witnessed(options(), disk, network, {});
-    // An election takes an entry too.
-    for (uint64_t noted = 0; noted < before + 4; co_await sleep_for(50ms)) {
-      if (const auto note = co_await disk.load(SeenOfEtcd::kFile))
-        noted = decode<SeenOfEtcd>(*note).committed_index;
-    }
-    EXPECT_EQ(co_await put("k", "w"), revision + 1);
   });
 }
 

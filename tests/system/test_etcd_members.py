@@ -1,7 +1,6 @@
 """etcd members come back on their own, an old or an empty disk, and no change is lost."""
 
 import os
-import re
 import shutil
 import signal
 from base64 import b64encode
@@ -34,15 +33,9 @@ def groups_in_etcd(lab):
     return [group["name"] for group in lab.json("status")["groups"]]
 
 
-def create_groups_until_nodes_note_it(lab):
+def create_groups(lab):
     for group in ("next", "last"):
         lab.create_group(group)
-    marks = [lab.data_dir(node) / "journal" / "etcd.seen" for node in lab.names("node")]
-    for _ in range(2):  # The first note may have looked before.
-        before = [mark.exists() and mark.read_bytes() for mark in marks]
-        wait_until(
-            lambda: all(m.exists() and m.read_bytes() != b for m, b in zip(marks, before)), "the nodes' notes"
-        )
 
 
 def put_key(lab, name):
@@ -62,6 +55,18 @@ def identity(lab, member):
 
 def log_of(lab, member):
     return (lab.root / "logs" / f"{member}.log").read_text()
+
+
+def start_until_one_waits(lab, *names):
+    """Returns the member that then asks for the missing one, or None if all of them start."""
+    seen = {name: len(log_of(lab, name)) for name in names if name in MEMBERS}
+
+    def saying(words):
+        return [member for member in seen if words in log_of(lab, member)[seen[member] :]]
+
+    lab.start_together(*names)
+    wait_until(lambda: saying("missing") or saying("among the freshest") == list(seen), "them to choose")
+    return next(iter(saying("missing")), None)
 
 
 @pytest.mark.parametrize("nodes", [3, 5])
@@ -229,20 +234,23 @@ def test_an_old_disk_and_a_lagging_member_do_not_outvote_the_only_fresh_one(lab)
     lab.create_group("later")
 
 
-def test_two_members_restart_while_the_third_stays_dead(lab):
-    lab.create_group("g")
-    lab.kill(*MEMBERS)
-    lab.start("etcd1")
-    lab.start("etcd2")
-    assert groups_in_etcd(lab) == ["g"]
+def start_at_the_operators_word(lab, *names):
+    waiting = start_until_one_waits(lab, *names)
+    consent = lab.data_dir(waiting) / "start-without-missing"
+    assert f"touch {consent}" in log_of(lab, waiting)
+    consent.touch()
+    identity(lab, waiting)
+    assert not consent.exists()
 
 
-def test_a_power_cut_that_kills_one_machine_needs_no_operator(lab):
+def test_after_a_power_cut_that_kills_one_machine_of_three_the_operators_word_is_enough(lab):
     lab.create_group("g")
     lab.load(lab.protect("g/v"), bytes="1MB").wait()
     before = lab.bookmark("g", "before")
     lab.kill(*MEMBERS, *lab.names("node"))
-    lab.start_together("etcd1", "etcd2", "node1", "node2")
+    lab.start_together("node1", "node2")
+    start_at_the_operators_word(lab, "etcd1", "etcd2")
+    wait_until(lambda: lab.varve("group", "list", expect=None).returncode == 0, "the nodes")
     assert groups_in_etcd(lab) == ["g"]
     lab.wait("g", "protected")
     lab.assert_exact(before)
@@ -250,35 +258,34 @@ def test_a_power_cut_that_kills_one_machine_needs_no_operator(lab):
 
 def test_a_lagging_member_and_a_fresh_one_start_without_the_third_at_the_operators_word(lab):
     lab.kill("etcd2")
-    create_groups_until_nodes_note_it(lab)
+    create_groups(lab)
     lab.kill("etcd1", "etcd3")
-    (consent := lab.data_dir("etcd2") / "start-without-missing").touch()  # Too early to count.
-    with ThreadPoolExecutor() as pool:
-        starting = pool.submit(lab.start_together, "etcd1", "etcd2")
-        wait_until(lambda: f"touch {consent}" in log_of(lab, "etcd2"), "it to name the command")
-        consent.touch()
-        starting.result()
+    (lab.data_dir("etcd2") / "start-without-missing").touch()  # Too early to count.
+    start_at_the_operators_word(lab, "etcd1", "etcd2")
     assert groups_in_etcd(lab) == ["last", "next"]
-    assert not consent.exists()
 
 
-def test_a_commit_that_no_node_noted_outlasts_a_member_down_an_old_disk_and_a_late_one(lab):
+def test_after_a_power_cut_the_freshest_disk_lets_the_others_go_first_if_it_is_damaged(lab):
+    lab.create_group("g")
     lab.kill("etcd3")
-    create_groups_until_nodes_note_it(lab)
+    lab.create_group("h")
+    lab.kill("etcd1", "etcd2")
+    (lab.data_dir("etcd1") / "member/snap/db").write_bytes(b"damaged" * 10_000)
+    lab.start_together(*MEMBERS)
+    identity(lab, "etcd1")
+    assert groups_in_etcd(lab) == ["g", "h"]
+
+
+def test_a_commit_outlasts_a_member_down_an_old_disk_and_a_late_one(lab):
+    lab.kill("etcd3")
+    create_groups(lab)
     lab.kill(*lab.names("node"))
     old = copy_disk(lab, "etcd2")
     put_key(lab, b"last-commit")
     lab.kill("etcd1", "etcd2")
     swap_disk(lab, "etcd2", old)
-    with ThreadPoolExecutor() as pool:
-        starting = pool.submit(lab.start_together, "etcd2", "etcd3", *lab.names("node"))
-        try:
-            wait_until(
-                lambda: re.search("is behind|among the freshest", log_of(lab, "etcd3")), "it to choose"
-            )
-        finally:
-            lab.start("etcd1")
-        starting.result()
+    assert start_until_one_waits(lab, "etcd2", "etcd3", *lab.names("node"))
+    lab.start("etcd1")
     assert has_key(lab, b"last-commit")
 
 
@@ -287,86 +294,47 @@ def test_an_old_disk_does_not_start_while_a_lagging_member_that_it_could_elect_i
     reverted, lagging = (member for member in MEMBERS if member != leader)
     old = copy_disk(lab, reverted)
     lab.pause(lagging)
-    create_groups_until_nodes_note_it(lab)
+    create_groups(lab)
     lab.kill(reverted)
     swap_disk(lab, reverted, old)
-    seen = len(log_of(lab, reverted))
-    with ThreadPoolExecutor() as pool:
-        starting = pool.submit(lab.start, reverted)
-        try:
-            wait_until(lambda: starting.done() or "is behind" in log_of(lab, reverted), "it to choose")
-            assert "among the freshest" not in log_of(lab, reverted)[seen:]
-        finally:
-            lab.resume(lagging)
-        starting.result()
+    assert start_until_one_waits(lab, reverted)
+    lab.resume(lagging)
     identity(lab, reverted)
     lab.kill(leader)
     assert groups_in_etcd(lab) == ["last", "next"]
 
 
-def test_a_member_that_a_start_did_without_keeps_no_entry_of_a_term_that_was_used_again(lab):
-    """A disk and all notes go back to when etcd3 stopped, which nothing can see. All must still agree."""
-    nodes, before = lab.names("node"), identity(lab, "etcd1")
-    lab.kill(*nodes, *MEMBERS)
-    old = shutil.copytree(lab.data_dir("etcd2"), lab.fresh_path("disk"))
-    notes = [lab.data_dir(node) / "journal" / "etcd.seen" for node in nodes]
-    old_notes = [note.read_bytes() for note in notes]
-    lab.start_together("etcd1", "etcd2", *nodes)
-    put_key(lab, b"forked")
-    lab.kill("etcd1", "etcd2", *nodes)
-    swap_disk(lab, "etcd2", old)
-    for note, content in zip(notes, old_notes):
-        note.write_bytes(content)
-    lab.start_together("etcd2", "etcd3", *nodes)
-    create_groups_until_nodes_note_it(lab)
-    lab.start("etcd1")
-    after = identity(lab, "etcd1")
-    assert not has_key(lab, b"forked")
-    assert after != before
-    lab.kill("etcd1")
-    lab.start("etcd1")
-    assert identity(lab, "etcd1") == after
-
-
-def test_an_old_disk_and_a_lagging_member_wait_for_the_only_fresh_one(lab):
-    old = copy_disk(lab, "etcd1")
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_late_members_commit_outlasts_two_disks_that_look_as_after_a_power_cut(lab, is_paused):
+    """etcd2 goes back to the instant in which etcd3 and the nodes stopped, so only etcd1 knows of more."""
+    nodes = lab.names("node")
+    lab.create_group("g")
+    lab.kill(*nodes)
+    lab.kill("etcd3")
+    old = copy_disk(lab, "etcd2")
+    put_key(lab, b"last-commit")
     lab.kill("etcd2")
-    lab.create_group("only-on-1-and-3")
-    create_groups_until_nodes_note_it(lab)
-    lab.kill(*lab.names("node"), "etcd1", "etcd3")
-    swap_disk(lab, "etcd1", old)
-    lab.start_together("etcd1", "etcd2")
-    log = lab.data_dir("etcd1").parents[1] / "logs" / "etcd1.log"
-    with ThreadPoolExecutor() as pool:
-        nodes = [pool.submit(lab.start, node) for node in lab.names("node")]
-        try:
-            wait_until(lambda: "only the missing member has" in log.read_text(), "the two to wait")
-        finally:
-            lab.start("etcd3")
-        for node in nodes:
-            node.result()
-    assert groups_in_etcd(lab) == ["last", "next", "only-on-1-and-3"]
+    if is_paused:
+        wait_until(lambda: "leader" not in lab.etcd_status("etcd1"), "it to have no leader")
+    (lab.pause if is_paused else lab.kill)("etcd1")
+    swap_disk(lab, "etcd2", old)
+    if not start_until_one_waits(lab, "etcd2", "etcd3", *nodes):
+        create_groups(lab)
+    (lab.resume if is_paused else lab.start)("etcd1")
+    assert has_key(lab, b"last-commit")
 
 
 def test_an_old_disk_and_a_lagging_member_wait_for_a_paused_one(lab):
     lab.kill("etcd3")
     old = copy_disk(lab, "etcd2")
-    create_groups_until_nodes_note_it(lab)
+    create_groups(lab)
     lab.pause("etcd1")
     lab.kill("etcd2")
     swap_disk(lab, "etcd2", old)
-    logs = [lab.root / "logs" / f"{member}.log" for member in ("etcd2", "etcd3")]
-    with ThreadPoolExecutor() as pool:
-        starting = pool.submit(lab.start_together, "etcd2", "etcd3")
-        try:
-            wait_until(
-                lambda: any("only the missing member has" in log.read_text() for log in logs), "one to wait"
-            )
-        finally:
-            # Resumed as leader, it could make the old disk's member fail, for its supervisor to start again.
-            lab.kill("etcd1")
-            lab.start("etcd1")
-        starting.result()
+    assert start_until_one_waits(lab, "etcd2", "etcd3")
+    # Resumed as leader, it could make the old disk's member fail, for its supervisor to start again.
+    lab.kill("etcd1")
+    lab.start("etcd1")
     assert groups_in_etcd(lab) == ["last", "next"]
 
 

@@ -68,8 +68,7 @@ std::string end_of(std::string prefix) {
 std::vector<EtcdMember> members_of(const Json& reply) {
   std::vector<EtcdMember> members;
   for (const Json& member : items(reply, "members")) {
-    members.push_back({number(member, "ID"), text(member, "name"),
-                       field_of(member, "peerURLs", std::vector<std::string>())});
+    members.push_back({number(member, "ID"), field_of(member, "peerURLs", std::vector<std::string>())});
   }
   return members;
 }
@@ -141,7 +140,6 @@ Etcd::Etcd(EtcdOptions options)
 Etcd::~Etcd() = default;
 
 void Etcd::use_endpoints(const std::vector<Address>& endpoints) { gateway_->use_endpoints(endpoints); }
-size_t Etcd::chosen_member() const { return gateway_->member(); }
 uint64_t Etcd::term() const {
   return gateway_->term().is_null() ? 0 : number({{"term", gateway_->term()}}, "term");
 }
@@ -243,10 +241,6 @@ Task<bool> Etcd::reclaim_space() {
     co_await gateway_->maintain(gateway_->member(), "maintenance/alarm", alarm);
   }
   co_return true;
-}
-
-Task<uint64_t> Etcd::committed_index_of(size_t member) {
-  co_return number(co_await gateway_->status(member), "raftIndex");
 }
 
 Task<std::vector<EtcdMember>> Etcd::members() {

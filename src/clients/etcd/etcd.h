@@ -23,7 +23,6 @@ struct EtcdOptions {
 
 struct EtcdMember {
   uint64_t id = 0;
-  std::string name;  // Empty until it has first started.
   std::vector<std::string> peer_urls;
 };
 
@@ -50,16 +49,12 @@ class Etcd : public Kv {
   // first.
   void use_endpoints(const std::vector<Address>& endpoints);
 
-  // The member that last answered a read, and Raft's term in the last answer.
-  size_t chosen_member() const;
+  // Raft's term in the last answer.
   uint64_t term() const;
 
   // Each founding of etcd has another id. Members with any but the trusted one count as unavailable.
   std::string cluster_id() const;
   void trust_only(std::string cluster_id);
-
-  // How far that member knows Raft's log to be committed, also if it has no quorum.
-  Task<uint64_t> committed_index_of(size_t member);
 
   // As a member that has a quorum lists them. A change that throws kUnavailable may still take effect.
   Task<std::vector<EtcdMember>> members();

@@ -209,16 +209,6 @@ Task<Json> Etcd::Gateway::maintain(size_t member, std::string path, Json request
   co_return response.status == 200 && reply.is_object() ? reply : parse(member, response);
 }
 
-Task<Json> Etcd::Gateway::status(size_t member) {
-  HttpRequest call = request_to(member, "maintenance/status", Json::object());
-  call.headers.erase(kNeedsLeader);
-  const HttpResponse response =
-      co_await with_timeout(kFreshForWatch, "asking etcd", http_.send(std::move(call)));
-  // It shows no quorum, so the member does not count as having answered.
-  Json reply = Json::parse(response.body.text(), nullptr, false);
-  co_return response.status == 200 && reply.is_object() ? reply : parse(member, response);
-}
-
 std::unique_ptr<HttpStream> Etcd::Gateway::open(size_t member, const std::string& path, const Json& request) {
   HttpRequest call = request_to(member, path, request);
   call.headers.erase(kNeedsLeader);  // Or an election would have every node list everything again.

@@ -24,9 +24,6 @@ class Etcd::Gateway {
   // For one that may take a minute, to that very member.
   Task<Json> maintain(size_t member, std::string path, Json request);
 
-  // What that member says of itself, also if it has no leader.
-  Task<Json> status(size_t member);
-
   void use_endpoints(const std::vector<Address>& endpoints);
   std::vector<size_t> members() const { return used_; }
   const Address& endpoint(size_t member) const { return endpoints_[member]; }

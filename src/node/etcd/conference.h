@@ -1,8 +1,5 @@
 // Members that wait to start tell each other about their disks, on the ports that etcd will use for Raft.
-// The nodes tell them there how far they have seen etcd come.
 #pragma once
-
-#include <set>
 
 #include "clients/net/rpc.h"
 #include "clients/net/tls_network.h"
@@ -21,6 +18,7 @@ struct MemberDisk {
   RaftLogEnd log;
   MemberList list;
   std::string founding_token;
+  RaftBallot ballot;
 };
 
 class Conference {
@@ -36,9 +34,6 @@ class Conference {
   // That of the first member, on which all founders agree.
   const std::string& founding_token() const { return founding_token_; }
 
-  // The members that a start by kResume does without.
-  std::vector<Address> left_out() const;
-
  private:
   void see(size_t member, EtcdPeerView view);
   void hear(const MemberDisk& disk);
@@ -50,14 +45,10 @@ class Conference {
   uint64_t list_version_ = own_.list.version;
   std::vector<ListedMember> voters_ = own_.list.voters();
   std::vector<EtcdPeerView> members_{voters_.size()};
-  std::map<size_t, RaftLogEnd> last_said_;
-  std::set<size_t> has_waited_;
-  std::map<std::string, uint64_t> seen_by_nodes_;
   std::string founding_token_;
   Instant changed_at_ = now();
   TlsNetwork network_;
   RpcClient rpc_{network_};
-  Etcd etcd_;
   RpcServer server_;
   Scope tasks_;
 };

@@ -5,12 +5,14 @@
 #include "base/io/local_disk.h"
 #include "config/text.h"
 #include "node/etcd/conference.h"
-#include "node/etcd/witness.h"
 
 namespace varve {
 namespace {
 
 namespace fs = std::filesystem;
+
+// What a member says of a disk that etcd cannot run on. It is not empty, so nobody founds a new etcd over it.
+constexpr RaftDisk kStalestDisk{.log = {.index = 1}};
 
 // The list of members may be stale, or a change that an earlier try proposed may commit late. Then the member
 // to remove is gone, or the one to add is there.
@@ -25,12 +27,11 @@ std::string load_founding_token(const fs::path& file) {
   return read_text_file(file);
 }
 
-std::string read_if_there(const fs::path& file) { return exists(file) ? read_text_file(file) : ""; }
-
+// Erasing an absent key changes nothing, but takes an entry in the log.
 Task<std::optional<EtcdMove>> pass_barrier(Etcd& others) {
   while (true) {
     try {
-      co_await add_empty_entry(others);
+      co_await others.commit({.changes = {{"etcd/barrier", std::nullopt}}});
       co_return std::nullopt;
     } catch (const Error& error) {
       spdlog::debug("the other members have no quorum: {}", error.what());
@@ -71,8 +72,7 @@ class Preparation {
   CommandLine command(const CommandLine& how_to_join = {"--initial-cluster-state=existing"}) const {
     CommandLine words = program_;
     words.push_back("--advertise-client-urls=" + url_of(own_entry().endpoint));
-    const bool has_log = exists(config_.data_dir / "member");  // Without one, etcd finds itself by its name.
-    words.push_back("--name=" + config_.member + (has_log ? read_if_there(left_out_file_) : ""));
+    words.push_back("--name=" + config_.member);
     words.insert(words.end(), how_to_join.begin(), how_to_join.end());
     return words;
   }
@@ -83,30 +83,37 @@ class Preparation {
     options.endpoints = list_.endpoints();
     options.patience = 2s;
     Etcd others(options);
+    std::optional<EtcdMove> move;
     {
-      Conference conference(config_, {config_.member, disk.log, list_, load_founding_token(token_file_)});
+      const RaftDisk& told = has_failed_trial_ ? kStalestDisk : disk;
+      Conference conference(config_,
+                            {config_.member, told.log, list_, load_founding_token(token_file_), told.ballot});
       const auto await_move = [&]() -> Task<std::optional<EtcdMove>> {
         co_return co_await conference.await_move();
       };
-      const std::optional<EtcdMove> move = co_await race(await_move(), pass_barrier(others));
+      move = co_await race(await_move(), pass_barrier(others));
       if (move) co_await sleep_for(150ms);  // So that our last answers reach the others.
       if (move == EtcdMove::kFound) co_return found(conference.founding_token());
-      if (move == EtcdMove::kResume) {
-        spdlog::info("etcd has no quorum, and this disk is among the freshest: starting on it");
-        if (const std::vector<Address> peers = conference.left_out(); !peers.empty()) leave_out(peers);
-        co_return command();
-      }
       list_ = conference.newest_list();
-      if (move) co_return std::nullopt;
     }
     // From here on the disk may be disowned, so it no longer counts in the others' choice.
-    co_return co_await come_back(others, disk);
+    if (!move) co_return co_await come_back(others, disk);
+    if (move == EtcdMove::kResume) co_return co_await resume();
+    co_return std::nullopt;
   }
 
-  // It goes into this member's name, which etcd commits before it serves anyone.
-  void leave_out(const std::vector<Address>& peers) const {
-    write_private_file(left_out_file_,
-                       fmt::format("/without/{}/{:016x}", fmt::join(peers, "/"), runtime().random()));
+  // A damaged disk lets the others go first. If it is needed even so, etcd fails for its supervisor to see.
+  Task<std::optional<CommandLine>> resume() {
+    spdlog::info("etcd has no quorum, and this disk is among the freshest: starting on it");
+    if (has_failed_trial_ || co_await passes_trial()) co_return command();
+    co_return std::nullopt;
+  }
+
+  Task<bool> passes_trial() {
+    const fs::path log = config_.data_dir / "trial.log";
+    has_failed_trial_ = !co_await try_etcd(command(), log);
+    if (has_failed_trial_) spdlog::warn("this disk is old or damaged: see {}", log.string());
+    co_return !has_failed_trial_;
   }
 
   CommandLine found(const std::string& token) {
@@ -130,9 +137,7 @@ class Preparation {
     }
     if (move == EtcdReturn::kKeepIdentity) {
       spdlog::info("the other members hold all that this one may have forgotten: starting on its disk");
-      const fs::path log = config_.data_dir / "trial.log";
-      if (co_await try_etcd(command(), log)) co_return command();
-      spdlog::warn("this disk is old or damaged: see {}", log.string());
+      if (co_await passes_trial()) co_return command();
     }
     co_return co_await join_as_new(others);
   }
@@ -142,13 +147,9 @@ class Preparation {
     for (const Address& silent : co_await others.silent_members()) {
       if (co_await knock_at(silent) != PortState::kClosed) facts.may_have_rival = true;
     }
-    const std::string heeded = read_if_there(heeded_file_);
     for (const EtcdMember& member : co_await others.members()) {
       if (member.id == disk.member_id && member.peer_urls == std::vector{url_of(config_.member)})
         facts.is_member = true;
-      if (member.name.find("/" + config_.member + "/") != std::string::npos &&
-          heeded.find(member.name) == std::string::npos)
-        facts.was_left_out = true;
     }
     facts.term = others.term();
     co_return facts;
@@ -170,14 +171,11 @@ class Preparation {
     spdlog::info("the other members have a quorum: joining as a new member");
     co_await remove_from_raft(others, config_.member);
     std::vector<std::string> members;
-    std::string names;
     for (const EtcdMember& member : co_await others.add_member(url_of(config_.member))) {
-      names += member.name + "\n";
       for (const std::string& url : member.peer_urls)
         members.push_back(url.substr(url_of("").size()) + "=" + url);
     }
     fs::remove_all(config_.data_dir / "member");
-    write_private_file(heeded_file_, names);
     co_return command(
         {"--initial-cluster-state=existing", fmt::format("--initial-cluster={}", fmt::join(members, ","))});
   }
@@ -185,9 +183,8 @@ class Preparation {
   const EtcdConfig& config_;
   CommandLine program_;
   fs::path token_file_ = config_.data_dir / "founding-token";
-  fs::path left_out_file_ = config_.data_dir / "left-out";
-  fs::path heeded_file_ = config_.data_dir / "names-at-joining";
   MemberList list_ = remembered_members(config_);
+  bool has_failed_trial_ = false;
   std::string complaint_;
 };
 

@@ -11,9 +11,10 @@ namespace varve {
 namespace {
 
 // etcd's walpb.Record is {1: type, 3: data}. An entry is {2: term, 3: index}; a snapshot {1: index, 2: term}.
-// The metadata is {1: member}.
+// The metadata is {1: member}, and the state {1: term, 2: vote}.
 constexpr uint64_t kMetadataRecord = 1;
 constexpr uint64_t kEntryRecord = 2;
+constexpr uint64_t kStateRecord = 3;
 constexpr uint64_t kSnapshotRecord = 5;
 
 uint64_t number_in(protozero::pbf_reader message, uint32_t field) {
@@ -26,6 +27,7 @@ void apply(protozero::pbf_reader record, RaftDisk& disk) {
   const protozero::pbf_reader data = record.get_message();
   if (type == kMetadataRecord) disk.member_id = number_in(data, 1);
   if (type == kEntryRecord) disk.log = {number_in(data, 2), number_in(data, 3)};
+  if (type == kStateRecord) disk.ballot = {number_in(data, 1), number_in(data, 2) != 0};
   if (type == kSnapshotRecord) disk.log = std::max(disk.log, {number_in(data, 2), number_in(data, 1)});
 }
 
@@ -56,6 +58,7 @@ RaftDisk read_raft_disk(const std::filesystem::path& data_dir) {
   }
   RaftDisk disk;
   for (const auto& segment : segments) read_segment(segment, disk);
+  disk.ballot = std::max(disk.ballot, {disk.log.term, true});
   return disk;
 }
 

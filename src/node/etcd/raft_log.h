@@ -15,9 +15,17 @@ struct RaftLogEnd {
   bool empty() const { return index == 0; }
 };
 
+// How far a member has come in Raft's elections. The greater refuses every vote that the lesser refuses.
+struct RaftBallot {
+  uint64_t term = 0;
+  bool is_spent = false;  // It has voted in that term, or has an entry of its leader.
+  auto operator<=>(const RaftBallot&) const = default;
+};
+
 struct RaftDisk {
   uint64_t member_id = 0;
   RaftLogEnd log;
+  RaftBallot ballot;
 };
 
 // Reads a stopped etcd member's write-ahead log, up to the first thing that does not parse.

@@ -9,22 +9,19 @@ using State = EtcdPeerView::State;
 using Members = std::vector<EtcdPeerView>;
 
 const EtcdPeerView kSilent{};
-const EtcdPeerView kStopped{.is_stopped = true};
 const EtcdPeerView kRunning{.state = State::kRunning};
 const EtcdPeerView kEmpty{.state = State::kWaiting, .seen_empty = true};
 
-EtcdPeerView waiting(uint64_t term, uint64_t index) { return {State::kWaiting, {term, index}}; }
+EtcdPeerView waiting(uint64_t term, uint64_t index) {
+  return {State::kWaiting, {term, index}, {term, true}, false, true};
+}
 
-// One letter for each member: it Waits, Founds, Resumes, or waits for the Nodes, the Silent one or the
-// Operator; or
-// '-' if it has no choice to make.
-std::string moves(const Members& members, Duration unchanged_for = 0s,
-                  const std::vector<uint64_t>& seen = {9, 9}) {
+// One letter for each member: it Waits, Founds, Resumes, or asks the Operator. '-' has no choice to make.
+std::string moves(const Members& members, Duration unchanged_for = 0s) {
   std::string letters;
   for (size_t self = 0; self < members.size(); ++self) {
     const bool chooses = members[self].state == State::kWaiting;
-    letters +=
-        chooses ? "WFRNSO"[static_cast<int>(choose_etcd_move(members, self, unchanged_for, seen))] : '-';
+    letters += chooses ? "WFRO"[static_cast<int>(choose_etcd_move(members, self, unchanged_for))] : '-';
   }
   return letters;
 }
@@ -38,25 +35,22 @@ TEST(EtcdRule, AfterTheBarrierAMemberKeepsItsIdentityUnlessItsDiskIsEmptyOrForei
   EXPECT_EQ(choose_etcd_return({.log = {4, 50}, .is_member = true, .term = 3}, 0s), kJoinAsNew);
 }
 
-TEST(EtcdRule, AMemberThatAStartDidWithoutJoinsAsANewOne) {
-  EXPECT_EQ(choose_etcd_return({.log = {3, 50}, .is_member = true, .was_left_out = true, .term = 3}, 0s),
-            EtcdReturn::kJoinAsNew);
-}
-
-TEST(EtcdRule, ADiskFromBeforeTheLeadersTermNeverVotesBesideAPossibleRival) {
+TEST(EtcdRule, ADiskThatHasNotCaughtUpNeverVotesBesideAPossibleRival) {
   using enum EtcdReturn;
   ReturnFacts facts{.log = {2, 10}, .is_member = true, .term = 3, .may_have_rival = true};
   EXPECT_EQ(choose_etcd_return(facts, 1s), kWait);
   EXPECT_EQ(choose_etcd_return(facts, 6s), kJoinAsNew);
   facts.log = {3, 11};
-  EXPECT_EQ(choose_etcd_return(facts, 0s), kKeepIdentity);
+  EXPECT_EQ(choose_etcd_return(facts, 6s), kJoinAsNew);
 }
 
 TEST(EtcdRule, OfFiveMembersTheThreeFreshestStart) {
   const EtcdPeerView old = waiting(2, 10);
   const EtcdPeerView fresh = waiting(3, 51);
-  EXPECT_EQ(moves({old, old, old, fresh, kSilent}, 6s), "RRWR-");
-  EXPECT_EQ(moves({old, old, kSilent, fresh, kSilent}, 6s, {52, 9}), "SS-S-");
+  EXPECT_EQ(moves({old, old, old, fresh, old}), "RRWRW");
+  EXPECT_EQ(moves({old, old, old, fresh, kSilent}, 1s), "RWWR-");
+  EXPECT_EQ(moves({old, old, old, fresh, kSilent}, 6s), "RROR-");
+  EXPECT_EQ(moves({old, old, kSilent, fresh, kSilent}, 6s), "RO-R-");
   EXPECT_EQ(moves({old, kSilent, kSilent, fresh, kSilent}, 1h), "W--W-");
 }
 
@@ -74,62 +68,26 @@ TEST(EtcdRule, AfterAPowerCutTheStalestDiskStaysOut) {
 }
 
 TEST(EtcdRule, AnOldDiskDoesNotMakeAQuorumWithALaggingSurvivor) {
-  EXPECT_EQ(moves({waiting(2, 10), kRunning, waiting(3, 51)}, 1h), "W-R");
+  EXPECT_EQ(moves({waiting(2, 10), kRunning, waiting(3, 51)}, 1h), "O-R");
 }
 
-TEST(EtcdRule, ASilentMemberIsWaitedForAndThenDoneWithout) {
-  EXPECT_EQ(moves({waiting(2, 10), waiting(3, 51), kSilent}, 1s), "WW-");
-  EXPECT_EQ(moves({waiting(2, 10), waiting(3, 51), kSilent}, 6s), "RR-");
+TEST(EtcdRule, NoWaitMakesTwoOfThreeDoWithoutASilentOrFrozenMember) {
+  for (const EtcdPeerView& third : {kSilent, kRunning}) {
+    EXPECT_EQ(moves({waiting(2, 10), waiting(3, 51), third}, 1s), "WR-");
+    EXPECT_EQ(moves({waiting(3, 51), waiting(3, 51), third}, 1h), "RO-");
+    EXPECT_EQ(moves({kRunning, waiting(3, 51), third}, 1h), "-O-");
+  }
   EXPECT_EQ(moves({waiting(2, 10), kSilent, kSilent}, 1h), "W--");
 }
 
-TEST(EtcdRule, AFrozenMemberDoesNotBlockTheOthersForEver) {
-  EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 6s), "W--");
-  EXPECT_EQ(moves({waiting(3, 50), kRunning, kRunning}, 20s), "R--");
-}
-
-TEST(EtcdRule, AFrozenMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
-  const EtcdPeerView started_old{State::kRunning, {2, 10}};
-  const EtcdPeerView started_fresh{State::kRunning, {3, 51}};
-  const EtcdPeerView answering{.state = State::kRunning, .log = {0, 51}, .answers = true};
-  EXPECT_EQ(moves({kRunning, started_old, waiting(2, 9)}, 1h, {51, 51}), "--S");
-  EXPECT_EQ(moves({kRunning, started_old, waiting(3, 51)}, 1h, {51}), "--N");
-  EXPECT_EQ(moves({started_fresh, started_old, waiting(2, 9)}, 1h, {51, 51}), "--O");
-  EXPECT_EQ(moves({started_fresh, started_fresh, waiting(2, 9)}, 1h, {51, 51}), "--R");
-  EXPECT_EQ(moves({kRunning, answering, waiting(3, 51)}, 1h, {51, 51}), "--R");
-  EXPECT_EQ(moves({kRunning, answering, waiting(2, 9)}, 1h, {51, 51}), "--O");
-}
-
-TEST(EtcdRule, ASilentMemberIsDoneWithoutOnlyIfTheNodesBearTheOthersOut) {
-  const Members two = {waiting(3, 52), waiting(3, 51), kSilent};
-  EXPECT_EQ(moves(two, 1h, {}), "NN-");
-  EXPECT_EQ(moves(two, 1h, {51}), "NN-");
-  EXPECT_EQ(moves(two, 1h, {51, 40}), "RR-");
-  EXPECT_EQ(moves(two, 1h, {51, 40, 53}), "SS-");
-}
-
-TEST(EtcdRule, ADiskThatIsBehindNeverStartsOnTheWordOfOneThatMayBeOld) {
-  const EtcdPeerView behind = waiting(2, 10);
-  const EtcdPeerView current = waiting(3, 51);
-  EXPECT_EQ(moves({behind, current, kStopped}, 1h, {51, 51}), "OR-");
-  EXPECT_EQ(moves({behind, {State::kRunning, {3, 51}}, kStopped}, 1h, {51, 51}), "O--");
-  EXPECT_EQ(moves({behind, behind, current, current, kSilent}, 1h, {51, 51}), "RWRR-");
-  EXPECT_EQ(moves({behind, behind, current, kStopped, kStopped}, 1h, {51, 51}), "OOR--");
-}
-
-TEST(EtcdRule, ADiskThatIsBehindJoinsOneThatRanOnUnlessItCouldOutvoteIt) {
-  const EtcdPeerView ran_on{.state = State::kRunning, .log = {0, 51}, .answers = true};
-  EXPECT_EQ(moves({waiting(2, 10), ran_on, kStopped}, 1h, {51, 51}), "R--");
-  EXPECT_EQ(moves({waiting(2, 10), ran_on, kStopped}, 1h, {51, 52}), "S--");
-  EXPECT_EQ(moves({waiting(2, 10), ran_on, kSilent}, 1h, {51, 51}), "O--");
-}
-
-TEST(EtcdRule, AMemberThatKeepsDyingIsDoneWithoutUnlessItIsNeeded) {
-  EtcdPeerView dying = waiting(3, 50);
-  EXPECT_EQ(moves({dying, kRunning, waiting(3, 50)}, 6s).back(), 'W');
-  dying.failed_starts = 2;
-  EXPECT_EQ(moves({dying, kRunning, waiting(3, 50)}, 6s).back(), 'R');
-  EXPECT_EQ(moves({dying, kSilent, waiting(3, 50)}, 6s).back(), 'R');
+TEST(EtcdRule, AMemberThatKnowsOfALaterElectionDoesNotStayOutForThoseThatCouldHoldItAgain) {
+  const EtcdPeerView unaware = waiting(2, 11);
+  EtcdPeerView voter = waiting(2, 10);
+  voter.ballot = {3, true};
+  EXPECT_EQ(moves({unaware, unaware, unaware, voter, kSilent}, 1h), "RROO-");
+  EXPECT_EQ(moves({kRunning, kRunning, unaware, voter, waiting(3, 12)}), "--WWR");
+  EXPECT_EQ(moves({kRunning, kRunning, unaware, voter, voter}, 1h), "--ORO");
+  EXPECT_EQ(moves({unaware, unaware, unaware, voter, voter}), "RRRWW");
 }
 
 }  // namespace
