@@ -32,7 +32,7 @@ They answer from memory, and an id is never used again, so one node's word is fi
 
 One more call to each node when a command first gets a catalogue without etcd, and 1 s if one of them is silent.
 
-## Why the rest is a limit
+## Why the rest was taken for a limit
 
 Take two histories. In one, etcd went down and nothing else happened. In the other, the nodes that answer were first cut off, the group was deleted and made again elsewhere, and the store has heard of neither.
 Every party that the reader can reach has the same bytes in both. So a rule that refuses the second refuses every restore by name while etcd is down. Never using a name again would not help, as the old group would still answer to it.
@@ -48,4 +48,23 @@ The limit is not accepted, and the row stays open. The argument needs a store th
 A node without etcd gives an empty catalogue if the store has none of the group that it knows. The reader now looks at why. If the store has that group's burial, or a live namesake that no node knows to be deleted, the name is refused, and the refusal names `--from-store`.
 Giving the namesake instead would rest on a node's silence about its deletion. The test is `WithoutEtcd.TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf`. It costs one look at the store, only without etcd and only for a group that has no catalogue there.
 
-Left: the store has heard of neither. Keeping a name taken until its burial is stored would close that, and is not built.
+That left the case in which the store has heard of neither.
+
+## The rule
+
+**Without etcd, a name means only the group that has the store's newest catalogue of that name. A name is given out again only once that catalogue is a burial.**
+
+So `group create` first buries the name's last group, and commits only if that record is unchanged. A reader refuses the empty catalogue of a node without etcd, and no longer asks why it is empty.
+
+| For a group that never shipped a catalogue | |
+| --- | --- |
+| Store a burial for it too | Reasoned. It would need a place in the roster, and every `group create` would search the deleted placements for its name |
+| Refuse it without etcd | Built. Nothing that the reader can reach says that the name is still its own |
+
+Reading the code for this showed one more way in. A node that regained etcd in the midst of an answer took the id from memory and the catalogue from etcd, and gave the old group with no mark at all.
+It now checks the name too, unless the record is that group's live catalogue.
+
+The tests, each seen to fail first: `WithoutEtcd.ANameIsNotUsedAgainWhileTheStoreGivesItToTheOldGroup`, `ANameThatTheStoreHasNeverHeardOfIsNotTakenForTheOldGroup` and `ANodeThatRegainsEtcdWhileItAnswersDoesNotVouchForTheOldGroup`.
+
+The cost: a name that has been used cannot be used again while the store is down, and a group that has shipped nothing cannot be restored while etcd is down.
+A `group delete` that failed to reach the store says so, and until it has, such a reader still gets that group's own history. No other group has the name then.

@@ -42,32 +42,23 @@ Task<std::optional<Address>> find_witness_of_deletion(ClusterClient& cluster, Gr
   co_return witness;
 }
 
-// For a group of which the store has no catalogue: whether the store has its burial, or a later namesake.
-Task<bool> is_deleted_in_store(ClusterClient& cluster, Bucket bucket, GroupInfo group) {
-  const std::optional<Catalogue> stored = co_await find_any_catalogue(bucket, group.name);
-  if (!stored) co_return false;
-  if (stored->group.id == group.id) co_return stored->deleted;
-  co_return !stored->deleted && !co_await find_witness_of_deletion(cluster, stored->group);
-}
-
-// A node without etcd goes by the names that it last heard of, so it may give the catalogue of a deleted
-// group.
-Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, Bucket bucket, CatalogueRequest request,
-                                  GroupId known) {
+// A node without etcd goes by the names that it last heard of, so its word counts only if the store's newest
+// catalogue of that name is of the same group: see free_name(). Otherwise it gives an empty catalogue.
+Task<Catalogue> ask_for_catalogue(ClusterClient& cluster, CatalogueRequest request, GroupId known) {
   constexpr int kTries = 3;
   for (int tries = 0; tries < kTries; ++tries) {
     Catalogue loaded = co_await cluster.call_any(request, kPatience);
     if (!loaded.may_lack_bookmarks || loaded.group.id == known) co_return loaded;
     const std::optional<Address> witness = co_await find_witness_of_deletion(cluster, loaded.group);
     if (!witness) {
-      if (loaded.sequence == 0 && co_await is_deleted_in_store(cluster, bucket, loaded.group)) break;
+      if (loaded.sequence == 0) break;
       co_return loaded;
     }
     cluster.prefer(*witness);
   }
   throw Error(ErrorCode::kUnavailable,
-              "{} has been deleted, and it takes etcd to tell whether it was made again. `--from-store` "
-              "gives what the store has under that name",
+              "{} has been deleted or has shipped nothing yet, so it takes etcd to tell which group has that "
+              "name. `--from-store` gives what the store has under it",
               request.group);
 }
 
@@ -119,7 +110,7 @@ Task<Catalogue> Source::ask_and_hold() {
   if (points.empty()) points.emplace_back();
   Catalogue loaded;
   for (const std::optional<Timestamp>& point : points) {
-    loaded = co_await ask_for_catalogue(*cluster_, archive_.bucket, {group_, pin_, point}, id_);
+    loaded = co_await ask_for_catalogue(*cluster_, {group_, pin_, point}, id_);
     if (loaded.may_lack_bookmarks) break;
   }
   if (held == held_) lacks_pin_ = loaded.may_lack_bookmarks;

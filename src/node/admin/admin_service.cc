@@ -4,6 +4,7 @@
 #include "base/util/units.h"
 #include "node/admin/host_register.h"
 #include "node/admin/membership.h"
+#include "node/collect/burial.h"
 
 namespace varve {
 namespace {
@@ -117,7 +118,7 @@ Task<Done> AdminService::create_group(GroupInfo group, Warrant warrant) {
   check_name("group", group.name);
   check_policy(group.policy);
   co_await require_nodes_for(group.policy.copies);
-  KvTransaction also;
+  KvTransaction also = co_await free_name(parts_.kv, parts_.bucket, group.name);
   expect_warrant(also, warrant);
   std::exception_ptr failure;
   try {

@@ -113,6 +113,10 @@ Task<std::optional<Catalogue>> CatalogueService::try_to_get(GroupInfo group, Pin
                                                             std::optional<Timestamp> point) {
   const auto record = co_await load<CatalogueRecord>(kv_, catalogue_key(group.name));
   Catalogue catalogue = record.value.catalogue.group.id == group.id ? record.value.catalogue : Catalogue{};
+  // The id may be from memory. While its catalogue is live, the name cannot have been used again.
+  const bool is_live = catalogue.sequence > 0 && !catalogue.deleted;
+  if (!is_live && (co_await load<GroupInfo>(kv_, group_key(group.name))).value.id != group.id)
+    throw Error(ErrorCode::kUnavailable, "this node is behind on the name {}", group.name);
   catalogue.group = group;
   const StoredBookmarks list = co_await load_bookmarks(kv_, group.id);
   catalogue.bookmarks = list.value.bookmarks;

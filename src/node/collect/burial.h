@@ -15,6 +15,10 @@ struct BuryGroupRequest {
   std::string group;
 };
 
+// A name stays taken until the bucket shows that its last group is deleted, since a reader without etcd goes
+// by the bucket. This buries that group, and returns what the creation of the next must expect of etcd.
+Task<KvTransaction> free_name(Kv& kv, Bucket bucket, std::string name);
+
 void serve_burials(Kv& kv, Bucket bucket, RpcServer& server);
 
 }  // namespace varve

@@ -138,6 +138,30 @@ TEST(WithoutEtcd, ANodeThatMissedADeletionDoesNotHideTheGroupThatWasMadeAgain) {
   }
 }
 
+// Deletes a group, and n3 does not hear of it.
+Task<> delete_unheard(Estate& estate, std::string name = "g") {
+  co_await estate.admin.call_leader(name, MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
+  const GroupInfo group = (co_await estate.admin.call_leader(name, LogStatusRequest{}, 5s)).group;
+  estate.etcd.cut("n3");
+  co_await sleep_for(30s);
+  estate.admin.prefer("n1:1");
+  co_await estate.admin.call_any(DeleteGroupRequest{group}, 10s);
+}
+
+// Why a reader that reaches only n3 gets no catalogue. Empty if it gets one.
+Task<std::string> refusal_by_n3_alone(Estate& estate, std::string name = "g") {
+  for (const NodeName node : {"n1", "n2"}) estate.machines.at(node).node.reset();
+  ClusterClient client(estate.admin_rpc, {"n3:1"});
+  Archive archive({*estate.admin_store, {}}, kMiB);
+  Source source(archive, name, &client);
+  try {
+    co_await source.catalogue();
+  } catch (const Error& error) {
+    co_return error.what();
+  }
+  co_return "";
+}
+
 TEST(WithoutEtcd, TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf) {
   for (const bool is_made_again : {false, true}) {
     SCOPED_TRACE(is_made_again ? "made again" : "only deleted");
@@ -145,13 +169,8 @@ TEST(WithoutEtcd, TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf) {
       TestHost old(estate);
       co_await old.protect();
       co_await old.stop();
-      co_await estate.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
       co_await estate.ship();
-      const GroupInfo first = (co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s)).group;
-      estate.etcd.cut("n3");
-      co_await sleep_for(30s);
-      estate.admin.prefer("n1:1");
-      co_await estate.admin.call_any(DeleteGroupRequest{first}, 10s);
+      co_await delete_unheard(estate);
       co_await estate.admin.call_any(BuryGroupRequest{"g"}, 10s);
       if (is_made_again) {
         co_await estate.admin.call_any(CreateGroupRequest{{{estate.world.random()}, "g"}}, 10s);
@@ -161,20 +180,55 @@ TEST(WithoutEtcd, TheStoreShowsADeletionThatNoNodeThatAnswersHasHeardOf) {
         co_await next.stop();
       }
       co_await sleep_for(5s);
-      for (const NodeName node : {"n1", "n2"}) estate.machines.at(node).node.reset();
-
-      ClusterClient client(estate.admin_rpc, {"n3:1"});
-      Archive archive({*estate.admin_store, {}}, kMiB);
-      Source source(archive, "g", &client);
-      std::string refusal;
-      try {
-        co_await source.catalogue();
-      } catch (const Error& error) {
-        refusal = error.what();
-      }
-      EXPECT_THAT(refusal, testing::HasSubstr("g has been deleted"));
+      EXPECT_THAT(co_await refusal_by_n3_alone(estate), testing::HasSubstr("g has been deleted"));
     });
   }
+}
+
+TEST(WithoutEtcd, ANameIsNotUsedAgainWhileTheStoreGivesItToTheOldGroup) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost old(estate);
+    co_await old.protect();
+    co_await old.stop();
+    co_await estate.ship();
+    co_await delete_unheard(estate);
+    const CreateGroupRequest again{{{estate.world.random()}, "g"}};
+    estate.store.faults().down = true;
+    EXPECT_EQ(co_await failure_of(estate.admin_rpc.call("n1:1", again, 60s)), ErrorCode::kUnavailable);
+    estate.store.faults().down = false;
+    co_await estate.admin_rpc.call("n1:1", again, 60s);
+    EXPECT_THAT(co_await refusal_by_n3_alone(estate), testing::HasSubstr("g has been deleted"));
+  });
+}
+
+TEST(WithoutEtcd, ANameThatTheStoreHasNeverHeardOfIsNotTakenForTheOldGroup) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost other(estate);
+    co_await other.protect();
+    co_await other.stop();
+    co_await estate.ship();
+    estate.store.faults().down = true;
+    co_await estate.admin.call_any(CreateGroupRequest{{{estate.world.random()}, "h"}}, 10s);
+    co_await delete_unheard(estate, "h");
+    co_await estate.admin.call_any(CreateGroupRequest{{{estate.world.random()}, "h"}}, 10s);
+    estate.store.faults().down = false;
+    EXPECT_THAT(co_await refusal_by_n3_alone(estate, "h"), testing::HasSubstr("or has shipped nothing"));
+  });
+}
+
+TEST(WithoutEtcd, ANodeThatRegainsEtcdWhileItAnswersDoesNotVouchForTheOldGroup) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost old(estate);
+    co_await old.protect();
+    co_await old.stop();
+    co_await estate.ship();
+    co_await delete_unheard(estate);
+    const GroupInfo second{{estate.world.random()}, "g"};
+    co_await estate.admin.call_any(CreateGroupRequest{second}, 10s);
+    const auto healing = runtime().at(now() + 500ms, [&] { estate.etcd.heal(); });
+    const Catalogue given = co_await estate.admin_rpc.call("n3:1", CatalogueRequest{"g"}, 10s);
+    EXPECT_TRUE(given.group.id == second.id || given.may_lack_bookmarks);
+  });
 }
 
 TEST(WithoutEtcd, ARestartThatLosesNothingIsNoGap) {
