@@ -108,6 +108,8 @@ TEST(Bookmarks, ALongListIsNotWrittenToEtcdAgainByEachCommitOrBookmark) {
     const size_t whole =
         encode(co_await site.admin.call_leader("g", ListBookmarksRequest{}, kPatience)).size();
     EXPECT_LT(co_await bytes_written(site, make_bookmarks(site, kMany, kMany + kMore)), kMore * whole / 8);
+    const auto commit_bookmarks = [&]() -> Task<> { co_await site.ship("g"); };
+    EXPECT_LT(co_await bytes_written(site, commit_bookmarks()), whole / 4);
     const auto commit = [&]() -> Task<> { co_await site.fill("g", 1); };
     EXPECT_LT(co_await bytes_written(site, commit()), whole / 4);
     co_await expect_stored_as_listed(site, store, kMany + kMore);
