@@ -16,6 +16,7 @@ import os
 import random
 import re
 import sqlite3
+import string
 import sys
 import tarfile
 import time
@@ -23,6 +24,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 STATUSES = ["CREATED", "PICKED_UP", "IN_TRANSIT", "AT_DEPOT", "OUT_FOR_DELIVERY", "DELIVERED", "EXCEPTION"]
+PASSAGE = 16  # lines that stay together
 SEED = int(os.environ.get("SEED", 1))
 rng = random.Random(SEED)
 below = rng.randrange
@@ -32,15 +34,22 @@ def stamp(seconds: int) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(1_700_000_000 + seconds))
 
 
-def text_from(corpus_path: str) -> Callable[[int], str]:
-    """Returns a function that gives so many consecutive lines."""
+def unrepeated_lines(corpus_path: str) -> Iterator[str]:
+    """The corpus again and again, in shuffled passages. Each pass has its own alphabet, so no line recurs."""
     lines = Path(corpus_path).read_text().split("\n")
+    starts = list(range(0, len(lines), PASSAGE))
+    while True:
+        letters = "".join(rng.sample(string.ascii_lowercase, 26))
+        alphabet = str.maketrans(string.ascii_letters, letters + letters.upper())
+        rng.shuffle(starts)
+        for start in starts:
+            yield from "\n".join(lines[start : start + PASSAGE]).translate(alphabet).split("\n")
 
-    def text(count: int) -> str:
-        first = below(len(lines) - count)
-        return " ".join(lines[first : first + count])
 
-    return text
+def text_from(corpus_path: str) -> Callable[[int], str]:
+    """Returns a function that gives the next so many lines."""
+    lines = unrepeated_lines(corpus_path)
+    return lambda count: " ".join(itertools.islice(lines, count))
 
 
 def corpus(out_path: str) -> None:
@@ -205,4 +214,5 @@ if __name__ == "__main__":
     commands = {generator.__name__: generator for generator in generators}
     if len(sys.argv) < 3 or sys.argv[1] not in commands:
         sys.exit(__doc__)
+    rng.seed(f"{SEED} {sys.argv[1]}")  # Or two programs would write the same rows.
     commands[sys.argv[1]](*sys.argv[2:])
