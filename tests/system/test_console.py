@@ -187,7 +187,8 @@ def test_a_bookmark_from_before_a_step_of_the_clocks_is_offered_by_its_position(
     console.enter("token", token(lab)["token"])
     console.click("//td//a[.='g']")
     console.enter("point", "good")
-    console.see("varve restore g@position:", "#answer")
+    position = lab.json("restore", "g@good", "--to", lab.fresh_path("x"))["position"]
+    console.see(f"varve restore g@position:{position} ", "#answer")
     assert download(console, folder) == image
 
 

@@ -138,7 +138,8 @@ def test_the_console(lab, browser):
     see("3 of 3")
     click("//a[.='g']")
     click("//button[.='good']")
-    see("varve restore g@position:", "#answer")
+    position = lab.json("restore", "g@good", "--to", lab.fresh_path("x"))["position"]
+    see(f"varve restore g@position:{position} ", "#answer")
     see(" --to ./g-20", "#answer")
     click("//button[.='Pick the moment before']")
     see("can be restored", "#answer")
