@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [two narrow cases](#still-open).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [one narrow case](#still-open).
 
 ## How it showed
 
@@ -127,10 +127,12 @@ What had put us off was a warning that stays. It need not: a running splitter vo
 | From when? | The end; the later of etcd's note and the splitter's last record | The second. A leader that has gone back ends in ticks of its own |
 | The silent copy has writes that the log lacks | Drop them and open a gap; append them | Append them. If the host is gone, nothing else has them. The moments between are a gap if a later record shows the commit |
 | And if none shows it? | Append at once; never; after 15 s | After 15 s. Every crash of a busy leader leaves such records, and a host that was only cut off can still prove those moments |
-| A deposed leader whose follower forgot the seal | A lease; let the splitter refuse earlier epochs | The second. If the splitter never met the successor, it has not vouched there. If it has, it goes back only on etcd's word |
+| A deposed leader whose follower forgot the seal | A lease; let the splitter refuse earlier epochs | The second. If the splitter never met the successor, it has not vouched there. If it has, it goes back only on etcd's word. It saves the epoch before it vouches, so that holds after a crash too |
 
 The price: a host that dies together with one of its group's nodes leaves a warning until one of them is back. If the host is first, it compares its volumes, and that stretch stays unproven.
-A failover costs each volume one vouch, and no more commits of etcd: the list of silent copies goes in with the swap, and out with a release. The write path is as before. The code grew by about 300 lines, and we found nothing that it makes needless.
+A failover costs each volume one vouch and one save of its note, and no more commits of etcd: the list of silent copies goes in with the swap, and out with a release. The write path is as before. The code grew by about 300 lines, and we found nothing that it makes needless.
+
+At first the silent copy was asked once a second, and `Doubt.ARollingRestartOrACleanStopCausesNone` still found the warning a second after a restart. It is now asked every 200 ms.
 
 Writes are put back only up to the volume's first lost record that is no write or routine check, such as a vouch or an attachment: replayed late, those would say what is no longer true. The rest are then only on the primary, and later moments keep their warning.
 
@@ -153,9 +155,5 @@ One that crashed before its state directory knew cannot, and leaves the write on
 
 ## Still open
 
-Both were found by reading, have no test, and are no limits.
-
-| Case | What would close it |
-| --- | --- |
-| A splitter remembers its last epoch only while it runs. If it vouches to the successor, crashes before its state directory knows that, and then reaches only the deposed leader, it writes there while the successor's moments count as exact | Saving the epoch in the state directory before each vouch |
-| Writes behind a lost vouch or attachment are not put back, though a journal has them. Their moments are not called exact | A record that takes such a one's number and hash, and says nothing |
+Writes behind a lost vouch or attachment are not put back, though a journal has them. Their moments are not called exact, and the primary has them. This was found by reading, has no test, and is no limit:
+a record that takes such a one's number and hash, and says nothing, would close it.

@@ -30,11 +30,15 @@ std::span<const Record> compressed(std::span<const Record> records) {
 
 }  // namespace
 
-Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
+Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached, Epoch kept,
+                       std::function<Task<>(Epoch)> keep)
     : cluster_(cluster),
       group_(attached.group),
       volume_(attached.id),
       volume_name_(attached.state.name),
+      epoch_(kept),
+      kept_(kept),
+      keep_(std::move(keep)),
       session_(attached.state.session),
       progress_{.saved = attached.state.last_write,
                 .position = attached.position,
@@ -45,6 +49,14 @@ Attachment::Attachment(ClusterClient& cluster, const VolumeView& attached)
                 .write_hash = attached.state.write_hash},
       began_(attached.state.session_began) {
   tasks_.spawn(run());
+}
+
+Task<> Attachment::keep_epoch() {
+  while (keep_ && kept_ != epoch_) {
+    const Epoch epoch = epoch_;
+    co_await keep_(epoch);
+    kept_ = epoch;
+  }
 }
 
 WriteId Attachment::append(Record record) {
@@ -87,6 +99,7 @@ Task<> Attachment::run() {
         co_await cluster_.rpc().call(at->leader, check, kWriteTimeout);
       }
       epoch_ = at->epoch;
+      if (std::ranges::count(unsaved_.all(), RecordKind::kVouch, &Record::kind) > 0) co_await keep_epoch();
       at = co_await stream_to(*at);
       continue;
     } catch (const Error& error) {

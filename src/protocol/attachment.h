@@ -11,8 +11,13 @@ namespace varve {
 
 class Attachment final : Channel::Listener {
  public:
-  // `attached` is the reply to an AttachRequest.
-  Attachment(ClusterClient& cluster, const VolumeView& attached);
+  // `attached` is the reply to an AttachRequest. Even after a crash, a splitter must not go back to an
+  // earlier epoch than it has vouched in. So `keep` makes an epoch durable, and `kept` is the last such.
+  Attachment(ClusterClient& cluster, const VolumeView& attached, Epoch kept = {},
+             std::function<Task<>(Epoch)> keep = {});
+
+  // Await it just before a kVouch is appended.
+  Task<> keep_epoch();
 
   // Queues the record, and fills in its volume and write id. All that is appended in one turn of the loop is
   // sent together. The caller bounds how much is unsaved. Another thread may share the payload a little
@@ -60,6 +65,8 @@ class Attachment final : Channel::Listener {
   VolumeId volume_;
   std::string volume_name_;
   Epoch epoch_;  // Of the last leader that it has sent to.
+  Epoch kept_;
+  std::function<Task<>(Epoch)> keep_;
   Session session_;
   WriteReply progress_;
   Fifo<Record> unsaved_;

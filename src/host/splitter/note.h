@@ -103,6 +103,8 @@ struct Note {
   // Every acknowledged write is durable on the primary. A splitter before 0.4.0 did not see to that.
   bool is_written_through = false;
 
+  Epoch epoch;  // It has vouched in no later one.
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
     if (!rollback_promises.empty()) rolled_back.clear();

@@ -168,7 +168,10 @@ Task<> Protection::join() {
   const std::vector<Range> in_doubt =
       co_await replica_.judge_primary(view, may_start_alone() ? patience() : 4 * kPatience);
   if (!is_serving()) co_await opener_.lineage().confirm();
-  log_ = std::make_unique<Attachment>(replica_.host.cluster, view);
+  log_ = std::make_unique<Attachment>(replica_.host.cluster, view, note_.epoch, [this](Epoch epoch) {
+    note_.epoch = epoch;
+    return replica_.ledger.save();
+  });
   opener_.spend();
   replica_.host.establish();
   if (!replica_.is_reconciled()) {

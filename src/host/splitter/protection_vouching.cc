@@ -69,6 +69,7 @@ Task<> Protection::vouch() {
   const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
   if (!may_go_alone) note_.max_stall.reset();
   if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
+  co_await log_->keep_epoch();
   const Instant sent = now();
   was_away_ = was_away_ || has_stood_still();
   const Vouch promise{may_go_alone ? std::optional(progress.time) : std::nullopt, note_.recheck.has_value(),

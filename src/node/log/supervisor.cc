@@ -18,6 +18,7 @@ constexpr Duration kLongestReviewInterval = 100ms;
 constexpr size_t kUrgentAttempts = 3;
 constexpr Duration kLongestRetryPause = 250ms;
 constexpr Duration kRepairInterval = 1s;
+constexpr Duration kHearingInterval = 200ms;  // A node's restart must not leave a warning for long.
 constexpr Duration kImprovementInterval = 1s;
 constexpr Duration kSpreadingInterval = 5s;  // A copy that was stuck may seem well as soon as it is idle.
 constexpr Duration kLongestCalm = 1min;
@@ -434,7 +435,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   group.repairing.spawn(repeat("restoring the copies of " + name, kRepairInterval,
                                [this, leader] { return repair_spans(context_, *leader); }));
   group.repairing.spawn(
-      repeat("hearing the late copies of " + name, kRepairInterval,
+      repeat("hearing the late copies of " + name, kHearingInterval,
              [this, leader, admission] { return hear_late_copies(context_, *leader, *admission); }));
 }
 

@@ -428,6 +428,14 @@ TEST(GoneBack, ASplitterDoesNotReturnToALeaderWhoseFollowerHasForgottenItsSeal) 
     cluster.network.heal();
     part({"n1", "n2", "host"}, {"n3", "n4"});
     EXPECT_EQ(co_await failure_of(with_timeout(1min, "a write", host.write())), ErrorCode::kUnavailable);
+
+    // Nor does the next splitter, after a crash.
+    ClusterClient restarted(host.rpc, LogCluster::seeds());
+    const VolumeView view = co_await restarted.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 10s);
+    Attachment next(restarted, view, (co_await load<Placement>(*cluster.kv, key)).value.open.epoch);
+    const WriteId write = next.append(make_zero(0, 512));
+    EXPECT_EQ(co_await failure_of(with_timeout(1min, "a write", next.wait_until_saved(write))),
+              ErrorCode::kUnavailable);
   });
 }
 

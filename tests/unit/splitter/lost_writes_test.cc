@@ -22,5 +22,17 @@ TEST(LostWrites, TheGapBeginsAtTheDeadSplittersLastRecord) {
   });
 }
 
+TEST(LostWrites, AStateDirectoryKnowsOfEachEpochThatItsSplitterHasVouchedIn) {
+  tell([](Story& story) -> Task<> {
+    Estate& estate = story.estate;
+    const LogStatus before = co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s);
+    estate.machines.at(before.leader).node.reset();
+    while (!(co_await estate.state()).unproven_stretches().empty()) co_await sleep_for(1ms);
+    story.host.power_cut();
+    const Note note = open_note((co_await story.host.state.load("g@v.note")).value());
+    EXPECT_EQ(note.epoch, (co_await estate.admin.locate("g", 5s)).epoch);
+  });
+}
+
 }  // namespace
 }  // namespace varve::splitter
