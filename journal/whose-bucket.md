@@ -39,6 +39,8 @@ No stamp is deleted now. A first start leaves up to three objects of 50 bytes fo
 
 ## The limit
 
+This was our first argument. It [did not hold](#a-second-models-reading).
+
 An empty bucket into which two stamps are delivered a second time is the same, request for request, as the real one after losing everything else. A rule that survives the loss of one proof of n falls to n − 1 such deliveries.
 What is shipped there is lost by a store that acknowledged it, served it back and then dropped it.
 
@@ -72,3 +74,25 @@ A commit with new objects takes one more GET, and a node's confirmation, every 1
 ## A second model's reading
 
 Two stamps that are delivered again are not accepted as a limit, and are an open row. Requiring all three would refuse that bucket, and the options above call a conditional write airtight, so it is a trade-off. It is far narrower than the bug that it replaces, whose cases the tests assert.
+
+## Stamps alone no longer excuse a loss
+
+The rule forgave one lost proof on the word of the others, and those are tiny objects that were uploaded together, so they are repeated together too.
+
+| Option | |
+| --- | --- |
+| Require all three | One lost object stops a cluster with years of history, and three deliveries still pass |
+| Upload each stamp on condition of an earlier object | That object's upload can be delivered again too. We were wrong to call conditional writes airtight |
+| Hold a new group to the last commit of every other | One lost object of an idle group would stop all new groups |
+| **A missing proof is forgiven only in a bucket that shows history** | Built |
+
+History is a pack or timeline object that a catalogue in etcd names. Its upload was read back from a proven bucket before that commit.
+A group with no changes of its own in the store also asks for one such object before it commits, if there should be any, however many stamps it sees.
+
+It costs a confirmation and one GET, once in a group's life. A cluster that loses its label or a stamp before it has any history now waits for `adopt`, which gives nothing up.
+
+`EmptyBucket.DoesNotPassForOursWithAnyOfItsLabelAndStamps` delivers every set of the four again, with and without history. It failed before, first at two stamps.
+
+What is left is a store that is given the bucket's content again. In one history, a new cluster's node uploads the label and the stamps, and the store keeps them. In the other, the store loses its disk, and all four are delivered to it again.
+Both buckets then hold every object that etcd knows to be stored, so every request gets the same answer, and a design that ever ships, ships into both. With history it takes one of its objects as well, which is then the real bucket after it has lost the rest.
+Either way, the store later destroys what it acknowledged and served back.

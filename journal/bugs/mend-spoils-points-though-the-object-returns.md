@@ -56,3 +56,25 @@ Until then each collection scans a part of one moment's map. While a large volum
 ## A second model's reading
 
 The test asserts that no new point is spoiled. The row stays open for the points that an earlier release spoiled. Where their objects have been collected nothing can help, but no argument was made for a bucket that still has them all.
+
+## The fourth: linking old checkpoints
+
+The reading was right. While such a checkpoint is within `keep_all`, the span before it is whole, and its end has the true content of every lost range.
+
+| Option | |
+| --- | --- |
+| Let a reader go back span by span | Thinning drops the spans between, and a collection would not know what to keep |
+| Give it an ordinary fallback | Those checkpoints were made because the newest segment was lost, so the last record's ranges are lost too. That would give wrong bytes |
+| Search each timeline once, on its leader | It reads a layer for each span of three days, between two commits, in every cluster |
+| **Retain the moments on both sides of the last record, and keep such a span to its end** | Built. For any other span, that marks nothing new |
+
+A check that meets the missing pack looks for these checkpoints, and has the leader record both moments as fallbacks. So does a collection before it thins, while that damage is on record.
+A lost piece that names no fallback belongs to the last linked checkpoint up to its moment. We had rejected that rule for its wrong bytes, and three things now prevent those:
+all checkpoints since `all_since` are linked at once or none is, a reader that cannot open one does not go on to an earlier one, and a reader whose moment has expired is refused when it takes a newer catalogue.
+
+Our first form looked only in the groups that the damage spoils, and the real release's case still failed. Once the segments are back, a check names the pack but no group.
+
+`OldCheckpoint.*` compares two such checkpoints with a model, under thinning. `test_a_point_that_the_old_release_spoiled_is_whole_once_its_objects_are_back` has the last release make one.
+
+What is left is a checkpoint that had left `keep_all` before it was linked. That thinning cut the closed span's last segments from its page, and the collection swept them, with the data that only they named.
+Two histories that differ only in those writes then leave the same bucket, so no design can restore the point in both. `check` still names it.

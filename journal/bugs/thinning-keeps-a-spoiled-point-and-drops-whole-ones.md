@@ -65,3 +65,32 @@ Each thinning lists the records of damage in etcd, and a collection asks for up 
 
 The limit is not accepted as it stands, and the row stays open. The argument holds for damage after the last look. But the last look at a pack's *bytes* can be a month before the thinning, and rot in that month can be both told and survived: read what the chosen point needs, and keep another if that fails.
 The table above rejects that for its downloads, which is a trade-off. It is also Varve, and not the store, that deletes the whole points. The tests do assert the loss since the last listing, and the nearest point. The known-issue case of this name shows the rot.
+
+## The last look
+
+**A moment is dropped only once what it has overwritten of the point before it has been read back.** What it has not overwritten spoils both or neither, so it needs no reading.
+
+| Option | |
+| --- | --- |
+| Compare a listing's checksums | A store lists what it noted at the upload, so rot changes none. Not built |
+| Compare its sizes | It shows only a pack that was cut short or replaced, but it is free. Built too |
+| Read the whole point | Every volume, each hour |
+| Thin only behind the scrub | A month of every moment, in place of three days |
+| Read each pack once, when the present stops naming it | It misses bases, and rot in the overwritten part of a pack |
+| **Read what was overwritten** | Built (`node/collect/last_look.cc`) |
+
+- The collector reads, so no commit waits. Reading takes time, so the leader is held to the plan that was looked at.
+- A period goes in steps: a day's in 24. Reading from its point at each would cost 12 times the day's changes. A step in the middle reads only its own ranges, and the last reads all again.
+- We first meant to leave the choice of a whole moment to a check. But a check bisects only since `all_since`, so a second tier lost its whole points even to damage that was on record. The look now finds the first whole moment itself: it draws an extent that cannot be read, goes to where that is covered, and repeats. That search has no allowance.
+- The bug's own case still failed then. The moment was kept, but lay in a stretch that "may be spoiled", so nothing listed it. A check now scans each such stand-in, and cuts it out of the stretches of the packs that it does not need.
+- Looking at one period after another was slower than periods of 2 s pass, and `gc` timed out in the simulator. Sixteen now go side by side.
+
+`Damage.APeriodKeepsAWholePointThoughAPackHasRottedUnseen` has a named pack, a base, a second tier, and two rotten packs with an instant between them. `Damage.APackThatAListingShowsCutShortIsPutOnRecord` has the sizes.
+
+### What is left
+
+Rot after the look is the limit above. The other part is what the link has no room to read. Take two histories that differ in one overwritten byte of the point, which has rotted in the second. Only a download of that byte tells them apart, and
+in the first the period must be thinned. So a design that is always right downloads every such byte, for each tier. Under even writes that is all new data once for each tier, before any base or whole frame is counted,
+and an estate whose new data takes over half its link cannot do that for two tiers at any price.
+
+Where to stop below that is a choice, and not a limit. A look stops at 5% of the link (`kShareOfLastLook`), since downloads are paid for. A group that needs less is covered whole, and a busier one from its lowest addresses up.

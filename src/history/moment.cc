@@ -216,7 +216,7 @@ Task<Scan> Moment::scan_in(Opened& opened, SpotRange range) {
   if (scan.extents.empty()) {
     co_await add_shipped(opened);
     Scan shipped = co_await opened.view.scan(source_.archive().blocks, range);
-    shipped = co_await opened.fallbacks->fill_in(std::move(shipped));
+    shipped = co_await opened.fallbacks->fill_in(std::move(shipped), mark_);
     scan = co_await lay_over(std::move(shipped), tail.extents, range.from);
   }
   std::erase_if(scan.extents, [](const Extent& extent) { return extent.is_zeros(); });

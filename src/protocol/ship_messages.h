@@ -6,6 +6,7 @@
 #include "clients/net/rpc.h"
 #include "protocol/warrant.h"
 #include "stored/catalogue/catalogue.h"
+#include "stored/timeline/retention.h"
 
 namespace varve {
 
@@ -121,6 +122,7 @@ struct DeleteBookmarkRequest {
 struct Thinned {
   std::optional<Timeline> timeline;  // What is left.
   std::string trouble;               // Or why it could not be done.
+  Retention plan;
 };
 
 // Applies the group's retention. A dry run commits nothing.
@@ -129,6 +131,8 @@ struct ThinRequest {
   using Reply = Thinned;
   GroupId group;
   bool dry_run = false;
+  bool only_plans = false;               // With `dry_run`: the reply has no timeline.
+  Retention at_least{Timestamp::max()};  // An earlier plan, whose moments all stay.
 };
 
 using RangesByVolume = std::map<std::string, std::vector<Range>>;
@@ -143,6 +147,7 @@ struct MendRequest {
   static constexpr std::string_view kMethod = "ship.mend";
   using Reply = Mended;
   GroupId group;
+  std::vector<Timestamp> unlinked;  // Checkpoints to give fallbacks: see stored/timeline/fallbacks.h.
 };
 
 // For a bucket that was emptied: no moment so far is a point any more, and every volume is copied again.

@@ -447,6 +447,57 @@ def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes
         lab.assert_exact(point, from_store=True)
 
 
+def test_a_point_that_the_old_release_spoiled_is_whole_once_its_objects_are_back(make_site):
+    """With a segment away for 384 commits, and then the newest too, it made a checkpoint without a fallback."""
+    site = make_site(
+        store_latency="1ms-5ms", store_errors=0, store_list_delay="0s", set="node.upload_cache=0"
+    )
+    lab, away = site.lab, {}
+    folder = lab.data_dir(lab.names("store")[0]) / "objects/varve/timelines"
+    lab.create_group("g")
+    host = site.add_host("h", "g/v", size=64 * MiB)
+    assert host.stop() == 0
+    host.command += ["--copy-rate", "100KB/s"]  # So that the volume is not copied again meanwhile.
+    host.start()
+    client = host.client("g/v")
+
+    def commit(size=4096):
+        """Returns the objects that it added."""
+        before = set(folder.rglob("*+object"))
+        client.pwrite(os.urandom(size), 0)
+        lab.wait("g", "shipped")
+        return set(folder.rglob("*+object")) - before
+
+    def hide(segment):
+        away[segment] = segment.rename(lab.fresh_path("away"))
+
+    commit(30 * MiB)
+    hide(min(commit()))
+    hide(max([commit() for _ in range(400)][-1]))
+    with lab.start_varve("check"):
+        wait_until(
+            lambda: "ranges were lost" in lab.try_restore("g@latest", lab.fresh_path("x"), True).stderr,
+            "the checkpoint",
+        )
+    point, image = lab.bookmark("g", "month-end", "--pin"), lab.primary("g/v").read_bytes()
+    commit()
+    client.shutdown()
+    host.stop()
+    site.installed = dict.fromkeys(site.installed, VARVE)
+    lab.kill(*site.installed)
+    for segment, place in away.items():
+        place.rename(segment)
+    site.use_new_commands()
+    wait_until(lambda: site.new("group", "show", "g", expect=None).returncode == 0, "the cluster", 120)
+    assert lab.try_restore(point, lab.fresh_path("x")).returncode == 6
+
+    lab.varve("check", expect=None)
+    lab.varve("check", "--read-data")
+    lab.varve("gc")
+    for from_store in (False, True):
+        assert (lab.restore(point, from_store) / "v.img").read_bytes() == image
+
+
 def test_an_estate_with_postgresql(make_site):
     """scripts/upgrade --large makes it 12 nodes and 100 hosts."""
     nodes, hosts = map(int, os.environ.get("VARVE_UPGRADE_SIZE", "4,6").split(","))

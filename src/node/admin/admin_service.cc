@@ -100,8 +100,7 @@ Task<StoredHistory> AdminService::stored_history(std::string group) {
   for (const auto& [key, record] : damage_.all()) {
     const Damage& damage = record.second;
     history.has_unchecked_damage = history.has_unchecked_damage || !damage.is_checked;
-    std::ranges::copy_if(damage.spoils, std::back_inserter(history.spoiled),
-                         [&](const SpoiledPoints& spoiled) { return spoiled.group == group; });
+    std::ranges::copy(spoiled_stretches(damage, group), std::back_inserter(history.spoiled));
   }
   co_return history;
 }

@@ -81,6 +81,23 @@ Task<bool> lacks_latest_commits(Kv& kv, Bucket bucket) {
   co_return lacks;
 }
 
+Task<Witness> find_witness(Kv& kv, Bucket bucket) {
+  Witness witness;
+  for (const CatalogueRecord& record : co_await load_all<CatalogueRecord>(kv, catalogue_key(""))) {
+    const Span& open = record.catalogue.timeline.open;
+    std::vector<std::string> keys;
+    for (const LayerRef& layer : open.base.layers) keys.push_back(timeline_key(layer.root.object));
+    if (!open.segments.empty()) keys.push_back(timeline_key(open.segments.front().id));
+    for (const PackId pack : record.objects.packs) keys.push_back(pack_key(pack));
+    for (const ObjectId object : record.objects.timelines) keys.push_back(timeline_key(object));
+    for (const std::string& key : keys) {
+      if (co_await has_object(bucket, key)) co_return Witness{key};
+    }
+    if (!witness.is_lacking) witness.is_lacking = !(co_await find_lost(kv, bucket, record)).empty();
+  }
+  co_return witness;
+}
+
 Task<OtherNodes::Votes> OtherNodes::compare(std::string key, bool is_present) const {
   std::vector<Address> others;
   for (const auto& [name, node] : directory.nodes().all()) {

@@ -23,6 +23,13 @@ Task<> require_objects(Kv& kv, Bucket bucket, CatalogueRecord record);
 // committed elsewhere. One lost object is not enough for that.
 Task<bool> lacks_latest_commits(Kv& kv, Bucket bucket);
 
+// What the bucket shows of the packs and timeline objects that etcd names.
+struct Witness {
+  std::string key;          // Of one that it has, if any.
+  bool is_lacking = false;  // It has none, though some are neither freed nor given up.
+};
+Task<Witness> find_witness(Kv& kv, Bucket bucket);
+
 // To any node, about the bucket that its own settings lead to.
 struct HasObjectRequest {
   static constexpr std::string_view kMethod = "catalogue.has_object";

@@ -59,6 +59,13 @@ Task<bool> may_stamp(Kv& kv, const Bucket& bucket, const Owner& owner) {
   co_return stored.highest == 0 && !owner.has_had_bucket() && !co_await holds_history(bucket);
 }
 
+// An empty bucket may get any upload a second time, so one that lacks a proof must show some history as well.
+Task<bool> is_proven(Kv& kv, const Bucket& bucket, bool has_label,
+                     const std::vector<size_t>& missing_stamps) {
+  if (has_label && missing_stamps.empty()) co_return true;
+  co_return proves_bucket(missing_stamps) && !(co_await find_witness(kv, bucket)).key.empty();
+}
+
 // What one look at the bucket has found.
 struct Signs {
   std::optional<Label> label;
@@ -81,7 +88,8 @@ Task<Signs> read_signs(Kv& kv, const Bucket& bucket, const Owner& owner) {
     }
   });
   signs.is_ours =
-      owner.stamps.empty() ? co_await may_stamp(kv, bucket, owner) : proves_bucket(signs.missing_stamps);
+      co_await (owner.stamps.empty() ? may_stamp(kv, bucket, owner)
+                                     : is_proven(kv, bucket, signs.label.has_value(), signs.missing_stamps));
   co_return signs;
 }
 
@@ -149,7 +157,14 @@ Task<Versioned<Owner>> load_owner(Kv& kv) {
 }
 
 Task<bool> is_our_bucket(Kv& kv, const Bucket& bucket, const Owner& owner) {
-  return owner.stamps.empty() ? may_stamp(kv, bucket, owner) : has_stamps(bucket, owner.stamps);
+  if (owner.stamps.empty()) co_return co_await may_stamp(kv, bucket, owner);
+  bool has_label = false;
+  std::vector<size_t> missing;
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+    if (part == 0) has_label = (co_await find_label(bucket, label_key(owner.era))).has_value();
+    if (part == 1) missing = co_await find_missing_stamps(bucket, owner.stamps);
+  });
+  co_return co_await is_proven(kv, bucket, has_label, missing);
 }
 
 // Other nodes look and mend at the same time. So a refusal or a change counts only if etcd's record is still

@@ -1,5 +1,5 @@
-// Tells this cluster's bucket from an empty one at the same address. The bucket is ours while it has two of
-// the three stamps that etcd names.
+// Tells this cluster's bucket from an empty one at the same address. It must have two of the three
+// stamps that etcd names, and ownership.cc asks for more.
 //
 // A stamp is an object with a random name, uploaded once, before etcd names it. So an upload that lands late
 // overwrites nothing, and proves nothing unless etcd has taken it. None is ever deleted. A lost stamp is

@@ -39,6 +39,9 @@ class Checker {
 
   // An early moment of `source` that needs no damaged pack, unless its newest needs one.
   Task<std::optional<Timestamp>> find_whole_moment(Source& source);
+
+  // Also true if that moment cannot be opened.
+  Task<bool> may_need(const Timeline& timeline, Timestamp moment, PackId pack);
   Archive& archive() { return archive_; }
 
  private:

@@ -141,6 +141,23 @@ Task<RangesByVolume> Checker::spoiled_ranges(Source& source, PackId pack) {
   co_return by_volume;
 }
 
+Task<bool> Checker::may_need(const Timeline& timeline, Timestamp moment, PackId pack) {
+  bool touches = false;
+  try {
+    const OpenView opened = co_await open_view(archive_.blocks, timeline, {moment});
+    const View view = co_await opened.finish();
+    co_await view.scan_all(archive_.blocks, {}, [&](Extents extents) -> Task<> {
+      for (const Extent& extent : extents)
+        touches = touches || co_await taint_of(pack).touches(range_of(extent.piece));
+      co_await yield();
+    });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged && error.code() != ErrorCode::kNotRetained) throw;
+    touches = true;
+  }
+  co_return touches;
+}
+
 // Writes cover what a damaged pack holds, so it bisects. Whatever it returns, it has seen to be whole.
 Task<std::optional<Timestamp>> Checker::find_whole_moment(Source& source) {
   const auto [known, is_first] = whole_moments_.try_emplace(source.group());

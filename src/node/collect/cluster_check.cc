@@ -6,6 +6,7 @@
 #include "node/collect/checker.h"
 #include "node/collect/damage.h"
 #include "node/collect/heal.h"
+#include "node/collect/old_checkpoints.h"
 #include "node/collect/rebuild.h"
 #include "node/collect/roots.h"
 
@@ -147,6 +148,7 @@ class ClusterCheck {
         // An end that was found earlier holds, unless what was lost then hid more that needs this pack.
         if (known.contains(pack) && !after_repair_) take_end(known.at(pack), spoiled);
         co_await heal_pack(cluster_, checker_, pack, spoiled);
+        co_await except_stand_ins(pack, spoiled, known);
       }
       co_await save(pack, damage);
     }
@@ -155,6 +157,18 @@ class ClusterCheck {
         co_await clear_damage(parts_.kv, object);
       } else if (is_sound(object)) {
         co_await save(object, {damage.key, damage.what});
+      }
+    }
+  }
+
+  // So that they are listed as restorable.
+  Task<> except_stand_ins(PackId pack, SpoiledPoints& spoiled, const std::map<PackId, Damage>& known) {
+    const auto name_of = [](const Catalogue& catalogue) { return catalogue.group.name; };
+    const Timeline& timeline = std::ranges::find(catalogues_, spoiled.group, name_of)->timeline;
+    for (const auto& [object, damage] : known) {
+      for (const auto& [group, moment] : damage.stand_ins) {
+        if (group == spoiled.group && !co_await checker_.may_need(timeline, moment, pack))
+          spoiled.except.insert(moment);
       }
     }
   }
@@ -169,7 +183,8 @@ class ClusterCheck {
   // unless another object that it takes has come back.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
     const bool was_tried = known.contains(id) && known.at(id).is_checked && !after_repair_;
-    if (id == kLostPack || (was_tried && !rebuilt_.contains(id))) co_return false;
+    if (id == kLostPack) co_return co_await link(damage);
+    if (was_tried && !rebuilt_.contains(id)) co_return false;
     if (co_await put_back_from_nodes(parts_, id, damage.key)) {
       damage.cure = "It was stored again from a node's copy, so no point is spoiled.";
     } else if (damage.key == pack_key(id) && co_await rebuild(id, known)) {
@@ -180,6 +195,19 @@ class ClusterCheck {
     damage.spoils.clear();
     has_uncovered_more_ = true;
     co_await clear_damage(parts_.kv, id);
+    co_return true;
+  }
+
+  // The next round says what is still lost.
+  Task<bool> link(Damage& damage) {
+    bool has_linked = false;
+    for (const Catalogue& catalogue : catalogues_) {
+      if (co_await link_old_checkpoints(parts_, cluster_, catalogue.group.name)) has_linked = true;
+    }
+    if (!has_linked) co_return false;
+    damage.cure = "They were found again in the history before, so no point is spoiled.";
+    damage.spoils.clear();
+    has_uncovered_more_ = true;
     co_return true;
   }
 

@@ -6,6 +6,10 @@
 #include "node/collect/damage.h"
 #include "node/collect/hold.h"
 #include "node/collect/hollow.h"
+#include "node/collect/last_look.h"
+#include "node/collect/old_checkpoints.h"
+#include "node/collect/pace.h"
+#include "node/collect/read_back.h"
 #include "node/collect/versions.h"
 #include "stored/catalogue/writer_id.h"
 
@@ -33,6 +37,19 @@ Needs::Settings settings_of_needs(const Collection::Settings& settings) {
           settings.kind != kDryRun};
 }
 
+// Once their objects are back, a check no longer says whose they are.
+bool may_have_lost_ranges(const std::map<PackId, Damage>& damage, const std::string& group) {
+  if (!damage.contains(kLostPack)) return false;
+  const std::vector<SpoiledPoints>& spoils = damage.at(kLostPack).spoils;
+  return spoils.empty() || std::ranges::count(spoils, group, &SpoiledPoints::group) > 0;
+}
+
+Task<Thinned> ask_to_thin(ClusterClient& cluster, std::string group, ThinRequest request) {
+  Thinned reply = co_await cluster.call_leader(group, std::move(request), kThinPatience);
+  if (!reply.trouble.empty()) throw Error(ErrorCode::kFailed, "{}", reply.trouble);
+  co_return reply;
+}
+
 }  // namespace
 
 Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Condemned& condemned,
@@ -45,7 +62,7 @@ Collection::Collection(const Collector::Parts& parts, ClusterClient& cluster, Co
       ledger_(parts.kv, parts.bucket),
       needs_(parts, ledger_, condemned, helpers_, settings_of_needs(settings)),
       dispatcher_(parts.rpc, live_nodes_, ledger_.table, report_),
-      stock_(parts.bucket) {}
+      stock_(parts.bucket, ledger_.table) {}
 
 Task<CollectReport> Collection::run(CollectorStatus& status) {
   doing_ = "applying retention";
@@ -248,11 +265,12 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
   }
   std::set<PackId> suspects = dispatcher_.damaged();
+  suspects.merge(to_check_);
   if (stock_.has_listed_all()) {
     ObjectSet expected = needed;
     expected -= needs_.unread();
     for (const auto& [object, what] : damage) expected.remove(object);
-    co_await record_missing(co_await stock_.find_missing(std::move(expected)));
+    co_await record_damage(co_await compare_listing(std::move(expected)));
     status.listed_until = marked_at_;
   }
   for (const uint64_t writer : needs_.unrecorded().writers()) {
@@ -277,13 +295,27 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
 }
 
 // Thinning then waits for a check, which a routine collection begins at once.
-Task<> Collection::record_missing(std::set<PackId> missing) {
-  if (missing.empty()) co_return;
+Task<> Collection::record_damage(std::map<PackId, Damage> found) {
+  if (found.empty()) co_return;
+  const auto alone = co_await recording_.acquire();
   co_await ledger_.fence();  // Or another collection may have swept them.
-  for (const PackId id : missing) {
-    const std::string key = ledger_.table.find(id) != nullptr ? pack_key(id) : timeline_key(id);
-    co_await save_damage(parts_.kv, id, {key, fmt::format("{} is missing from the store", key)}, {});
+  for (auto& [id, damage] : found) {
+    if (!damage.stand_ins.empty()) to_check_.insert(id);
+    co_await save_damage(parts_.kv, id, std::move(damage), {});
   }
+}
+
+// A listing may be late, so the store is asked about each object that it lacks, or shows with another size.
+Task<std::map<PackId, Damage>> Collection::compare_listing(ObjectSet expected) {
+  std::map<PackId, Damage> found;
+  for (const PackId id : co_await stock_.find_missing(expected)) {
+    const std::string key = ledger_.table.find(id) != nullptr ? pack_key(id) : timeline_key(id);
+    found[id] = {key, fmt::format("{} is missing from the store", key)};
+  }
+  expected &= stock_.resized();
+  for (const auto& [pack, why] : co_await answer_verify(parts_.bucket, {expected.encode()}))
+    found[pack] = {pack_key(pack), why};
+  co_return found;
 }
 
 void Collection::report_totals() {
@@ -339,12 +371,25 @@ Task<> Collection::ask_open_objects() {
   helpers_ = Helpers(cluster_, live_nodes_);
 }
 
+// Returns the leader's plan, once the records of damage name what must stay besides.
+Task<Retention> Collection::look_at_plan(const GroupInfo& group, size_t groups) {
+  Thinned planned = co_await ask_to_thin(cluster_, group.name, {.dry_run = true, .only_plans = true});
+  const auto turn = co_await looking_.acquire();
+  const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(group.name));
+  const double share = kShareOfLastLook / static_cast<double>(groups);
+  const LastLookLimits limits{parts_.options.read_memory / kLooksAtOnce,
+                              share * link_speed(parts_.options.uplink)};
+  co_await record_damage(
+      co_await take_last_look(parts_.bucket, record.value.catalogue, group.policy, planned.plan, limits));
+  co_return std::move(planned.plan);
+}
+
 // A group that cannot be thinned now only keeps more than it must.
 Task<std::map<GroupId, Timeline>> Collection::thin() {
   // A tier keeps one point of each period, which cannot be chosen while it is not known what a loss spoils.
   bool awaits_check = false;
-  for (const auto& [object, damage] : co_await load_damage(parts_.kv))
-    awaits_check = awaits_check || !damage.is_checked;
+  const auto known = co_await load_damage(parts_.kv);
+  for (const auto& [object, damage] : known) awaits_check = awaits_check || !damage.is_checked;
   const auto groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
   std::map<GroupId, Timeline> thinned;
   co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
@@ -355,10 +400,12 @@ Task<std::map<GroupId, Timeline>> Collection::thin() {
             ErrorCode::kDamaged,
             "an object is damaged or missing, and `varve check` has yet to find which points that spoils");
       co_await cluster_.locate(group.name, kLeaderPatience);
-      const auto reply = co_await cluster_.call_leader(
-          group.name, ThinRequest{.dry_run = settings_.kind == kDryRun}, kThinPatience);
-      if (reply.timeline) thinned[group.id] = *reply.timeline;
-      if (!reply.trouble.empty()) throw Error(ErrorCode::kFailed, "{}", reply.trouble);
+      ThinRequest request{.dry_run = settings_.kind == kDryRun};
+      if (!request.dry_run && may_have_lost_ranges(known, group.name))
+        co_await link_old_checkpoints(parts_, cluster_, group.name);
+      if (!request.dry_run && !group.policy.keep.empty())
+        request.at_least = co_await look_at_plan(group, groups.size());
+      thinned[group.id] = (co_await ask_to_thin(cluster_, group.name, std::move(request))).timeline.value();
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kNotFound)
         report_.problems.push_back(

@@ -39,9 +39,12 @@ class Collection {
   uint64_t looked_at_bytes() const { return needs_.downloaded_bytes(); }
 
  private:
+  static constexpr size_t kLooksAtOnce = 4;
+
   Task<Roots> first_roots(uint32_t era);
   Task<Roots> current_roots();
   Task<std::map<GroupId, Timeline>> thin();
+  Task<Retention> look_at_plan(const GroupInfo& group, size_t groups);
   Task<> ask_open_objects();
   Task<> examine();
   Task<> take_stock(const CondemnedObjects& condemned_before);
@@ -50,7 +53,8 @@ class Collection {
   Task<> sweep(Roots roots, const CondemnedObjects& condemned_before);
   Task<> tidy(const Roots& roots, std::set<uint64_t> enrolled, CollectorStatus& status);
   Task<> reenter_outdated();
-  Task<> record_missing(std::set<PackId> missing);
+  Task<std::map<PackId, Damage>> compare_listing(ObjectSet expected);
+  Task<> record_damage(std::map<PackId, Damage> found);
   void report_totals();
 
   const Collector::Parts& parts_;
@@ -66,11 +70,14 @@ class Collection {
   Needs needs_;
   PackDispatcher dispatcher_;
   Stocktake stock_;
+  Semaphore looking_{kLooksAtOnce};
+  Semaphore recording_{1};
 
   Timestamp marked_at_;
   ObjectSet held_;
   ObjectSet doomed_;                   // Every id that was drawn, and is neither needed, open nor held.
   std::vector<StoredObject> garbage_;  // Those of them that may be in the store.
+  std::set<PackId> to_check_;          // Their stand-ins are new.
   bool has_more_ = false;
   bool met_earlier_jobs_ = false;
 };

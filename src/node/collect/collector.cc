@@ -29,7 +29,6 @@ constexpr Duration kLeastPause = 3s;
 constexpr int kMostAttempts = 4;
 constexpr int kPausesPutOff = 3;
 constexpr Duration kScrubCycle = 30 * 24h;
-constexpr uint64_t kAssumedLink = 400'000'000;
 
 constexpr size_t kTrialUpload = 256 * kKiB;
 constexpr size_t kMaxProblemsKept = 20;
@@ -346,8 +345,7 @@ class NodeCollector : public Collector {
   Task<Findings> collect_routinely(CollectorStatus status) {
     const Timestamp time = runtime().wall_time();
     const Duration since_look = std::chrono::abs(time - status.last_look_inside) + 1ms;
-    const uint64_t link = parts_.options.uplink > 0 ? parts_.options.uplink : kAssumedLink;
-    const bool looks_inside = to_seconds(since_look) * kShareOfDownlink * static_cast<double>(link) >=
+    const bool looks_inside = to_seconds(since_look) * kShareOfDownlink * link_speed(parts_.options.uplink) >=
                               static_cast<double>(status.looked_at_bytes);
     const Duration since_scrub = std::max<Duration>(pause_after(status) + status.took, now() - routine_seen_);
     const double scrub_share = std::min(to_seconds(since_scrub) / to_seconds(kScrubCycle), 1.0);

@@ -29,12 +29,28 @@ Task<std::set<std::string>> load_unhealed_groups(Kv& kv) {
   co_return groups;
 }
 
+std::vector<SpoiledPoints> spoiled_stretches(const Damage& damage, std::string_view group) {
+  std::vector<SpoiledPoints> stretches;
+  for (SpoiledPoints rest : damage.spoils) {
+    if (rest.group != group) continue;
+    for (const Timestamp moment : std::exchange(rest.except, {})) {
+      if (moment <= rest.from || moment >= rest.until.value_or(Timestamp::max())) continue;
+      stretches.emplace_back(rest).until = moment - 1ns;
+      rest.from = moment + 1ns;
+    }
+    stretches.push_back(std::move(rest));
+  }
+  return stretches;
+}
+
 // Many objects may be lost at once, and each commit carries the stretches, so those that overlap are joined.
 Spoiled spoiled_by(const std::map<PackId, Damage>& damage, std::string_view group) {
   Spoiled spoiled;
   for (const auto& [object, each] : damage) {
-    for (const SpoiledPoints& points : each.spoils) {
-      if (points.group != group) continue;
+    for (const auto& [name, moment] : each.stand_ins) {
+      if (name == group) spoiled.whole_moments.push_back(moment);
+    }
+    for (const SpoiledPoints& points : spoiled_stretches(each, group)) {
       insert_stretch(spoiled.stretches,
                      {points.from - 1ns, points.until ? std::optional(*points.until + 1ns) : std::nullopt});
       if (points.whole_at) spoiled.whole_moments.push_back(*points.whole_at);
@@ -50,6 +66,7 @@ Task<Spoiled> load_spoiled(Kv& kv, std::string group) {
 Task<> save_damage(Kv& kv, PackId pack, Damage damage, std::vector<std::string> checked) {
   const auto before = co_await load<DamageRecord>(kv, key_of(pack));
   damage.is_checked = damage.is_checked || before.value.second.is_checked;
+  damage.stand_ins.insert(before.value.second.stand_ins.begin(), before.value.second.stand_ins.end());
   std::ranges::copy_if(
       before.value.second.spoils, std::back_inserter(damage.spoils),
       [&](const SpoiledPoints& spoiled) { return std::ranges::count(checked, spoiled.group) == 0; });

@@ -15,6 +15,9 @@ Task<std::map<PackId, Damage>> load_damage(Kv& kv);
 // Those that exist, and whose present is still spoiled. One empty name stands for all.
 Task<std::set<std::string>> load_unhealed_groups(Kv& kv);
 
+// What `damage` may spoil of `group`, cut around the exceptions.
+std::vector<SpoiledPoints> spoiled_stretches(const Damage& damage, std::string_view group);
+
 Spoiled spoiled_by(const std::map<PackId, Damage>& damage, std::string_view group);
 Task<Spoiled> load_spoiled(Kv& kv, std::string group);
 

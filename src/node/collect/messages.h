@@ -34,6 +34,7 @@ struct SpoiledPoints {
   std::optional<Timestamp> until;    // No later point needs it. Not set while the present may.
   bool is_unhealed = false;
   std::optional<Timestamp> whole_at;  // An early moment before `until` that needs no damaged pack.
+  std::set<Timestamp> except;         // Stand-ins that a check has seen not to need it.
 };
 
 struct Damage {
@@ -42,6 +43,8 @@ struct Damage {
   std::vector<SpoiledPoints> spoils;
   std::string cure;         // Set if it has been stored again, and so spoils nothing.
   bool is_checked = false;  // A check of every group has looked at it.
+  std::set<std::pair<std::string, Timestamp>>
+      stand_ins;  // Groups' moments that are kept beside spoiled points.
 };
 
 struct CheckReport {

@@ -91,6 +91,10 @@ Task<> Stocktake::list_prefix(std::string prefix, const ObjectSet& known) {
     if (!is_ours_.contains(writer)) is_ours_[writer] = is_our_writer(bucket_.key, writer);
     if (!is_ours_[writer]) continue;
     listed_.add(object->id);
+    const PackFacts* facts = object->is_pack ? table_.find(object->id) : nullptr;
+    if (facts != nullptr && !facts->is_unreadable && facts->version == object->version &&
+        facts->size != object->size)
+      resized_.add(object->id);
     if (!object->is_pack) timeline_bytes_ += object->size;
     if (previous.id == object->id && previous.version < object->version)
       superseded_.emplace_back(previous, *object);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/collect/messages.h"
+#include "node/collect/pack_table.h"
 #include "protocol/ship_messages.h"
 #include "stored/format/bucket.h"
 
@@ -19,7 +20,7 @@ struct StoredObject {
 
 class Stocktake {
  public:
-  explicit Stocktake(Bucket bucket) : bucket_(bucket) {}
+  Stocktake(Bucket bucket, PackTable& table) : bucket_(bucket), table_(table) {}
 
   // Call one of these. They leave out keys that are not ours, and note the objects that are not `known`.
   Task<> list_all(const ObjectSet& known);
@@ -43,6 +44,7 @@ class Stocktake {
   Task<std::set<PackId>> find_missing(ObjectSet needed) const;
 
   const ObjectSet& listed() const { return listed_; }
+  const ObjectSet& resized() const { return resized_; }  // Packs whose size is not the table's.
   uint64_t timeline_bytes() const { return timeline_bytes_; }
 
  private:
@@ -50,8 +52,10 @@ class Stocktake {
   Task<std::optional<StoredObject>> probe(PackId id) const;
 
   Bucket bucket_;
+  PackTable& table_;
   std::map<PackId, StoredObject> unmarked_;
   ObjectSet listed_;
+  ObjectSet resized_;
   std::vector<std::pair<StoredObject, StoredObject>> superseded_;  // As listed, the lower first.
   std::map<uint64_t, bool> is_ours_;
   uint64_t timeline_bytes_ = 0;

@@ -88,6 +88,19 @@ Task<> BucketProof::find_missing_bases(const std::set<PackId>& bases, Promise<bo
   co_await look_for_unseen();
 }
 
+// A group that has stored nothing has no commit of its own to miss, so it goes by all that the cluster has
+// stored.
+Task<> BucketProof::require_clusters_history() {
+  co_await tenancy_.confirm_now();
+  if (!history_.empty() && co_await has_object(bucket_, history_)) co_return;
+  const Witness found = co_await find_witness(kv_, bucket_);
+  history_ = found.key;
+  if (!found.is_lacking) co_return;
+  throw Error(ErrorCode::kUnavailable,
+              "the bucket lacks the history of every other group: give the store its disk back or correct "
+              "`store.url`, or else run `varve check`, which gives that history up");
+}
+
 Task<> BucketProof::examine(const Catalogue& last, const Referents& referents) {
   const NewObjects& stored = referents.stored;
   const std::string last_key = catalogue_series(bucket_, last.group.name).copy_key_of(last.sequence);
@@ -104,6 +117,9 @@ Task<> BucketProof::examine(const Catalogue& last, const Referents& referents) {
   };
   co_await side_by_side({[&] { return deliver(has_beside_stamps(last_key), has_last); }, ask_others,
                          find_missing_objects,
+                         [&]() -> Task<> {
+                           if (last.timeline.open.last() == kLogStart) co_await require_clusters_history();
+                         },
                          [&] { return find_missing_bases(referents.bases, has_last, missing); }});
   if (!co_await has_last.get()) {
     seen_bases_.clear();

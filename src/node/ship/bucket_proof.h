@@ -46,6 +46,7 @@ class BucketProof {
 
  private:
   Task<bool> has_beside_stamps(std::string key);
+  Task<> require_clusters_history();
   Task<bool> has_beside(Promise<bool> has_last, std::string key);
   Task<> find_missing_bases(const std::set<PackId>& bases, Promise<bool> has_last, ObjectSet& missing);
   Task<bool> do_others_have(std::string key, bool is_new);
@@ -59,6 +60,7 @@ class BucketProof {
   bool is_outvoted_ = false;
   std::set<PackId> seen_bases_;
   std::string witness_;  // A catalogue that was published after those were seen.
+  std::string history_;  // A committed object that the bucket has shown.
   Semaphore asking_{1};
   Semaphore seeing_{1};
 };

@@ -4,6 +4,7 @@
 #include "node/catalogue/stored_points.h"
 #include "node/ship/bookmarks.h"
 #include "node/ship/group_shipper.h"
+#include "stored/timeline/fallbacks.h"
 #include "stored/timeline/mend.h"
 #include "stored/timeline/objects.h"
 
@@ -24,9 +25,9 @@ Task<bool> has_lost_its_points(Bucket bucket, Timeline timeline) {
 
 }  // namespace
 
-Task<Mended> GroupShipper::mend() {
+Task<Mended> GroupShipper::mend(std::vector<Timestamp> unlinked) {
   Mended mended;
-  co_await between_commits([&]() -> Task<> { mended = co_await mend_now(); });
+  co_await between_commits([&]() -> Task<> { mended = co_await mend_now(unlinked); });
   if (const auto& published = catalogue_.published())
     co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), published->timeline);
   co_return mended;
@@ -68,7 +69,7 @@ Task<CatalogueWriter::Rules> GroupShipper::relist(Catalogue& next) {
   co_return same_rules(policy, pinned);
 }
 
-Task<Mended> GroupShipper::mend_now() {
+Task<Mended> GroupShipper::mend_now(const std::vector<Timestamp>& unlinked) {
   const Bucket bucket = timeline_.bucket();
   while (true) {
     Catalogue next = catalogue_.published().value();
@@ -85,7 +86,8 @@ Task<Mended> GroupShipper::mend_now() {
     if (mending.timeline) next.timeline = *mending.timeline;
     const std::vector<Outage> spoiled = (co_await shared_.load_spoiled(next.group.name)).stretches;
     const bool has_news = std::exchange(next.spoiled, spoiled) != spoiled;
-    if ((!relists && !mending.timeline && !has_news) ||
+    const bool links = link_checkpoints(next.timeline, unlinked);
+    if ((!relists && !links && !mending.timeline && !has_news) ||
         co_await catalogue_.commit(next, timeline_.referents(), still_right))
       co_return mended;
     co_await after_refusal();

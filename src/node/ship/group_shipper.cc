@@ -325,10 +325,12 @@ Task<> GroupShipper::after_publishing() {
   if (shipped.position > log_->released().position) co_await log_->release(shipped);
 }
 
-Task<Timeline> GroupShipper::thin(bool dry_run) {
-  Timeline left;
-  co_await between_commits([&]() -> Task<> { left = co_await thin_now(dry_run); });
-  if (!dry_run) co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(), left);
+Task<Thinned> GroupShipper::thin(ThinRequest request) {
+  Thinned left;
+  co_await between_commits([&]() -> Task<> { left = co_await thin_now(request); });
+  if (!request.dry_run)
+    co_await copy_points(shared_.catalogue.kv, shared_.catalogue.bucket, log_->group(),
+                         left.timeline.value());
   co_return left;
 }
 
@@ -354,7 +356,7 @@ CatalogueWriter::Rules GroupShipper::same_rules(GroupPolicy policy, std::vector<
   };
 }
 
-Task<Timeline> GroupShipper::thin_now(bool dry_run) {
+Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
   Kv& kv = shared_.catalogue.kv;
   while (true) {
     Catalogue next = catalogue_.published().value();
@@ -371,12 +373,16 @@ Task<Timeline> GroupShipper::thin_now(bool dry_run) {
       const auto point = point_at_or_after(moment, next.state, kept, Naming::kByTime);
       if (point && std::ranges::any_of(group.policy.keep, spans)) wanted.push_back(*point);
     }
-    const Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
-    if (plan == kept && next.spoiled == spoiled.stretches) co_return next.timeline;
+    wanted.insert(wanted.end(), request.at_least.points.begin(), request.at_least.points.end());
+    Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
+    plan.all_since = std::clamp(request.at_least.all_since, kept.all_since, plan.all_since);
+    if (request.only_plans) co_return Thinned{.plan = std::move(plan)};
+    if (plan == kept && next.spoiled == spoiled.stretches) co_return Thinned{next.timeline};
     next.spoiled = spoiled.stretches;
     next.timeline = co_await timeline_.begin().thin(next.timeline, plan);
-    if (dry_run || co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))
-      co_return next.timeline;
+    if (request.dry_run ||
+        co_await catalogue_.commit(next, timeline_.referents(), same_rules(group.policy, pinned)))
+      co_return Thinned{next.timeline};
     co_await after_refusal();
   }
 }

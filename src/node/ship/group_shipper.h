@@ -54,8 +54,8 @@ class GroupShipper {
   // As the requests of messages.h.
   Task<ShipStatus> status();
   Task<Timestamp> wait_shipped(std::optional<Timestamp> until, Duration patience);
-  Task<Timeline> thin(bool dry_run);
-  Task<Mended> mend();
+  Task<Thinned> thin(ThinRequest request);
+  Task<Mended> mend(std::vector<Timestamp> unlinked);
 
   // For a name that the list of bookmarks lacks. Returns once the store neither has it nor will get it, so
   // that a name which is used again never gives its old moment. Throws kUnavailable if that takes long.
@@ -98,8 +98,8 @@ class GroupShipper {
   Task<> after_refusal();
   Task<> after_publishing();
   Task<> between_commits(std::function<Task<>()> edit);
-  Task<Timeline> thin_now(bool dry_run);
-  Task<Mended> mend_now();
+  Task<Thinned> thin_now(const ThinRequest& request);
+  Task<Mended> mend_now(const std::vector<Timestamp>& unlinked);
   Task<> keep_points_copied();
   Task<CatalogueWriter::Rules> relist(Catalogue& next);
   static CatalogueWriter::Rules same_rules(GroupPolicy policy, std::vector<Timestamp> pinned);

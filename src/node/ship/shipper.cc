@@ -162,11 +162,11 @@ class NodeShipper : public Shipper, Sender {
       const auto group = find(request.group);
       try {
         co_await bookmarks_.drop_dead_holds(group->log().group());
-        Timeline timeline = co_await group->thin(request.dry_run);
+        Thinned thinned = co_await group->thin(request);
         if (!request.dry_run) co_await bookmarks_.drop_expired(group->log().group());
         if (!request.dry_run) co_await bookmarks_.expire_alerts(group->log());
         if (!request.dry_run) co_await bookmarks_.merge_gaps(group->log());
-        co_return Thinned{std::move(timeline)};
+        co_return thinned;
       } catch (const Error& error) {
         if (error.code() == ErrorCode::kNotLeader) throw;
         co_return Thinned{.trouble = error.what()};
@@ -178,7 +178,7 @@ class NodeShipper : public Shipper, Sender {
       co_return has_it;
     });
     server.handle<MendRequest>({Role::kNode}, [this](Identity, MendRequest request) -> Task<Mended> {
-      co_return co_await find(request.group)->mend();
+      co_return co_await find(request.group)->mend(std::move(request.unlinked));
     });
     server.handle<ForgetHistoryRequest>({Role::kNode}, [this](const Identity&, ForgetHistoryRequest request) {
       return forget_history(parts_.logs.find(request.group));

@@ -25,7 +25,7 @@ bool thin_spans(std::vector<Span>& spans, const Retention& keep) {
   bool changed = false;
   std::vector<Span> kept;
   for (Span& span : spans) {
-    if (span.end.time <= keep.all_since) {
+    if (span.end.time <= keep.all_since && !is_read_to_its_end(span, keep)) {
       const auto points = points_in(span, keep);
       const size_t needed = points.empty() ? 0 : segments_between(span, kLogStart, {points.back()}).size();
       changed = changed || points.empty() || needed < span.segments.size();
@@ -101,6 +101,11 @@ Task<> thin_pages(Bucket bucket, const std::function<ObjectId()>& next_id, const
     if (!spans->empty()) pages[i] = co_await put_page(bucket, next_id(), *spans);
   });
   std::erase_if(pages, [](const PageRef& page) { return page.spans == 0; });
+}
+
+bool is_read_to_its_end(const Span& span, const Retention& keep) {
+  return span.end.time <= keep.all_since && !span.segments.empty() && span.last() == span.end &&
+         keep.keeps(span.end.time - 1ns) && keep.keeps(span.end.time);
 }
 
 std::span<const Timestamp> points_in(const Span& span, const Retention& keep) {

@@ -26,6 +26,10 @@ Task<> merge_pages(Bucket bucket, const std::function<ObjectId()>& next_id, std:
 Task<> thin_pages(Bucket bucket, const std::function<ObjectId()>& next_id, const Retention& keep,
                   Timeline& timeline);
 
+// Whether a thinned span is still read to its end, as a fallback may be. The moments on both sides of its
+// last record are then retained.
+bool is_read_to_its_end(const Span& span, const Retention& keep);
+
 // Those of `keep.points` that the span holds.
 std::span<const Timestamp> points_in(const Span& span, const Retention& keep);
 

@@ -126,6 +126,7 @@ class SpanWalk {
     const auto points = points_in(span_, walk_.kept);
     std::vector moments(points.begin(), points.end());
     if (span_.end.time > all_since) moments.push_back(std::max(all_since, span_.base.mark.time));
+    if (is_read_to_its_end(span_, walk_.kept)) moments.push_back(span_.end.time);
     for (const Timestamp moment : moments) {
       if (salvage != nullptr) pass_lost_segments(moment, *salvage);
       co_await visit_moment(segments, moment, salvage);
@@ -168,7 +169,7 @@ class SpanWalk {
       if (!walk_.fallbacks) co_return co_await report_extents(std::move(extents), from);
       while (!extents.empty()) {
         const Spot end = extents.back().limit();
-        Scan filled = co_await walk_.fallbacks->fill_in({extents, end});
+        Scan filled = co_await walk_.fallbacks->fill_in({extents, end}, {from});
         co_await report_extents(std::move(filled.extents), from);
         Extents rest;
         if (filled.end < end) append_within(extents, {filled.end, end}, rest);

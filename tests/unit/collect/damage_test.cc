@@ -121,6 +121,68 @@ TEST(Damage, APeriodKeepsAWholePointThoughAPackWasLostSinceTheLastListing) {
   }
 }
 
+// The first point needs the rotten pack itself, or as the base of a delta.
+TEST(Damage, APeriodKeepsAWholePointThoughAPackHasRottedUnseen) {
+  for (const std::string_view story : {"named", "base", "second tier", "period not over", "twice"}) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      SCOPED_TRACE(story);
+      constexpr Duration kPeriod = 2min;
+      GroupPolicy policy{.keep_all = 5min, .keep = {{kPeriod, 24h}}};
+      if (story == "second tier") policy.keep.insert(policy.keep.begin(), {20s, 10min});
+      co_await site.create("g", policy);
+      auto rotten = co_await added_by(site.fill("g", 1), store, "packs/");
+      if (story == "base") co_await write_delta(site);
+      co_await site.collect();
+      co_await site.forget_released_records();
+      co_await sleep_for(2 * kPeriod - runtime().wall_time().time_since_epoch() % kPeriod + 1s);
+      const Timestamp begun = runtime().wall_time() - 1s;
+      co_await site.write("g", 0, noise(kVolumeSize, 2));
+      KnownPoint point = co_await site.ship("g");
+      if (story == "twice") {  // The whole moments last for an instant, and the period's last is spoiled too.
+        rotten.merge(co_await added_by(site.fill("g", 4), store, "packs/"));
+        co_await site.forget_released_records();
+      }
+      co_await sleep_for(kPeriod);
+      co_await site.write("g", 0, noise(kKiB, 3));  // The moment of the last write is kept in any case.
+      co_await sleep_for(story == "period not over" ? 4min : 6min);
+      co_await site.ship("g");
+      if (story == "second tier") {
+        co_await site.collect();
+        co_await sleep_for(6min);
+        co_await site.ship("g");
+      }
+      for (const auto& [key, content] : rotten) store.damage(key, 100);
+      co_await failure_of(site.collect());
+      co_await site.check();
+      co_await site.collect();
+
+      const auto direct = store.attach();
+      const Bucket bucket{*direct, site.key};
+      const Retention kept = co_await load_retention(bucket, (co_await find_catalogue(bucket, "g")).timeline);
+      EXPECT_GT(kept.all_since, begun + 30s);
+      const auto whole = std::ranges::upper_bound(kept.points, begun);
+      EXPECT_TRUE(whole != kept.points.end() && *whole < begun + 30s);
+      if (whole == kept.points.end()) co_return;
+      point.time = *whole;
+      co_await site.expect_exact(point);
+      for (const Outage& spoiled : (co_await find_catalogue(bucket, "g")).spoiled)
+        EXPECT_FALSE(spoiled.contains(point.time)) << "nobody would be told of it";
+    });
+  }
+}
+
+TEST(Damage, APackThatAListingShowsCutShortIsPutOnRecord) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    const auto packs = co_await added_by(site.fill("g", 1), store, "packs/");
+    co_await site.collect();
+    store.objects().at(packs.begin()->first) = Bytes(std::string("cut short"));
+    co_await failure_of(site.collect());
+    const auto etcd = site.kv.attach();
+    EXPECT_EQ((co_await etcd->list("collection/damage/")).entries.size(), 1U);
+  });
+}
+
 TEST(Damage, APackIsStoredAgainFromTheJournalsAndItsDeltasStillWork) {
   for (const bool is_missing : {true, false}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {

@@ -237,5 +237,47 @@ TEST(EmptyBucket, DoesNotPassForOursWithAnyOneOfItsObjects) {
   }
 }
 
+// Every set of the label and the stamps is delivered once more. All four are all that a new cluster has
+// stored.
+TEST(EmptyBucket, DoesNotPassForOursWithAnyOfItsLabelAndStamps) {
+  constexpr std::array kProofs = {"stamps/", "owners/stamp-", "catalogues/roster/stamp-", "owners/0"};
+  for (const bool has_history : {true, false}) {
+    for (unsigned repeated = 1; repeated < (has_history ? 16U : 15U); ++repeated) {
+      SCOPED_TRACE(fmt::format("{} {:04b}", has_history, repeated));
+      simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+        const auto etcd = site.kv.attach("test");
+        const auto direct = store.attach();
+        const Bucket bucket{*direct, site.key};
+        co_await confirm_ownership(*etcd, bucket);
+        if (has_history) co_await site.create("earlier");
+        if (has_history) co_await site.fill("earlier", 2);
+        Objects disk = std::exchange(store.objects(), {});
+        for (const auto& object : disk) {
+          for (size_t proof = 0; proof < kProofs.size(); ++proof) {
+            if ((repeated >> proof & 1) != 0 && object.first.starts_with(kProofs.at(proof)))
+              store.objects().insert(object);
+          }
+        }
+        co_await site.create("g");
+        co_await expect_first_write_to_wait(site, store, std::move(disk));
+      });
+    }
+  }
+}
+
+TEST(EmptyBucket, ThatHasLostAStampBeforeAnythingWasShippedCanBeAdopted) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const auto etcd = site.kv.attach("test");
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    co_await confirm_ownership(*etcd, bucket);
+    std::erase_if(store.objects(), [](const auto& object) { return object.first.starts_with("stamps/"); });
+    EXPECT_EQ(co_await failure_of(confirm_ownership(*etcd, bucket)), ErrorCode::kFailed);
+    co_await await_job(site.admin, AdoptRequest{}, kPatience);
+    co_await site.create("g");
+    co_await site.expect_exact(co_await site.fill("g", 1));
+  });
+}
+
 }  // namespace
 }  // namespace varve::rig

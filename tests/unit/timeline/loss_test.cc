@@ -1,7 +1,9 @@
 // A timeline that has lost any one of its objects, or a block of one.
 #include "stored/timeline/fallbacks.h"
+#include "stored/timeline/layer_writer.h"
 #include "stored/timeline/mend.h"
 #include "stored/timeline/objects.h"
+#include "stored/timeline/pages.h"
 #include "unit/timeline/model.h"
 
 namespace varve {
@@ -247,6 +249,99 @@ TEST(LostTimelineObject, EveryMomentIsWholeOnceTheyAreBackHoweverHistoryIsThinne
     });
   }
   EXPECT_GE(fallbacks, 40U);
+}
+
+// As an earlier release did without the newest segment: all is called lost, and names no fallback.
+Task<> close_span_without_fallback(TimelineRig& rig) {
+  const auto next_id = [&] { return ObjectId{7, ++rig.serial}; };
+  Span& open = rig.timeline.open;
+  Checkpoint fresh{.mark = open.end = open.last()};
+  Extents lost;
+  for (const auto& [id, volume] : rig.log.state().volumes) {
+    fresh.volumes[id] = {volume.name, volume.size};
+    if (volume.size > 0)
+      lost.push_back(
+          {.volume = id, .length = volume.size, .piece = {.pack = kLostPack, .length = 16 * kMiB}});
+  }
+  LayerWriter writer(rig.bucket, next_id, 2, true);
+  co_await writer.add(lost);
+  if (const auto layer = co_await writer.finish(fresh.mark.position)) fresh.layers = {*layer};
+  const std::vector<Span> page{open};
+  rig.timeline.pages.push_back(co_await put_page(rig.bucket, next_id(), page));
+  open = {.base = std::move(fresh)};
+  rig.replace_writer();
+}
+
+// Returns the newest segment before the second one.
+Task<ObjectId> make_two_old_checkpoints(TimelineRig& rig) {
+  ObjectId newest;
+  for (int part = 0; part < 3; ++part) {
+    for (int commits = 0; commits < 8 || rig.timeline.open.segments.empty(); ++commits) {
+      rig.timeline = co_await rig.extended(rig.log.grow(3));
+      co_await sleep_for(1s);
+    }
+    if (part == 2) break;
+    newest = rig.timeline.open.segments.back().id;
+    co_await close_span_without_fallback(rig);
+  }
+  co_return newest;
+}
+
+TEST(OldCheckpoint, EveryMomentIsWholeOnceItIsLinkedHoweverHistoryIsThinned) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    TimelineRig rig(seed);
+    rig.world.run([&]() -> Task<> {
+      co_await make_two_old_checkpoints(rig);
+      link_checkpoints(rig.timeline, co_await find_unlinked_checkpoints(rig.bucket, rig.timeline));
+      EXPECT_TRUE((co_await find_unlinked_checkpoints(rig.bucket, rig.timeline)).empty());
+      Retention keep{rig.timeline.end.time};
+      for (const Record& record : rig.log.records()) {
+        keep.points.push_back(record.time);
+        const Picture found = co_await rig.picture_at({.position = record.position});
+        EXPECT_TRUE(found == rig.log.at(record.time));
+      }
+      while (!keep.points.empty()) {
+        std::erase_if(keep.points, [&](Timestamp) { return rig.world.chance(0.8); });
+        rig.timeline = co_await rig.writer->thin(rig.timeline, keep);
+        co_await rig.collect();
+        // A collection marks the spans one by one, and follows no fallback.
+        std::set<Piece> marked{Piece{}};
+        const auto mark = [&](std::vector<Piece> pieces, Timestamp) -> Task<> {
+          co_return marked.insert(pieces.begin(), pieces.end());
+        };
+        std::vector<Span> spans = co_await load_closed_spans(rig.bucket, rig.timeline, {});
+        spans.push_back(rig.timeline.open);
+        const Retention kept = co_await load_retention(rig.bucket, rig.timeline);
+        co_await walk_spans(rig.bucket, spans, kept, {[](ObjectId) {}, mark}, {});
+        std::vector<Timestamp> moments = keep.points;
+        moments.push_back(keep.all_since);
+        for (const Timestamp time : moments) {
+          const Picture found = co_await rig.picture_at({time});
+          EXPECT_TRUE(found == rig.log.at(time));
+          for (const auto& [volume, cells] : found)
+            EXPECT_TRUE(
+                std::ranges::all_of(cells, [&](const Cell& cell) { return marked.contains(cell.first); }));
+        }
+      }
+    });
+  }
+}
+
+TEST(OldCheckpoint, WhoseSegmentIsStillAwayIsNotFilledInFromAnEarlierOne) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TimelineRig rig(seed);
+    rig.world.run([&]() -> Task<> {
+      rig.store.objects().erase(timeline_key(co_await make_two_old_checkpoints(rig)));
+      link_checkpoints(rig.timeline, co_await find_unlinked_checkpoints(rig.bucket, rig.timeline));
+      const Timestamp end = rig.timeline.end.time;
+      const auto is_lost_or_same = [](const Cell& found, const Cell& right) {
+        return found.first.pack == kLostPack || found == right;
+      };
+      for (const auto& [volume, cells] : co_await rig.picture_at({end}))
+        EXPECT_TRUE(std::ranges::equal(cells, rig.log.at(end).at(volume), is_lost_or_same)) << seed;
+    });
+  }
 }
 
 TEST(LostTimelineObject, ItExpiresLikeAnyOther) {

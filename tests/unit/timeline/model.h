@@ -132,7 +132,7 @@ struct TimelineRig {
     }
     Fallbacks fallbacks(cache, timeline);
     for (SpotRange rest; !rest.empty();) {
-      const Scan scan = co_await fallbacks.fill_in(co_await view.scan(cache, rest));
+      const Scan scan = co_await fallbacks.fill_in(co_await view.scan(cache, rest), mark);
       for (const Extent& extent : scan.extents) {
         for (uint32_t i = 0; !extent.is_zeros() && i < extent.length; ++i)
           picture.at(extent.volume).at(extent.offset + i) = {extent.piece, extent.skip + i};
