@@ -5,9 +5,26 @@ The first check by model testers found it. A splitter may go alone only once the
 A splitter whose write has waited 2 s now asks for the policy. Once that allows it, it attaches anew, which vouches before it sends any write. Letting a vouch overtake writes would have broken the order of write ids. Going alone first would let the log serve moments that lack acknowledged writes.
 It costs one call every 2 s for each stalled volume.
 
-While no leader answers at all, the host still waits. The log does not know that this host may go alone, so a later leader would serve the moments of its silence as exact, without those writes. Only a saved vouch tells it, and nothing can be saved.
+While no leader answers at all, the host still waited. The log does not know that this host may go alone, so a later leader would serve the moments of its silence as exact, without those writes. Only a saved vouch tells it, and nothing can be saved.
 
 `Stalling.AChangeOfPolicyFreesAWriteThatWaits` shows it.
 
-That is no longer beyond a fix. Every exact moment now passes through [etcd](../etcds-note.md), and so does a change of policy. The change could mark the placement, and a leader that finds the mark could hold later moments
-for each splitter's vouch before it notes them. A splitter could then go alone on any node's word. It is not built. `KnownIssue.SwitchToGapDoesNotFreeHosts` shows the wait.
+## A vouch that etcd saves
+
+Every exact moment passes through [etcd](../etcds-note.md), so etcd can stand in for the log. The rule stays: a splitter goes alone only once its vouch is saved. A write that has waited for `max_stall` now has
+any node save the vouch in the placement. No note of that epoch counts from then on, and the next epoch's snapshot has the vouch.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Who marks the placement? | The change of policy, as we first planned; the splitter | The splitter. A healthy group pays nothing for a change. And a node's word from its mirror may be stale, while a transaction is not |
+| Up to when does it vouch? | The last time that the splitter heard; the log's end; etcd's note | The later of the first and the last. A leader that is only cut off goes on, so its log's end is too late. The first alone would take back moments that were exact |
+| How does a live leader take it up? | A snapshot in its epoch; a new epoch with a new `Leader` | The second. Full journals take no snapshot, but have room for an epoch. And a reader that holds the older state is told to ask again |
+| Records between the vouch and that epoch | Ship them as they are; add the vouch to the catalogue | The second, or the store alone would call them exact for a while. If the session ended among them, they are a gap |
+
+It adds about 130 lines, and costs an epoch each time that a host is freed. `SwitchToGap.*` shows it. The Spin models do not have this rule.
+
+## What is left
+
+A vouch that takes going alone back may be unsaved when the leader is lost. It could be saved after the one in etcd, and undo it. Such a splitter has to attach anew, as above, and so needs a leader.
+It sends that vouch after a change to `slow`, and after a recovery. `KnownIssue.SwitchToGapDoesNotFreeAHostThatHasJustPromisedToStay` shows the wait.
+A fix would have the log ignore vouches up to a write id, which the one in etcd would name.

@@ -5,6 +5,7 @@
 #include "base/runtime/deferred.h"
 #include "base/util/fifo.h"
 #include "protocol/cluster_client.h"
+#include "protocol/vouch_messages.h"
 #include "stored/format/write_chain.h"
 
 namespace varve {
@@ -29,6 +30,8 @@ class Attachment final : Channel::Listener {
   // The newest answer: which records are saved, the log's time, and the group's policy. It is refreshed
   // twice a second even without writes. When `doubted` is set, append a kVouch.
   const WriteReply& progress() const { return progress_; }
+
+  NoteVouchRequest vouch_for_etcd() const { return {group_.id, volume_, session_, progress_.time}; }
 
   // Notified when progress() or failure() changes.
   Signal& changed() { return changed_; }

@@ -100,6 +100,7 @@ class Protection {
   Task<> stay();
   Task<> until_allowed_to_go_alone();
   Task<> vouch();
+  Task<> vouch_in_etcd();
   Task<> keep_copying();
   Task<> copy();
   Task<> wait_for_calm();
@@ -131,6 +132,7 @@ class Protection {
   std::optional<Instant> calm_at_;    // and when that was.
   std::optional<Replica::HostTime> alone_since_;
   Instant stays_until_;
+  Instant withdrawn_at_;  // No vouch that takes going alone back can be saved after this.
   bool is_replaced_ = false;
   bool has_found_difference_ = false;  // As `differs` in Lapse, until the way back has been named.
   bool awaits_word_ = false;           // It passes through, and has not yet heard whether its group is back.

@@ -44,14 +44,18 @@ Task<> Protection::stay() {
   }
 }
 
-// A write that waits holds up the news of a change of policy, and the vouch that would take it up. A new
-// attachment vouches first.
+// A write that waits holds up the news of a change of policy, and the vouch that would take it up. So
+// that goes to etcd, unless an unsaved vouch could undo it later. Then a new attachment vouches first.
 Task<> Protection::until_allowed_to_go_alone() {
   while (true) {
     co_await sleep_for(replica_.host.cluster.beat().until_next(kAskPolicyEvery));
     const auto waited = [this] { return now() - replica_.path.waiting_since().value_or(now()); };
     if (note_.max_stall || waited() < kAskPolicyEvery || now() < stays_until_) continue;
     try {
+      if (withdrawn_at_ < now()) {
+        co_await vouch_in_etcd();
+        continue;
+      }
       const GroupPolicy policy =
           (co_await replica_.host.cluster.locate(replica_.name.group, kPatience)).group.policy;
       if (policy.on_overload == OverloadPolicy::kGap && waited() >= policy.max_stall && !note_.max_stall)
@@ -62,12 +66,24 @@ Task<> Protection::until_allowed_to_go_alone() {
   }
 }
 
+Task<> Protection::vouch_in_etcd() {
+  const Instant asked = now();
+  NoteVouchRequest request = log_->vouch_for_etcd();
+  request.waited = asked - replica_.path.waiting_since().value_or(asked);
+  const std::optional<Duration> max_stall =
+      co_await replica_.host.cluster.call_any_able(request, kPatience, Lane::kControl);
+  if (!max_stall || withdrawn_at_ >= asked || now() < stays_until_) co_return;
+  note_.max_stall = max_stall;
+  co_await replica_.ledger.save();
+}
+
 // The note may allow going alone only while the log knows of it: so from after a vouch that says so is
 // saved, until before one that takes it back is sent.
 Task<> Protection::vouch() {
   const WriteReply progress = log_->progress();
   const bool may_go_alone = progress.on_overload == OverloadPolicy::kGap && now() >= stays_until_;
   if (!may_go_alone) note_.max_stall.reset();
+  if (!may_go_alone) withdrawn_at_ = Instant::max();
   if (!may_go_alone && replica_.ledger.may_allow_going_alone()) co_await replica_.ledger.save();
   co_await log_->keep_epoch();
   const Instant sent = now();
@@ -78,13 +94,15 @@ Task<> Protection::vouch() {
   was_away_ = !promise.was_away && has_stood_still();
   log_lead_ = log_->progress().time.time_since_epoch() - sent.time_since_epoch();
   promised_ = promise;
+  withdrawn_at_ = std::min(withdrawn_at_, now());
   if (may_go_alone && std::exchange(note_.max_stall, progress.max_stall) != progress.max_stall)
     co_await replica_.ledger.save();
 }
 
 Task<> Protection::promise_to_stay() {
   stays_until_ = now() + kPromiseLasts;
-  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until; co_await sleep_for(kGlance)) {
+  for (const Instant deadline = now() + kPromiseLasts / 2; promised_.until || note_.max_stall;
+       co_await sleep_for(kGlance)) {
     if (now() >= deadline) throw Error(ErrorCode::kFailed, "its splitter cannot reach the log");
   }
 }

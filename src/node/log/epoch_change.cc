@@ -4,6 +4,7 @@
 
 #include "node/log/choose_nodes.h"
 #include "node/log/log_notes.h"
+#include "node/log/noted_vouches.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
 #include "stored/format/clock_readings.h"
@@ -109,6 +110,8 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   state.position = unusual ? position_after_loss(std::max(last, end.noted), time) : last + 1;
   state.time = time;
   state.attachments = placement.attachments;
+  add_vouches(state, placement, end.tail.end().position);
+  if (has_new_vouches(placement)) state.last_news = state.position;
   if (unusual || unplaced_times(state) != unplaced) state.last_news = state.position;
   if (end.cut_short) state.lose_history(whole_until);
   if (loss) state.lose_history(loss->after);
@@ -257,6 +260,8 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.abandoned.clear();
     std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
     if (!awaits_copies(next.state)) next.placement.unheard.clear();
+    const size_t vouches = old.value.vouches.size();
+    take_up_vouches(next.placement, released.value.position);
     next.placement.opened = make_note(open.epoch, next.state, released.value);
     next.placement.closed =
         close_spans(old.value, end.tail, open.holders, released.value.position, change.loss, is_out_of_room);
@@ -272,13 +277,14 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
       throw Error(ErrorCode::kUnavailable, "the last leader has noted more meanwhile");
     if (tries == kTriesToSwap ||
         ((end.from_disks || change.loss) && before != std::pair(old.revision, released.revision)) ||
-        old.value.attachments != next.placement.attachments ||
+        old.value.attachments != next.placement.attachments || old.value.vouches.size() != vouches ||
         old.value.tries_called_off != next.placement.tries_called_off) {
       throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
     }
   }
   times.note("swap");
-  next.continues = own_end == end.tail.end() && !end.from_disks && !change.loss;
+  next.continues =
+      own_end == end.tail.end() && !end.from_disks && !change.loss && !has_new_vouches(old.value);
   spdlog::info("{}: epoch {} on {} (ms to {})", group.name, epoch_count(open.epoch), fmt::join(copies, ", "),
                times.text());
   if (change.loss || end.cut_short)

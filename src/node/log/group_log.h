@@ -54,6 +54,9 @@ class GroupLog {
   // or ends the log before it without a gap.
   virtual Task<> note_served(Timestamp time) = 0;
 
+  // Adds to a noted state the vouches that reached the log only later: see noted_vouches.h.
+  virtual void add_late_vouches(GroupState& /*state*/) const {}
+
   // The store alone can restore everything up to `shipped.position`, so the journals may free it.
   virtual Task<> release(GroupState shipped) = 0;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/log/log_notes.h"
+#include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
 #include "node/log/unheard_copies.h"
 #include "stored/format/clock_readings.h"
@@ -387,6 +388,8 @@ Task<> Leader::note_served(Timestamp time) {
   co_await context_.notes->cover(*this, covered);
   served_until_ = std::max(served_until_, covered);
 }
+
+void Leader::add_late_vouches(GroupState& state) const { add_vouches(state, placement_, state.position); }
 
 Task<> Leader::send_trim(NodeName node) {
   try {

@@ -46,6 +46,7 @@ class Leader : public GroupLog {
   void on_progress(std::function<void()> watcher) { watcher_ = std::move(watcher); }
 
   Task<> note_served(Timestamp time) override;
+  void add_late_vouches(GroupState& state) const override;
 
   // Returns only if no other node had taken over when it was called. It needs every copy, or etcd, but no
   // disk.

@@ -1,5 +1,6 @@
 #include "node/log/log_notes.h"
 
+#include "node/log/noted_vouches.h"
 #include "node/log/supervisor.h"
 
 namespace varve {
@@ -72,7 +73,7 @@ Task<> LogNotes::cover(const Leader& leader, Timestamp time) {
     const LogNote* note = find_note(stored_, group);
     if (note != nullptr && note->epoch == epoch && note->time >= time) {
       const Placement current = (co_await load<Placement>(context_.kv, placement_key(group))).value;
-      if (current.open.epoch == epoch) co_return;
+      if (current.open.epoch == epoch && !has_new_vouches(current)) co_return;
       if (current.open.holders.empty() || current.leader() != context_.self)
         throw Error(ErrorCode::kNotLeader, "the log of {} has moved on", leader.group().name);
     } else {

@@ -7,6 +7,7 @@
 #include "node/log/choose_nodes.h"
 #include "node/log/frame_server.h"
 #include "node/log/log_notes.h"
+#include "node/log/noted_vouches.h"
 #include "node/log/read_span.h"
 #include "node/log/unshipped_gaps.h"
 #include "protocol/deleted_groups.h"
@@ -171,6 +172,7 @@ class RunningLogService : public LogService {
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
     unshipped_gaps_.serve(server);
+    serve_vouches(context_, server);
     server.handle<DeletedGroupsRequest>(
         kViewersAndUp, [this](Identity, DeletedGroupsRequest) -> Task<DeletedGroupsRequest::Reply> {
           co_return supervisor_.deleted_groups();

@@ -62,6 +62,16 @@ struct UnheardCopy {
   Position noted;     // Up to here the log is known to be whole.
 };
 
+// See noted_vouches.h.
+struct NotedVouch {
+  VolumeId volume;
+  Session session;
+  Timestamp until;
+  std::optional<Position> taken_up_at;  // The first record that knows of it.
+
+  bool operator==(const NotedVouch&) const = default;
+};
+
 struct Placement {
   std::string group;
   std::vector<LogSpan> closed;  // In order. A position in no span was released, lost or jumped over.
@@ -76,6 +86,7 @@ struct Placement {
   uint32_t era = 0;  // Of the bucket, if the log was adopted.
   LogNote opened;    // At the open epoch's snapshot, unless a release up to 0.3.0 opened that.
   std::vector<UnheardCopy> unheard;  // They keep those epochs' records while they are listed.
+  std::vector<NotedVouch> vouches;
 
   const NodeName& leader() const { return open.holders.front().node; }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/log/choose_nodes.h"
+#include "node/log/noted_vouches.h"
 #include "node/log/span_repair.h"
 #include "node/log/unheard_copies.h"
 #include "protocol/timeouts.h"
@@ -251,7 +252,9 @@ void Supervisor::review_led(GroupId id, Group& group) {
   if (trouble && trouble->sealed_at && now() - *trouble->sealed_at < kRivalsHeadStart) return;
   EpochChange change{.from = open.epoch, .loss = leader->loss()};
   if (trouble) std::tie(change.avoid, change.stuck) = std::tie(trouble->late, trouble->stuck);
-  if (!trouble || trouble->sealed_at || !trouble->gone.empty() || change.loss) {
+  const bool lacks_vouches =
+      placement(id) != nullptr && placement(id)->open.epoch == open.epoch && has_new_vouches(*placement(id));
+  if (!trouble || trouble->sealed_at || !trouble->gone.empty() || change.loss || lacks_vouches) {
     if (auto slot = take_slot(id, group, open.epoch, Need::kHalted))
       tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, std::move(change))));
     return;

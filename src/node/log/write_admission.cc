@@ -186,10 +186,11 @@ void WriteAdmission::append(Feed& feed, size_t count) {
 
   const VolumeState& volume = head.volumes.at(id);
   const GroupPolicy& policy = leader_->group().policy;
+  const bool owes_withdrawal = volume.vouched_until && policy.on_overload == OverloadPolicy::kSlow;
   const WriteReply reply{volume.last_write,
                          head.position,
                          head.time,
-                         volume.doubt != Doubt::kNone,
+                         volume.doubt != Doubt::kNone || owes_withdrawal,
                          policy.on_overload,
                          policy.max_stall,
                          leader_->pressure().fullness,

@@ -193,6 +193,7 @@ Task<std::optional<CatalogueWriter::Decided>> CatalogueWriter::decide(Catalogue 
   next.sequence = next_sequence(published_.value().sequence, era_);
   const NewObjects objects = referents.stored.empty() ? objects_ : newest_of(referents.stored, next.sequence);
   co_await log_.note_served(next.state.time);
+  log_.add_late_vouches(next.state);
   while (true) {
     const auto group = co_await load_group();
     next.group = group.value;

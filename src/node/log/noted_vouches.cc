@@ -1,0 +1,80 @@
+#include "node/log/noted_vouches.h"
+
+#include "node/log/log_notes.h"
+#include "stored/format/outages.h"
+
+namespace varve {
+namespace {
+
+constexpr int kMostTries = 5;
+
+bool is_new(const NotedVouch& vouch) { return !vouch.taken_up_at; }
+
+bool allows(const GroupInfo& group, const NoteVouchRequest& request) {
+  return group.id == request.group && group.policy.on_overload == OverloadPolicy::kGap &&
+         request.waited >= group.policy.max_stall;
+}
+
+Task<> require_owner(Kv& kv, std::string host, NoteVouchRequest request, Placement placement) {
+  const auto announced = placement.announced.find(request.volume);
+  if (announced != placement.announced.end() && announced->second.host == host) co_return;
+  const auto volumes = (co_await load<GroupState>(kv, released_key(request.group))).value.volumes;
+  if (!volumes.contains(request.volume) || volumes.at(request.volume).host != host)
+    throw Error(ErrorCode::kDenied, "{} has no such volume in {}", host, placement.group);
+}
+
+Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequest request) {
+  const std::string key = placement_key(request.group);
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    auto [placement, revision] = co_await load<Placement>(kv, key);
+    const GroupInfo group = (co_await load<GroupInfo>(kv, group_key(placement.group))).value;
+    if (!allows(group, request)) co_return std::nullopt;
+    co_await require_owner(kv, host, request, placement);
+    const auto is_same = [&](const NotedVouch& each) {
+      return is_new(each) && each.volume == request.volume;
+    };
+    if (std::ranges::any_of(placement.vouches, is_same)) co_return group.policy.max_stall;
+    // The host has not written alone yet, so it vouches for every moment that was called exact.
+    const Versioned<LogNote> note = co_await load_note(kv, group.id, placement);
+    placement.vouches.push_back({request.volume, request.session, std::max(request.until, note.value.time)});
+    KvTransaction change{.expect = {{key, revision}, {notes_key(placement.leader()), note.revision}},
+                         .changes = {{key, encode(placement)}}};
+    if (co_await kv.commit(std::move(change))) co_return group.policy.max_stall;
+  }
+  throw Error(ErrorCode::kUnavailable, "the placement keeps changing");
+}
+
+}  // namespace
+
+void serve_vouches(LogContext& context, RpcServer& server) {
+  server.handle<NoteVouchRequest>(
+      {Role::kHost}, [&context](Identity host, NoteVouchRequest request) -> Task<std::optional<Duration>> {
+        // Every stalled volume of a `slow` group keeps asking, which must not load etcd.
+        const auto is_allowed = [&](const auto& entry) { return allows(entry.second, request); };
+        if (std::ranges::none_of(context.directory.groups().all(), is_allowed)) co_return std::nullopt;
+        co_return co_await note_vouch(context.kv, host.name, request);
+      });
+}
+
+bool has_new_vouches(const Placement& placement) { return std::ranges::any_of(placement.vouches, is_new); }
+
+void add_vouches(GroupState& state, const Placement& placement, Position from) {
+  for (const NotedVouch& vouch : placement.vouches) {
+    if (vouch.taken_up_at && from >= *vouch.taken_up_at) continue;
+    const auto found = state.volumes.find(vouch.volume);
+    VolumeState* volume = found == state.volumes.end() ? nullptr : &found->second;
+    if (volume != nullptr && volume->attached && (is_new(vouch) || vouch.until < state.time))
+      volume->vouched_until = std::min(volume->vouched_until.value_or(state.time), vouch.until);
+    // The session has ended in an epoch that did not ask whether it had gone alone.
+    if ((volume == nullptr || volume->session != vouch.session) && vouch.until + 1ns < state.time)
+      insert_stretch(state.gaps, {vouch.until, state.time});
+  }
+}
+
+void take_up_vouches(Placement& placement, Position released) {
+  for (NotedVouch& vouch : placement.vouches)
+    vouch.taken_up_at = vouch.taken_up_at.value_or(placement.open.first);
+  std::erase_if(placement.vouches, [&](const NotedVouch& vouch) { return vouch.taken_up_at <= released; });
+}
+
+}  // namespace varve

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/log_messages.h"
+
+namespace varve {
+
+// A vouch that the log cannot take, for any node to save in etcd. If the group's policy is `gap`, the reply
+// is its `max_stall`, and the splitter may go alone.
+struct NoteVouchRequest {
+  static constexpr std::string_view kMethod = "log.note_vouch";
+  using Reply = std::optional<Duration>;
+  GroupId group;
+  VolumeId volume;
+  Session session;
+  Timestamp until;    // As in Vouch.
+  Duration waited{};  // It costs an epoch, so nothing is saved before `max_stall` has passed.
+};
+
+}  // namespace varve
