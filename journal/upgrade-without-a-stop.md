@@ -39,6 +39,28 @@ A node that restarts before its reload has no old program to run, so the first f
 
 The rule of 0.3.0, to shut out the old release once most of its nodes do not answer, is gone. A node that was only cut off, or was the first to boot, could have switched the cluster under running splitters.
 
+## No old splitter serves on after the switch
+
+Both failures that remained had one cause: an old splitter had a veto, even when it could serve nobody. Now the switch does not wait for a host whose log has no working copy, and a successor ends an old splitter that refuses after the switch.
+Only a node that answers as the new release, or is named in `--without`, counts as absent. One that is merely slow must not cost clients their connections.
+
+| For a successor that dies | |
+| --- | --- |
+| Let the old splitter exit before the switch | It closes the window. But if one host then fails, all the others hold clients that they cannot give back. Not built |
+| Have the supervisor restart it | It does not know of the process until the old one has named it |
+| **A shell that waits on a pipe, and runs the command again** | 30 lines, and only during an attempt. If both die, a reload now works |
+
+We guessed that SIGTERM would be a clean stop. With a waiting write it is not: the last old node had saved the write, the primary lacked it, and the new splitter refused the volume as after a power cut.
+But it has just seen the old one serve that primary, so no acknowledged write can be missing. It keeps the primary, and copies it inside a gap. In the test the new splitter served 37 s after the switch: 20 s for two refusals of the old one, and 13 s for its stop.
+
+## A slow handover
+
+On a busy machine, old splitters took over 4 s to hand over. We delayed each of their syncs by 0.45 s with strace, and the switch was called off as in CI. In those 4 s the old splitter synced a primary six times, one after another, and its state directory besides.
+It repeats the sync up to four times until one takes under 50 ms, so a slow disk gets the most. No client was held meanwhile: the limit was counting time in which nobody waited.
+
+The 4 s now begin when the first host holds. After a slow attempt they are 8 s, and slow attempts are repeated until `--timeout`. We cannot allow much more, since 0.3.0 kills a successor that has held its clients for 15 s.
+So a host that is always over 8 s slower than the fastest one still holds the upgrade up.
+
 ## What it costs
 
 The longest wait of any write, with three nodes and two hosts as processes on one machine that others kept fully busy, in a development build, with a supervisor that looks every 0.5 s:

@@ -72,6 +72,12 @@ Task<> announce_certificates(Invocation& invocation, splitter::Announcer& announ
     announcer.note_certificate(inspect_certificate(invocation.config().credentials.certificate).serial);
 }
 
+// systemd must have heard of a successor before it sees the predecessor end.
+void name_main_process(pid_t successor) {
+  sd_notifyf(0, "MAINPID=%d", successor);
+  sd_notify_barrier(0, std::chrono::microseconds(5s).count());
+}
+
 Task<> serve(Invocation& invocation, const Options& options, service::Station& station,
              splitter::Announcer& announcer) {
   // A successor that fails must not speak for the splitter that serves on.
@@ -93,11 +99,8 @@ Task<> serve(Invocation& invocation, const Options& options, service::Station& s
   const Promise<> stop;
   Scope waiting;
   waiting.spawn(deliver(invocation.wait_for_stop(), stop));
-  if (const std::optional<pid_t> successor = co_await service::serve_until_replaced(station, stop)) {
-    // systemd must have heard of the successor before it sees this process end.
-    sd_notifyf(0, "MAINPID=%d", *successor);
-    sd_notify_barrier(0, std::chrono::microseconds(5s).count());
-  }
+  if (const std::optional<pid_t> successor = co_await service::serve_until_replaced(station, stop))
+    name_main_process(*successor);
 }
 
 Task<> run(Invocation& invocation, const Options& options) {
@@ -118,6 +121,7 @@ Task<> run(Invocation& invocation, const Options& options) {
     invocation.print({{"listen", options.server.listen}, {"exports", Json::array()}, {"stands_by", true}},
                      "");
   };
+  settings.on_ending_other = [] { name_main_process(::getpid()); };
   service::Station station(std::move(settings), invocation.cluster());
   co_await finally(finally(serve(invocation, options, station, announcer), station.stop()),
                    announcer.flush());

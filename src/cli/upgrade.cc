@@ -11,11 +11,13 @@ namespace varve::cli {
 namespace {
 
 constexpr Duration kLookEvery = 500ms;
-constexpr Duration kStepLimit = 1min;
+constexpr Duration kStepLimit = kTimeToHandOver + 1min;
 
-// Each attempt holds the writes of every host, so there are few, and the old splitters get time between them.
-constexpr int kMostAttempts = 3;
-constexpr Duration kBetweenAttempts = 5s;
+// Each attempt holds the writes of every host, so they come ever more rarely. One that was only too slow is
+// no refusal.
+constexpr int kMostRefusals = 3;
+constexpr Duration kShortestPause = 5s;
+constexpr Duration kLongestPause = 5min;
 
 struct Options {
   std::vector<std::string> without;
@@ -40,11 +42,11 @@ bool is_over(const UpgradeReport& report, const std::vector<std::string>& withou
          std::ranges::all_of(report.hosts, is_done);
 }
 
-Task<UpgradeReport> advance(ClusterClient& cluster, const Options& options) {
+Task<UpgradeReport> advance(ClusterClient& cluster, const Options& options, Duration hold = kShortestHold) {
   const auto [node, report] = co_await ask_for_releases(cluster);
   if (report.is_switched) co_return report;
   require_known(report, options.without);
-  const UpgradeRequest request{{options.without.begin(), options.without.end()}, options.cancel};
+  const UpgradeRequest request{{options.without.begin(), options.without.end()}, options.cancel, hold};
   const UpgradeReport after = co_await cluster.rpc().call(node, request, kStepLimit);
   if (!after.is_switched) co_return after;
   spdlog::info("the cluster is switched, and its nodes are starting");
@@ -69,14 +71,18 @@ Task<> run(Invocation& invocation, const Options& options) {
   }
   const Instant deadline = now() + options.timeout;
   std::string shown;
-  for (int attempts = 0;; co_await sleep_for(kLookEvery)) {
+  Duration hold = kShortestHold;
+  Duration pause = kShortestPause;
+  for (int refusals = 0;; co_await sleep_for(kLookEvery)) {
     std::string state;
     std::string called_off;
     try {
-      const UpgradeReport report = co_await advance(invocation.cluster(), options);
+      const UpgradeReport report = co_await advance(invocation.cluster(), options, hold);
       state = format_releases(report);
       if (is_over(report, options.without)) co_return invocation.print(describe(report), state);
       called_off = report.called_off;
+      if (report.was_too_slow) hold = kLongestHold;
+      if (!called_off.empty() && !report.was_too_slow) ++refusals;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kUnavailable) throw;
       state = shown.empty() ? fmt::format(
@@ -87,11 +93,13 @@ Task<> run(Invocation& invocation, const Options& options) {
       spdlog::debug("{}", error.what());
     }
     if (!called_off.empty()) {
-      if (++attempts == kMostAttempts)
-        throw Error(ErrorCode::kFailed, "the old release serves on, as the switch was called off: {}",
-                    called_off);
+      if (refusals == kMostRefusals || now() + pause >= deadline)
+        throw Error(
+            ErrorCode::kFailed,
+            "the switch was called off: {}. The old release's `varve status` shows whether it still serves",
+            called_off);
       spdlog::warn("the switch was called off, and will be tried again: {}", called_off);
-      co_await sleep_for(kBetweenAttempts);
+      co_await sleep_for(std::exchange(pause, std::min(2 * pause, kLongestPause)));
     } else if (now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "timed out: run it again, or with --cancel. {}", state);
     } else if (std::exchange(shown, state) != state) {

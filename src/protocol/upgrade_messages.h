@@ -7,8 +7,13 @@
 
 namespace varve {
 
-// All hosts must hold their clients within this time, or the attempt is called off.
-constexpr Duration kTimeToHold = 4s;
+// An old splitter serves on while it syncs and waits for a quiet moment. It refuses by itself after 30 s.
+constexpr Duration kTimeToHandOver = 40s;
+
+// Once one host holds its clients, their writes wait, so the others must follow within this time. An old
+// splitter kills a successor that has held them for 15 s.
+constexpr Duration kShortestHold = 4s;
+constexpr Duration kLongestHold = 8s;
 
 // A node answers a splitter at once if it has news for it, and otherwise after this.
 constexpr Duration kStandByLasts = 1s;
@@ -16,6 +21,7 @@ constexpr Duration kStandByLasts = 1s;
 struct UpgradeOrder {
   bool is_switched = false;  // The cluster runs this release.
   uint64_t attempt = 0;      // Hold the clients for it. Zero to leave them with the old splitter.
+  Duration hold{};           // As in UpgradeRequest.
 };
 
 // From a splitter that waits for the cluster to run its release.
@@ -42,6 +48,7 @@ struct UpgradeReport {
   std::vector<ProcessRelease> hosts;
   std::vector<std::string> held_groups;  // They are `slow` until the upgrade is over.
   std::string called_off;                // Why, if this request has made an attempt that failed.
+  bool was_too_slow = false;             // Nothing else was wrong with that attempt.
 
   size_t steps_left() const {
     const auto is_left = [](const ProcessRelease& process) { return !process.to_do.empty(); };
@@ -60,6 +67,7 @@ struct UpgradeRequest {
   using Reply = UpgradeReport;
   std::set<std::string> without;  // Nodes and hosts that are not waited for.
   bool cancels = false;           // Only gives the groups their policy back.
+  Duration hold = kShortestHold;  // How long one host's writes may wait for the other hosts.
 };
 
 }  // namespace varve

@@ -6,9 +6,11 @@ import os
 import re
 import shutil
 import signal
+import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -120,6 +122,13 @@ class Site:
             list(pool.map(self.reload_node, set(self.installed) - set(but)))
             list(pool.map(self.reload_host, set(self.hosts) - set(but)))
 
+    def end_respawned_splitters(self):
+        for log in self.lab.dir.glob("*-new*.log"):
+            for pid in re.findall(r"process (\d+) takes its place", log.read_text()):
+                with suppress(OSError):
+                    if str(self.lab.dir) in Path(f"/proc/{pid}/cmdline").read_text():
+                        os.kill(int(pid), signal.SIGKILL)
+
     def use_new_commands(self):
         (self.lab.dir.parent / "bin/varve").unlink()
         (self.lab.dir.parent / "bin/varve").symlink_to(VARVE)
@@ -168,6 +177,7 @@ def make_site(make_lab, folder, monkeypatch):
         def make(**options):
             site = Site(make_lab(**options), stack)
             stack.callback(lambda: [node.kill() for node in site.nodes.values()])
+            stack.callback(site.end_respawned_splitters)
             (supervisor := threading.Thread(target=site.supervise)).start()
             stack.callback(supervisor.join)
             stack.callback(site.ending.set)
@@ -185,6 +195,33 @@ def site(make_site):
     for host in ("a", "b"):
         site.add_host(host, f"slow/{host}", f"gap/{host}")
     return site
+
+
+def slow_link(port, delay):
+    """Returns a port that leads to that one, and delays its answers."""
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def forward(source, sink, delay):
+        with suppress(OSError):
+            while data := source.recv(MiB):
+                time.sleep(delay)
+                sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        while True:
+            near = listener.accept()[0]
+            try:
+                far = socket.create_connection(("127.0.0.1", port))
+            except OSError:
+                near.close()
+                continue
+            for way in ((near, far, 0), (far, near, delay)):
+                threading.Thread(target=forward, args=way, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    return listener.getsockname()[1]
 
 
 def start_load(site, *hosts):
@@ -248,6 +285,70 @@ def test_the_switch_is_called_off_if_a_host_does_not_hand_over(site):
     site.assert_nothing_was_lost(load, "slow", "gap")
 
 
+@pytest.mark.parametrize("slow", ["b", "ab"])
+def test_old_splitters_that_are_slow_in_every_attempt_only_delay_the_switch(site, slow):
+    load = start_load(site, "a")
+    command = site.begin()
+    site.reload_all(but=["node3"])
+    for attempt in range(1, 4):
+        for name in slow:
+            site.hosts[name].pause()
+        if attempt == 1:
+            site.reload_node("node3")
+        said = site.log_of(site.desk).read_text
+        wait_until(lambda: said().count("telling the hosts") == attempt, "an attempt", pause=0.01)
+        time.sleep(4.5)
+        for name in slow:
+            site.hosts[name].resume()
+        wait_until(lambda: "switching" in said() or said().count("called off") == attempt, "its end")
+        if "switching" in said():
+            break
+        time.sleep(4)
+    assert "switching" in said()
+    site.finish(command)
+    site.assert_nothing_was_lost(load, "slow", "gap")
+
+
+def assert_writes_go_on(site, name):
+    lab, data = site.lab, os.urandom(4096)
+    wait_until(lambda: "serving " in site.standbys[name].log.read_text(), "the new splitter to serve", 180)
+    for group in ("slow", "gap"):
+        site.hosts[name].client(f"{group}/{name}").pwrite(data, 0)
+        lab.wait(group, "protected")
+        image = lab.restore(f"{group}@latest") / f"{name}.img"
+        assert image.read_bytes().startswith(data)
+        assert filecmp.cmp(image, lab.primary(f"{group}/{name}"), shallow=False)
+
+
+def test_a_node_that_restarts_before_its_reload_stops_writes_only_until_the_switch(site):
+    client = site.hosts["a"].client("slow/a")
+    client.pwrite(b"kept", MiB)
+    command = site.begin()
+    site.installed["node2"] = VARVE
+    site.kill_node("node2")
+    wait_until(lambda: "writes wait" in site.left_to_do()["a"], "the command to say that writes wait")
+    client.aio_pwrite(b"waits", 2 * MiB)
+    site.reload_all(but=["node1", "node2"])
+    site.finish(command)
+    for name in site.hosts:
+        assert_writes_go_on(site, name)
+    assert site.hosts["a"].client("slow/a").pread(4, MiB) == b"kept"
+
+
+def test_a_new_splitter_that_dies_before_it_hears_of_the_switch_is_run_again(site):
+    command = site.begin()
+    site.reload_all(but=["a"])
+    # What the coordinator says arrives late, which widens that instant.
+    port = slow_link(site.lab.process(site.desk)["ports"][0], 0.3)
+    site.hosts["a"].command += ["--set", f"cluster.nodes=127.0.0.1:{port}"]
+    site.reload_host("a")
+    wait_until(lambda: site.has_said(site.desk, "switching the cluster"), "the switch", pause=0.01)
+    site.standbys["a"].kill()
+    site.finish(command)
+    assert "the successor failed" in site.hosts["a"].log.read_text()
+    assert_writes_go_on(site, "a")
+
+
 STEPS = ("standing by", "holding", "switched")
 VICTIMS = ("command", "waiting node", "other node", "etcd", "new splitter", "old splitter")
 
@@ -281,7 +382,7 @@ def test_a_kill_at_each_step(site, step, victim):
     }[victim]()
 
     site.hosts["b"].resume()
-    if victim == "new splitter":
+    if (step, victim) == ("standing by", "new splitter"):
         site.reload_host("a")
     if step == "standing by":
         site.reload_node("node3")

@@ -45,11 +45,16 @@ bool has_kept_program(const fs::path& directory) {
          facts.st_uid == ::geteuid() && (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
-void run_kept_program(const fs::path& directory) {
-  const fs::path program = directory / kFile;
+std::vector<std::string> own_command_line() {
   std::vector<std::string> words;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
+  return words;
+}
+
+void run_kept_program(const fs::path& directory) {
+  const fs::path program = directory / kFile;
+  std::vector<std::string> words = own_command_line();
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   spdlog::info("the cluster still runs the old release, so this process runs {}", program.string());

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <vector>
 
 namespace varve {
 
@@ -13,6 +14,8 @@ void keep_program(pid_t process, const std::filesystem::path& directory);
 
 // False in a process that is the kept program.
 bool has_kept_program(const std::filesystem::path& directory);
+
+std::vector<std::string> own_command_line();
 
 // This process becomes it, with the same arguments. Returns, with a warning, only if it cannot.
 void run_kept_program(const std::filesystem::path& directory);

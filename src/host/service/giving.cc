@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "clients/net/protocol_version.h"
 #include "host/service/handover.h"
 
 namespace varve::service {
@@ -26,7 +27,8 @@ struct Successor {
 
 Task<Wish> hear_wish(Station& station, LocalLink& link) {
   const nbd::Acceptor& acceptor = station.server->acceptor();
-  Inventory inventory{.listening_place = acceptor.place(), .served = station.volumes->served()};
+  Inventory inventory{
+      .listening_place = acceptor.place(), .served = station.volumes->served(), .protocol = kProtocolVersion};
   OpenFiles files{station.door, acceptor.share()};
   for (const auto& [name, path] : station.options.paths) inventory.named.insert(name);
   for (const auto& [name, primary] : station.primaries) {

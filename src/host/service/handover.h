@@ -18,6 +18,7 @@ struct Inventory {
   std::vector<std::string> open;
   splitter::Splitter::Served served;
   std::set<std::string> opening;  // It may yet claim their primaries, until its process has ended.
+  uint8_t protocol = 0;           // That it speaks with the nodes. Zero up to 0.3.0.
 };
 
 // From the successor, once it has checked all that it can.

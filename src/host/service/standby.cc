@@ -14,8 +14,8 @@ constexpr Duration kShortPause = 250ms;
 // Each question to an old node costs it a handshake.
 constexpr Duration kLongPause = 5s;
 
-// By then the node has switched the cluster, or no longer may.
-constexpr Duration kOutcomeIsDue = kTimeToHold + 2s;
+// This long after its own limit, the node has switched the cluster, or no longer may.
+constexpr Duration kTimeToCommit = 2s;
 
 }  // namespace
 
@@ -51,6 +51,7 @@ Task<> Standby::keep_asking(Address node) {
       const UpgradeOrder order = co_await ask(node, attempts_.contains(node) ? attempts_[node] : 0);
       is_switched_ = is_switched_ || order.is_switched;
       attempts_[node] = order.attempt;
+      hold_ = std::max(hold_, order.hold);
       heard_.notify();
       continue;
     } catch (const Error& error) {
@@ -89,6 +90,7 @@ Task<> Standby::wait_for_order() {
       report_.trouble.clear();
       ordered_by_ = node;
       ordered_at_ = now();
+      due_ = now() + kTimeToHandOver + hold_ + kTimeToCommit;
       co_return;
     }
   }
@@ -96,6 +98,8 @@ Task<> Standby::wait_for_order() {
 
 void Standby::report_holding() {
   report_.holds = true;
+  due_ = now() + hold_ + kTimeToCommit;
+  heard_.notify();
   changed_.notify();
 }
 
@@ -105,9 +109,8 @@ void Standby::report_trouble(std::string trouble) {
 }
 
 Task<bool> Standby::wait_for_outcome() {
-  const Instant due = ordered_at_.value() + kOutcomeIsDue;
   const auto is_called_off = [&] { return attempts_[ordered_by_] != report_.attempt; };
-  while (!is_switched_ && !is_called_off() && now() < due) co_await heard_.wait_for(due - now());
+  while (!is_switched_ && !is_called_off() && now() < due_) co_await heard_.wait_for(due_ - now());
   // The switch ends every old node. If none answers, the old splitter could do nothing with the clients.
   const bool is_ours =
       is_switched_ || (report_.holds && !is_called_off() && !co_await runs_older_release(cluster_));

@@ -34,6 +34,8 @@ class Standby {
   std::map<Address, uint64_t> attempts_;  // What each node last said.
   Address ordered_by_;                    // Of the attempt in `report_`.
   std::optional<Instant> ordered_at_;     // Until its outcome is known.
+  Instant due_;                           // When it stops waiting for that.
+  Duration hold_{};
   bool is_switched_ = false;
   Signal heard_;
   Signal changed_;

@@ -10,9 +10,10 @@ namespace varve::service {
 struct StationOptions {
   std::filesystem::path state;
   nbd::ServerOptions server;
-  std::map<std::string, std::string> paths;      // Of the primaries, by GROUP/VOLUME.
-  splitter::SplitterOptions splitter;            // Without its volumes.
-  std::function<void()> on_standing_by = [] {};  // It will replace the running splitter at the upgrade.
+  std::map<std::string, std::string> paths;       // Of the primaries, by GROUP/VOLUME.
+  splitter::SplitterOptions splitter;             // Without its volumes.
+  std::function<void()> on_standing_by = [] {};   // It will replace the running splitter at the upgrade.
+  std::function<void()> on_ending_other = [] {};  // It is about to end that one.
 };
 
 struct Station {
@@ -46,6 +47,7 @@ struct Station {
   std::optional<LocalDisk> state;
   std::optional<splitter::Splitter> volumes;
   std::optional<nbd::Server> server;
+  std::set<std::string> inherited;  // As in SplitterOptions.
   Scope errands;
 
  private:

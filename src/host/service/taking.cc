@@ -1,15 +1,21 @@
 #include "host/service/taking.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "base/io/kept_program.h"
 #include "base/runtime/background.h"
+#include "clients/net/protocol_version.h"
 #include "host/service/door.h"
 #include "host/service/handover.h"
+#include "host/service/respawner.h"
 #include "host/service/standby.h"
 
 namespace varve::service {
@@ -17,6 +23,7 @@ namespace {
 
 constexpr Duration kAnswerLimit = 90s;
 constexpr Duration kClusterPatience = 10s;
+constexpr Duration kNodesRestart = 45s;
 constexpr Duration kPrimaryLimit = 15s;
 constexpr Duration kStopLimit = 3s;
 constexpr Duration kExitLimit = 15s;  // A thread that cannot be killed keeps its process from ending.
@@ -42,6 +49,14 @@ Task<> wait_for_exit(std::shared_ptr<LocalLink> link) {
     co_await sleep_for(10ms);
 }
 
+Task<> end_process(pid_t process) {
+  const auto number = static_cast<int>(::syscall(SYS_pidfd_open, process, 0));
+  if (number < 0) throw_errno("cannot end the old splitter, so restart it");
+  const std::shared_ptr<Descriptor> handle = Descriptor::adopt(number, "a process");
+  ::kill(process, SIGTERM);
+  for (pollfd end{.fd = number, .events = POLLIN}; ::poll(&end, 1, 0) <= 0;) co_await sleep_for(10ms);
+}
+
 // Each time a process with threads outgrows its table of open files, they all wait for some tens of
 // milliseconds.
 void make_room_for_files(const Descriptor& any, size_t count) {
@@ -53,13 +68,16 @@ class Takeover {
   Takeover(Station& station, std::shared_ptr<LocalLink> link)
       : station_(station), options_(station.options), link_(std::move(link)) {}
 
-  Task<> run() {
+  // Returns false if it has ended the other instead.
+  Task<bool> run() {
     co_await prepare();
+    if (inventory_.protocol < kProtocolVersion) co_return co_await run_after_switch();
     std::vector<std::string> names;
     for (const auto& [name, file] : files_) names.push_back(name);
     co_await parallel_for(names.size(), kQuestionsAtOnce, [&](size_t i) { return ask_cluster(names[i]); });
     co_await take_clients();
     co_await serve_clients(true);
+    co_return true;
   }
 
   // Checks what can be checked without the cluster, and returns the volumes of both splitters.
@@ -96,6 +114,28 @@ class Takeover {
   }
 
  private:
+  // A splitter that the switch has left behind will never reach a node again, so it may not serve on.
+  Task<bool> run_after_switch() {
+    if (!(co_await station_.cluster.call_any(StandByRequest{}, kNodesRestart)).is_switched)
+      throw Error(ErrorCode::kUnavailable, "the cluster waits for `varve upgrade`: try again");
+    try {
+      co_await take_clients();
+    } catch (const Error& error) {
+      spdlog::warn("the old splitter is ended, and its clients must connect again: {}", error.what());
+    }
+    if (!bequest_) {
+      for (const std::string& name : wish_.kept) {
+        if (inventory_.served.contains(name)) station_.inherited.insert(name);
+      }
+      options_.on_ending_other();
+      co_await end_process(link_->peer());
+      co_return false;
+    }
+    co_await serve_clients(false);
+    station_.report_to_upgrade();
+    co_return true;
+  }
+
   Task<> take_clients() {
     put_off_added_primaries();
     co_await link_->send({encode(wish_)});
@@ -303,6 +343,8 @@ Task<bool> take_over_at_switch(Station& station, std::shared_ptr<LocalLink> link
   while (true) {
     co_await standby.wait_for_order();
     if (standby.is_switched() || !(link = knock(station.options.state))) co_return false;
+    // Once it has said that it holds, the cluster may be switched whether it lives or not.
+    const Respawner respawner;
     if (co_await Takeover(station, std::move(link)).run_at_switch(standby)) co_return true;
     forget_predecessor(station);
   }
@@ -318,7 +360,8 @@ Task<> take_over(Station& station) {
       if (co_await take_over_at_switch(station, std::move(link))) co_return;
       link = knock(state);
     }
-    if (link) co_return co_await Takeover(station, link).run();
+    if (link && co_await Takeover(station, link).run()) co_return;
+    forget_predecessor(station);
   } catch (const Error& error) {
     throw Error(error.code(), "the splitter on {} was not replaced: {}", state, error.what());
   }

@@ -16,7 +16,8 @@ struct Host {
   Semaphore history_reads{16};  // In MiB of replies.
   Semaphore rechecking{1};
   Semaphore checking_content{8};
-  Semaphore rolling_back{8};  // Volumes, each of which holds one reply.
+  std::set<std::string> inherited;  // As in SplitterOptions.
+  Semaphore rolling_back{8};        // Volumes, each of which holds one reply.
 
   // A host that is known to belong to the cluster waits for it, and for new credentials, however long.
   bool is_established = false;

@@ -72,6 +72,8 @@ Task<> take_over_older_note(Replica& replica, const VolumeView& view, Duration p
     if (error.code() != ErrorCode::kDamaged) throw;
   }
   if (!lacks) co_return replica.ask_for_comparison("a splitter of an earlier release crashed");
+  if (replica.host.inherited.contains(replica.name.text()))
+    co_return replica.distrust({"its old splitter was ended while writes waited"});
   if (replica.host.supersedes_until >= view.state.clean_at) co_return replica.distrust(kChanged);
   const std::string& group = replica.name.group;
   const std::optional<Timestamp> point = co_await point_with_every_write(replica, view, patience);

@@ -24,6 +24,7 @@ Splitter::Splitter(Disk& state, ClusterClient& cluster, const SplitterOptions& o
             options.claims},
       on_failure_(options.on_failure),
       on_start_(options.on_start) {
+  host_.inherited = options.inherited;
   for (const auto& [name, primary] : options.volumes) {
     volumes_.emplace_back(host_, name, *primary);
     if (const auto hooks = options.hooks.find(name.group); hooks != options.hooks.end()) {

@@ -22,6 +22,8 @@ struct SplitterOptions {
   uint64_t copy_head_start = 512 * kMiB;  // What first copies may have unshipped, however slowly it drains.
   std::map<std::string, Hooks> hooks;     // By group.
   Shell shell;
+  // Volumes that an older splitter served until this process ended it. They have every acknowledged write.
+  std::set<std::string> inherited;
   Timestamp supersedes_until;  // Its disks may take the place of others that were last written by then.
   std::map<std::string, std::string> claims;  // By GROUP or GROUP/VOLUME: the point that its disks hold.
   std::function<void(const std::string& volume, std::string_view reason)> on_failure = [](auto&, auto) {};

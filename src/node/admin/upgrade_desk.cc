@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/util/defer.h"
-#include "base/util/units.h"
 #include "clients/net/protocol_version.h"
 #include "node/access/credential_list.h"
 #include "node/admin/membership.h"
@@ -23,13 +22,22 @@ constexpr Duration kTimeToAnswer = 100ms;  // For the last replies to leave.
 constexpr Duration kTimeToHearPolicy = 2s;
 
 // Of those that answer.
-Task<std::multiset<uint8_t>> ask_protocols(Network& network, std::vector<NodeInfo> nodes) {
-  std::multiset<uint8_t> versions;
+struct Census {
+  std::set<NodeName> waiting;  // They run this release.
+  bool has_others = false;
+};
+
+Task<Census> ask_protocols(Network& network, std::vector<NodeInfo> nodes) {
+  Census census;
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
-    if (const auto version = co_await ask_protocol(network, nodes[index].address, kCountEvery))
-      versions.insert(*version);
+    const auto version = co_await ask_protocol(network, nodes[index].address, kCountEvery);
+    if (version == kProtocolVersion) {
+      census.waiting.insert(nodes[index].name);
+    } else if (version) {
+      census.has_others = true;
+    }
   });
-  co_return versions;
+  co_return census;
 }
 
 class Desk {
@@ -112,8 +120,9 @@ class Desk {
   }
 
   Task<UpgradeSurvey> survey(std::set<std::string> without) {
-    UpgradeSurvey found = co_await survey_upgrade(
-        kv_, self_.release, volumes_of([](const StandByRequest&) { return true; }), std::move(without));
+    UpgradeSurvey found =
+        co_await survey_upgrade(kv_, self_.release, volumes_of([](const StandByRequest&) { return true; }),
+                                std::move(without), census_.waiting);
     for (ProcessRelease& node : found.report.nodes) {
       if (node.name == self_.name) node.release = self_.release;
     }
@@ -131,35 +140,41 @@ class Desk {
     while (co_await hold_gap_groups(kv_)) co_await sleep_for(kTimeToHearPolicy);
     UpgradeSurvey found = co_await survey(request.without);
     if (found.report.is_switched || found.report.steps_left() > 0) co_return found.report;
-    found.report.called_off = co_await attempt(std::move(found.awaited), std::move(request.without));
-    found.report.is_switched = found.report.called_off.empty();
-    if (!found.report.is_switched) spdlog::warn("the switch is called off: {}", found.report.called_off);
+    const std::optional<Error> trouble = co_await attempt(std::move(found.awaited), std::move(request));
+    found.report.is_switched = !trouble;
+    if (trouble) {
+      found.report.called_off = trouble->what();
+      found.report.was_too_slow = trouble->code() == ErrorCode::kUnavailable;
+      spdlog::warn("the switch is called off: {}", trouble->what());
+    }
     co_return found.report;
   }
 
   // Returns why it was called off, or nothing. The hosts hear of neither outcome until it is certain.
-  Task<std::string> attempt(VolumesByHost awaited, std::set<std::string> without) {
+  Task<std::optional<Error>> attempt(VolumesByHost awaited, UpgradeRequest request) {
     const ClusterProtocol seen = co_await load_protocol(kv_);
-    if (seen.is_switched()) co_return "";
+    if (seen.is_switched()) co_return std::nullopt;
     spdlog::info("telling the hosts to hold their clients");
-    give({.attempt = runtime().random() | 1});
+    give({.attempt = runtime().random() | 1, .hold = std::clamp(request.hold, kShortestHold, kLongestHold)});
     const Defer call_off([this] { give({.is_switched = order_.is_switched}); });
-    const Instant deadline = now() + kTimeToHold;
-    std::string trouble;
+    std::optional<Error> trouble;
     try {
+      co_await wait_for_first_answer(awaited);
+      const Instant deadline = now() + order_.hold;
       co_await require_holding(std::move(awaited), deadline);
       // Meanwhile a host may have started an old splitter, or a new one may have died and left the clients to
       // it.
-      awaited = (co_await with_timeout(deadline - now(), "reading etcd", survey(std::move(without)))).awaited;
+      awaited = (co_await with_timeout(deadline - now(), "reading etcd", survey(std::move(request.without))))
+                    .awaited;
       for (auto& [key, splitter] : splitters_) splitter.said.holds = false;
       ordered_.notify();
       co_await require_holding(std::move(awaited), deadline);
-      if (now() > deadline) co_return "it took too long";
+      if (now() > deadline) co_return Error(ErrorCode::kUnavailable, "it took too long");
       spdlog::info("switching the cluster to {}", self_.release);
       order_.is_switched = co_await try_to_switch(kv_, seen);
-      trouble = "another node has begun to wait for the upgrade";
+      trouble = Error(ErrorCode::kFailed, "another node has begun to wait for the upgrade");
     } catch (const Error& error) {
-      trouble = error.what();
+      trouble = error;
     }
     if (!order_.is_switched) {
       co_await insist_on_etcd([&]() -> Task<bool> {
@@ -167,15 +182,31 @@ class Desk {
         co_return true;
       });
     }
-    co_return order_.is_switched ? "" : trouble;
+    co_return order_.is_switched ? std::nullopt : trouble;
+  }
+
+  void drop_holders(VolumesByHost& awaited) {
+    VolumesByHost held =
+        volumes_of([&](const StandByRequest& said) { return said.holds && said.attempt == order_.attempt; });
+    std::erase_if(awaited,
+                  [&](const auto& host) { return std::ranges::includes(held[host.first], host.second); });
+  }
+
+  // Until a host holds its clients no write waits for the switch, so there is no hurry.
+  Task<> wait_for_first_answer(VolumesByHost awaited) {
+    const auto has_answered = [this](const auto& entry) {
+      const StandByRequest& said = entry.second.said;
+      return said.attempt == order_.attempt && (said.holds || !said.trouble.empty());
+    };
+    for (const Instant end = now() + kTimeToHandOver; now() < end; co_await sleep_for(kLookEvery)) {
+      drop_holders(awaited);
+      if (awaited.empty() || std::ranges::any_of(splitters_, has_answered)) co_return;
+    }
   }
 
   Task<> require_holding(VolumesByHost awaited, Instant deadline) {
     for (;; co_await sleep_for(kLookEvery)) {
-      VolumesByHost held = volumes_of(
-          [&](const StandByRequest& said) { return said.holds && said.attempt == order_.attempt; });
-      std::erase_if(awaited,
-                    [&](const auto& host) { return std::ranges::includes(held[host.first], host.second); });
+      drop_holders(awaited);
       if (awaited.empty()) co_return;
       for (const auto& [key, splitter] : splitters_) {
         if (awaited.contains(key.first) && splitter.said.attempt == order_.attempt &&
@@ -183,8 +214,8 @@ class Desk {
           throw Error(ErrorCode::kFailed, "{}: {:?}", key.first, splitter.said.trouble);
       }
       if (now() >= deadline) {
-        throw Error(ErrorCode::kFailed, "{} did not take the clients of its old splitter within {}",
-                    awaited.begin()->first, format_duration(kTimeToHold));
+        throw Error(ErrorCode::kUnavailable, "{} did not take the clients of its old splitter in time",
+                    awaited.begin()->first);
       }
     }
   }
@@ -193,9 +224,8 @@ class Desk {
   // is only cut off, or is the first to boot, from deciding so.
   Task<> switch_if_none_runs() {
     const ClusterProtocol seen = co_await load_protocol(kv_);
-    const auto versions = co_await ask_protocols(network_, seen.nodes);
-    const size_t waiting = versions.count(kProtocolVersion);
-    if (waiting < versions.size() || 2 * waiting <= seen.nodes.size()) co_return;
+    census_ = co_await ask_protocols(network_, seen.nodes);
+    if (census_.has_others || 2 * census_.waiting.size() <= seen.nodes.size()) co_return;
     spdlog::info("no node runs the old release any more: switching the cluster to {}", self_.release);
     co_await try_to_switch(kv_, seen);
   }
@@ -208,6 +238,7 @@ class Desk {
   RpcServer unused_server_;  // The list of credentials only answers questions here, and takes no calls.
   CredentialList credentials_;
   std::map<std::pair<std::string, uint64_t>, Splitter> splitters_;  // By host, and their own number.
+  Census census_;
   UpgradeOrder order_;
   Signal ordered_;
   Semaphore turn_{1};
@@ -223,9 +254,9 @@ Task<bool> does_another_node_wait(Kv& kv, Network& network, NodeName self) {
     co_return true;
   });
   std::erase_if(nodes, [&](const NodeInfo& node) { return node.name == self; });
-  const auto versions = co_await ask_protocols(network, std::move(nodes));
+  const Census census = co_await ask_protocols(network, std::move(nodes));
   // One that answers so may also have started since a switch.
-  co_return versions.contains(kProtocolVersion) && !(co_await load_protocol(kv)).is_switched();
+  co_return !census.waiting.empty() && !(co_await load_protocol(kv)).is_switched();
 }
 
 Task<> wait_for_upgrade(Kv& kv, Network& network, NodeInfo self, Address listen,

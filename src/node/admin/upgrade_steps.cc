@@ -26,12 +26,13 @@ struct Logs {
   VolumesByHost running;
   VolumesByHost may_start_alone;
   std::set<std::string> hosts;
-  std::set<NodeName> holders;  // Of the open epochs.
+  std::set<NodeName> holders;      // Of the open epochs.
+  std::set<std::string> stranded;  // Hosts with a splitter whose log has no copy on a node that works.
 };
 
 // The released state lags behind the log, but every attachment since is announced in the placement. So in
 // this order none is missed.
-Task<Logs> load_logs(Kv& kv) {
+Task<Logs> load_logs(Kv& kv, std::set<NodeName> absent = {}) {
   constexpr size_t kGroupsAtOnce = 16;
   Logs logs;
   const auto groups = co_await load_all<GroupInfo>(kv, group_key(""));
@@ -40,21 +41,34 @@ Task<Logs> load_logs(Kv& kv) {
     const Placement placement = (co_await load<Placement>(kv, placement_key(group.id))).value;
     const GroupState state = (co_await load<GroupState>(kv, released_key(group.id))).value;
     for (const Holder& holder : placement.open.holders) logs.holders.insert(holder.node);
+    const bool is_stranded = std::ranges::all_of(
+        placement.open.holders, [&](const Holder& holder) { return absent.contains(holder.node); });
+    const auto add_running = [&](const std::string& host, const std::string& volume) {
+      logs.running[host].insert(group.name + "/" + volume);
+      if (is_stranded) logs.stranded.insert(host);
+    };
     for (const auto& [id, attach] : placement.announced) {
       if (attach.attachments <= state.attachments) continue;
       logs.hosts.insert(attach.host);
-      logs.running[attach.host].insert(group.name + "/" + attach.volume);
+      add_running(attach.host, attach.volume);
     }
     for (const auto& [id, volume] : state.volumes) {
       logs.hosts.insert(volume.host);
       if (may_have_a_splitter(volume)) {
-        logs.running[volume.host].insert(group.name + "/" + volume.name);
+        add_running(volume.host, volume.name);
       } else if (volume.may_start_alone) {
         logs.may_start_alone[volume.host].insert(group.name + "/" + volume.name);
       }
     }
   });
   co_return logs;
+}
+
+// A last old node has no other to take its second copy.
+std::set<NodeName> unable_to_serve(const std::vector<NodeInfo>& nodes, std::set<NodeName> absent) {
+  const auto is_left = [&](const NodeInfo& node) { return !absent.contains(node.name); };
+  if (std::ranges::count_if(nodes, is_left) == 1) absent.insert(std::ranges::find_if(nodes, is_left)->name);
+  return absent;
 }
 
 std::string install_and(std::string_view release, std::string_view command) {
@@ -129,7 +143,7 @@ Task<> finish_upgrade(Kv& kv) {
 }
 
 Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost standing_by,
-                                   std::set<std::string> without) {
+                                   std::set<std::string> without, std::set<NodeName> waiting) {
   const ClusterProtocol cluster = co_await load_protocol(kv);
   UpgradeSurvey survey{{.release = release, .is_switched = cluster.is_switched()}};
   UpgradeReport& report = survey.report;
@@ -139,7 +153,8 @@ Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost st
     co_await list_leftovers(kv, report);
     co_return survey;
   }
-  Logs logs = co_await load_logs(kv);
+  waiting.insert(without.begin(), without.end());
+  Logs logs = co_await load_logs(kv, unable_to_serve(cluster.nodes, waiting));
   for (const NodeInfo& node : cluster.nodes) {
     std::string& to_do = report.nodes.emplace_back(ProcessRelease{node.name, node.release}).to_do;
     if ((co_await load<std::string>(kv, installed_key(node.name))).value == release) continue;
@@ -160,6 +175,10 @@ Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost st
       to_do = "start its old splitter, which has stopped and could otherwise start alone, inside a gap";
     }
     awaited.merge(logs.may_start_alone[host]);
+    if (!logs.stranded.contains(host)) continue;
+    // Its old splitter hands nothing over without its log, and the switch takes nothing from it.
+    awaited.clear();
+    if (!to_do.empty()) to_do += ". Its writes wait for the switch, since too few old nodes run";
   }
   co_return survey;
 }

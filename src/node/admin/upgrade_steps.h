@@ -24,12 +24,12 @@ using VolumesByHost = std::map<std::string, std::set<std::string>>;
 
 struct UpgradeSurvey {
   UpgradeReport report;
-  VolumesByHost awaited;  // Without those of the hosts that are left out.
+  VolumesByHost awaited;  // Without those of the hosts that are left out, or that no old node can serve.
 };
 
-// `standing_by` has the volumes that new splitters can take over.
+// `standing_by` has the volumes that new splitters can take over. The nodes of `waiting` run the new release.
 Task<UpgradeSurvey> survey_upgrade(Kv& kv, std::string release, VolumesByHost standing_by = {},
-                                   std::set<std::string> without = {});
+                                   std::set<std::string> without = {}, std::set<NodeName> waiting = {});
 
 // For a node of a cluster that has been switched.
 class UpgradeService {
