@@ -51,7 +51,7 @@ Journals are released as soon as the catalogue is published, so we first thought
 They do until the segment is reused. A piece names a place in the pack's content, which is just the hosts' bytes, so a pack can be
 made again as plain frames without touching a timeline or a delta. That is all or nothing: half a pack would replace one whose
 sound frames can still be read. Keeping released segments until their room is needed would stretch this from the last segment or so
-to hours. It was not built, as journal files would then always grow to their full size, and restarts would read more.
+to hours. It was not built at first, as journal files would then always grow to their full size, and restarts would read more.
 The nodes' cache of recent uploads, made for quick rollbacks, gives that reach for 20 lines and covers timeline objects too, so it is
 asked first.
 
@@ -103,4 +103,20 @@ request asks for 4 KiB in place of 32.
 
 Journals used to keep released records for hosts that might roll forward. Nobody had noticed that healing gained by that: a pack of unflushed writes could be stored again from the journals for much longer.
 Without it, a pack of 8 MiB that rotted seconds after it was shipped, on a leader that had restarted, was healed only from the primary, and two seconds of points stayed spoiled. The release before healed it whole.
-The nodes' cache of recent uploads still covers a leader that has not restarted. Keeping released segments until their room is needed would bring the reach back, for flushed writes too, and is still not built.
+The nodes' cache of recent uploads still covers a leader that has not restarted. Keeping released segments until their room is needed brings the reach back, for flushed writes too.
+
+## Released segments stay readable
+
+| Option | |
+| --- | --- |
+| Trim later, as 0.3.0 did below a quarter full | Kept records count as used, so admission, throttling and recovery must all know of them |
+| Keep the upload cache across restarts | It has one copy, on the node that may be the one that failed |
+| **A second list in the manifest, of released segments** | Built. Only `salvage()` sees them, so `used()`, `capacity()` and recovery are as they were, and the manifest is saved no more often |
+
+The rule: a released segment is free room that has not been overwritten yet. The oldest gives way when the journal has reached its size, when its disk is full (before that counts as a full disk), or when more than
+64 segments and a quarter of the journal are released. So the reach is at least that of 0.3.0. Without that bound a journal of 600 GB would always hold 9,000 descriptors, and healing a pack would search as much of each timeline.
+
+The costs: a lightly used journal's files now grow to that bound, and until then its writes go to new blocks, which sync more slowly unless they were primed. A start reads one table's head for each released segment.
+Neither was timed. The manifest has one more field, so an earlier release refuses a journal that this one has opened.
+
+The four `SalvageTest`s fail without it. Tests that restarted the nodes to put a pack beyond healing now also spoil the released segments.

@@ -46,7 +46,7 @@ journal.
 
 ## Space
 
-Segments are allocated one ahead of the writer, not all at once, so an idle node takes little disk. A full disk
+Segments are allocated one ahead of the writer, not all at once, so an idle node takes little disk. (Released ones are [kept for healing](healing.md#released-segments-stay-readable).) A full disk
 therefore has to be survivable: it lowers the capacity, which slows hosts as a full journal does.
 A record larger than the rest of its segment makes the file grow. Splitting it over segments would have put a
 second case into reading, scanning and freeing.

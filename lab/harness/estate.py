@@ -200,6 +200,21 @@ class Lab(Cluster):
         with ThreadPoolExecutor(len(names)) as pool:
             list(pool.map(self.start, names))
 
+    def forget_shipped_writes(self, group: str) -> None:
+        """Restarts the nodes of a lab with one group, as if its writes had long left their journals."""
+        self.kill(*self.names("node"))
+        written = []
+        for node in self.names("node"):
+            for segment in self.data_dir(node).rglob("journal-*.segment"):
+                with segment.open("rb") as file:
+                    if any(file.read(8)):
+                        written.append(segment)
+        self.start_together(*self.names("node"))
+        self.varve("wait", group, "--shipped", "--timeout=60s")
+        for segment in written:
+            with segment.open("r+b") as file:
+                file.write(bytes(segment.stat().st_size))
+
     def restart_nodes_with_one_clock(self, lead: int = 0) -> Callable[[int], None]:
         """Their wall clocks are `lead` seconds ahead. The result steps them to another lead."""
         (setting := self.fresh_path("step")).write_bytes(struct.pack("q", lead))

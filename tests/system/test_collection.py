@@ -120,8 +120,7 @@ def test_a_damaged_pack_is_named_and_later_points_are_healed(make_lab):
     host = lab.protect("g/v", size=4 * MiB)
     overwrite(lab, host, "g", "8MiB", seed=7)
     spoiled = lab.bookmark("g", "spoiled")
-    lab.kill(*lab.names("node"))  # a node that restarts lets go of the writes that it has shipped
-    lab.lab("up")
+    lab.forget_shipped_writes("g")
     pack = objects(lab, "packs")[0]
     flip_a_bit(pack)
 
@@ -168,6 +167,23 @@ def test_what_the_journals_or_the_nodes_still_have_is_stored_again(make_lab, har
     lab.varve("check", "--read-data")
     for point in points:
         lab.assert_exact(point, from_store=True)
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, flip_a_bit])
+def test_a_pack_is_stored_again_from_journals_that_have_released_it_and_restarted(make_lab, harm):
+    lab = make_lab(**FAST_STORE, **NO_UPLOAD_CACHE, journal_size="128MiB")
+    lab.create_group("g")
+    overwrite(lab, lab.protect("g/v"), "g", "12MiB")  # several segments
+    point = lab.bookmark("g", "b")
+    for _ in range(2):
+        lab.kill(*lab.names("node"))
+        lab.lab("up")
+        lab.wait("g", "shipped")
+    harm(objects(lab, "packs")[0])
+
+    (damage,) = lab.json("check", "--read-data", expect=6)["damage"]
+    assert damage["stored_again"] and not lab.group("g")["spoiled"]
+    lab.assert_exact(point, from_store=True)
 
 
 def test_a_lost_timeline_object_is_named_and_healed_and_can_be_put_back(make_lab):

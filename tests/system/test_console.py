@@ -234,12 +234,11 @@ def test_a_download_that_meets_damage_is_explained_and_its_moment_refused(lab, c
     lab.wait("g", "shipped")
     (pack,) = (lab.data_dir("store") / "objects/varve/packs").iterdir()
     client.zero(MiB, 63 * MiB)
-    lab.kill(*lab.names("node"))  # Or one of them would still have those writes.
+    lab.env["VARVE_NODE_UPLOAD_CACHE"] = "0"
+    lab.forget_shipped_writes("g")
     content = bytearray(pack.read_bytes())
     content[len(content) // 2] ^= 1
     pack.write_bytes(content)
-    lab.env["VARVE_NODE_UPLOAD_CACHE"] = "0"
-    lab.lab("up")
 
     console.browser.execute_cdp_cmd(
         "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(folder)}

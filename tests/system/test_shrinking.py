@@ -33,10 +33,8 @@ def test_not_while_the_store_cannot_give_back_what_is_cut_off(lab, bucket_of):
     client.pwrite(data, 15 * MiB)
     client.shutdown()
     lab.wait("g", "shipped")
-    lab.kill(*lab.names("node"))
+    lab.forget_shipped_writes("g")
     bucket_of(lab).objects.filter(Prefix="packs/").delete()
-    for node in lab.names("node"):
-        lab.start(node)
     lab.wait("g", "protected")
     shrink = ("volume", "resize", "g/v", "4MiB", "--yes")
     assert "verify g --repair" in lab.varve(*shrink, expect=6).stderr

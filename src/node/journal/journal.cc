@@ -93,19 +93,18 @@ class DiskJournal : public Journal {
   }
 
   Task<std::vector<Record>> salvage(GroupId group, Position from, size_t max_bytes) override {
-    Pin holder;
-    Stretch best;
-    for (const auto& used : used_) {
-      const Pin segment = used.lock();
-      if (!segment) continue;
-      for (Stretch stretch : segment->stretches()) {
-        if (stretch.stream.group != group || stretch.last < from) continue;
-        stretch.first = std::max(stretch.first, from);
-        if (!holder || stretch.first <= best.first) std::tie(holder, best) = std::tie(segment, stretch);
+    while (true) {
+      const auto [segment, stretch] = pool_.find_any(group, from);
+      if (!segment) co_return std::vector<Record>{};
+      try {
+        auto records =
+            co_await segment->read(stretch.stream, stretch.first, stretch.last, max_bytes, read_pace_);
+        if (!records.empty()) co_return records;
+      } catch (const Error& error) {
+        spdlog::warn("journal segment {}: {}", segment->info().file, error.what());
       }
+      from = stretch.last + 1;  // Damage must not hide the later segments.
     }
-    if (!holder) co_return std::vector<Record>{};
-    co_return co_await holder->read(best.stream, best.first, best.last, max_bytes, read_pace_);
   }
 
   void trim(StreamId stream, Position through) override {
@@ -228,11 +227,7 @@ class DiskJournal : public Journal {
   Task<> make_room(uint64_t needed) {
     while (!writing_.empty()) co_await work_.wait();
     if (head_ && room() <= pool_.segment_size() / kWastedPart) seal_head();
-    if (!head_) {
-      head_ = co_await pool_.take_empty();
-      std::erase_if(used_, [](const auto& segment) { return segment.expired(); });
-      used_.push_back(head_);
-    }
+    if (!head_) head_ = co_await pool_.take_empty();
     if (room() < needed) co_await pool_.extend(*head_, head_end_ + needed);
   }
 
@@ -319,7 +314,6 @@ class DiskJournal : public Journal {
   Compactor compactor_{*this, map_};
   ReadPace read_pace_{[this] { return writing_.empty() ? 0 : head_end_ - writing_.front().offset; }};
 
-  std::vector<std::weak_ptr<Segment>> used_;  // Since the start, oldest first.
   Pin head_;
   uint64_t head_end_ = 0;
   uint64_t taken_before_head_ = 0;

@@ -63,7 +63,7 @@ class Journal {
   // for an error of the disk. That one proves nothing, and the next read tries again.
   virtual Task<std::vector<Record>> read(StreamId stream, Position from, size_t max_bytes) = 0;
 
-  // For healing: the group's first records at or after `from`, of any epoch, that a segment in use still has,
+  // For healing: the group's first records at or after `from`, of any epoch, that a segment still has,
   // also if they are trimmed or were never committed. In order, and up to about `max_bytes`.
   virtual Task<std::vector<Record>> salvage(GroupId group, Position from, size_t max_bytes) = 0;
 

@@ -23,7 +23,7 @@ Task<std::optional<Manifest>> ManifestFiles::load(Disk& disk) {
     auto manifest = decode<Manifest>(*content);
     if (manifest.revision <= revision_) continue;
     revision_ = manifest.revision;
-    segments_ = manifest.segments.size();
+    segments_ = manifest.segments.size() + manifest.released.size();
     newest = std::move(manifest);
     best = i;
   }
@@ -33,7 +33,8 @@ Task<std::optional<Manifest>> ManifestFiles::load(Disk& disk) {
 
 Task<> ManifestFiles::save(Manifest manifest) {
   manifest.revision = ++revision_;
-  const bool is_growing = manifest.segments.size() > segments_;
+  const size_t segments = manifest.segments.size() + manifest.released.size();
+  const bool is_growing = segments > segments_;
   const Bytes content = wrap(encode(manifest), kSeed);
   for (const auto& copy : copies_) {
     // A full disk shows here, before the old content is touched. The slack lets segments be sealed and
@@ -43,7 +44,7 @@ Task<> ManifestFiles::save(Manifest manifest) {
     }
   }
   for (const auto& copy : copies_) co_await copy->write_synced(0, {content});
-  segments_ = manifest.segments.size();
+  segments_ = segments;
 }
 
 }  // namespace varve::journal

@@ -25,6 +25,8 @@ struct Manifest {
   uint64_t next_sequence = 1;
   std::map<StreamId, uint64_t> other_identities;  // For these streams, in place of `identity`.
   std::vector<SegmentInfo> segments;
+  std::vector<SegmentInfo>
+      released;  // Only a hint, for healing: their files may have been reused or removed.
 };
 
 class ManifestFiles {

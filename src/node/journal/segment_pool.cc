@@ -5,12 +5,19 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/runtime/scope.h"
+
 namespace varve::journal {
 namespace {
 
 constexpr uint64_t kSegmentsInJournal = 32;
 constexpr uint64_t kMaxSegmentSize = 128 * kMiB;
 constexpr uint64_t kLeastSegmentSize = 32 * kKiB;
+
+// Released segments may fill a journal of up to 8 GiB, and 8 GiB or a quarter of a larger one. Each costs two
+// descriptors, a read at a start, and a longer search when a pack is healed.
+size_t most_released(uint64_t segments) { return std::max(2 * kSegmentsInJournal, segments / 4); }
+constexpr size_t kTablesInFlight = 16;
 
 constexpr Duration kFullDiskRetry = 200ms;
 constexpr Duration kFullDiskMemory = 10s;
@@ -33,14 +40,19 @@ SegmentPool::SegmentPool(Disk& disk, uint64_t capacity)
       capacity_(capacity),
       segment_size_(std::min(std::bit_floor(capacity / kSegmentsInJournal), kMaxSegmentSize)) {}
 
-Task<> SegmentPool::open_files(std::vector<SegmentInfo> listed) {
+Task<> SegmentPool::open_files(Manifest manifest) {
   std::set<uint32_t> unlisted;
   for (const std::string& name : co_await disk_.list()) {
     if (const auto number = SegmentFiles::number_of(name)) unlisted.insert(*number);
   }
-  for (const SegmentInfo& info : listed) {
+  for (const SegmentInfo& info : manifest.segments) {
     segments_.emplace_back(info, co_await SegmentFiles::open(disk_, info.file));
     unlisted.erase(info.file);
+    next_file_ = std::max(next_file_, info.file + 1);
+  }
+  for (const SegmentInfo& info : manifest.released) {
+    if (unlisted.erase(info.file) == 0) continue;
+    released_.emplace_back(info, co_await SegmentFiles::open(disk_, info.file));
     next_file_ = std::max(next_file_, info.file + 1);
   }
   for (const uint32_t number : unlisted) {
@@ -49,9 +61,22 @@ Task<> SegmentPool::open_files(std::vector<SegmentInfo> listed) {
   }
 }
 
+// One without its table shows no records, and waits for its turn to be reused.
+Task<> SegmentPool::load_released() {
+  co_await parallel_for(released_.size(), kTablesInFlight, [&](size_t i) -> Task<> {
+    Segment& segment = *std::next(released_.begin(), static_cast<ptrdiff_t>(i));
+    try {
+      co_await segment.load_table();
+    } catch (const Error& error) {
+      spdlog::warn("released journal segment {}: {}", segment.info().file, error.what());
+    }
+  });
+}
+
 Task<std::vector<Pin>> SegmentPool::open() {
   const std::optional<Manifest> manifest = co_await manifest_files_.load(disk_);
-  co_await open_files(manifest.value_or(Manifest{}).segments);
+  co_await open_files(manifest.value_or(Manifest{}));
+  co_await load_released();
   if (!manifest && !free_.empty())
     spdlog::error("both copies of the journal's manifest are damaged: its records are lost");
   identity_ = manifest ? manifest->identity : runtime().random();
@@ -102,6 +127,44 @@ Pin SegmentPool::pin(Segment& segment) {
           }};
 }
 
+// Unlike a pin, it lets the segment be released, and takes nothing from the room for new records.
+std::shared_ptr<Segment> SegmentPool::keep_file(Segment& segment) {
+  return {&segment, [this, entry = kept_.insert(&segment)](const Segment*) {
+            kept_.erase(entry);
+            wake();
+          }};
+}
+
+// Frees the file of the segment that was released first. False if there is none to free.
+bool SegmentPool::reclaim() {
+  const auto oldest =
+      std::ranges::find_if(released_, [&](const Segment& one) { return !kept_.contains(&one); });
+  if (oldest == released_.end()) return false;
+  free_.push_back(oldest->give_up_files());
+  released_.erase(oldest);
+  return true;
+}
+
+// Of two records at one position, the one that was written later is likelier to have been committed.
+std::pair<std::shared_ptr<Segment>, Stretch> SegmentPool::find_any(GroupId group, Position from) {
+  Segment* holder = nullptr;
+  Stretch best;
+  const auto search = [&](Segment& segment) {
+    for (Stretch stretch : segment.stretches()) {
+      if (stretch.stream.group != group || stretch.last < from) continue;
+      stretch.first = std::max(stretch.first, from);
+      if (holder == nullptr || stretch.first < best.first ||
+          (stretch.first == best.first && segment.info().sequence >= holder->info().sequence)) {
+        holder = &segment;
+        best = stretch;
+      }
+    }
+  };
+  std::ranges::for_each(released_, search);
+  std::ranges::for_each(segments_, search);
+  return {holder == nullptr ? nullptr : keep_file(*holder), best};
+}
+
 void SegmentPool::wake() {
   has_work_ = true;
   work_.notify();
@@ -119,7 +182,7 @@ Task<Pin> SegmentPool::take_empty() {
 
 Task<> SegmentPool::extend(Segment& segment, uint64_t size) {
   while (!co_await had_space(segment.file().resize(size))) {
-    note_full_disk();
+    if (!reclaim()) note_full_disk();
     co_await (free_.empty() ? sleep_for(kFullDiskRetry) : remove_free_file());
   }
 }
@@ -134,6 +197,7 @@ void SegmentPool::seal(Segment& segment, uint64_t length) {
 uint64_t SegmentPool::allocated() const {
   uint64_t bytes = 0;
   for (const Segment& segment : segments_) bytes += segment.file().size();
+  for (const Segment& segment : released_) bytes += segment.file().size();
   for (const SegmentFiles& files : free_) bytes += files.batches->size();
   return bytes;
 }
@@ -153,9 +217,10 @@ Task<> SegmentPool::maintain() {
     if (!has_work_ && !ceiling_) co_await work_.wait();
     has_work_ = false;
     if (ceiling_ && now() > ceiling_expires_) ceiling_.reset();
-    co_await free_unpinned();
-    if (spare_ == nullptr && (writer_waits_ || !free_.empty() || allocated() + segment_size_ <= capacity_)) {
-      if (!co_await had_space(prepare_spare(segment_size_))) note_full_disk();
+    co_await release_unpinned();
+    const bool may_grow = allocated() + segment_size_ <= capacity_;
+    if (spare_ == nullptr && (!free_.empty() || may_grow || reclaim() || writer_waits_)) {
+      if (!co_await found_room_for_spare()) note_full_disk();
       // Nothing is freed until an epoch has opened, so the writer must get whatever room there is.
       const bool is_needed = writer_waits_ || !has_given_any_;
       for (uint64_t size = segment_size_ / 4; spare_ == nullptr && is_needed && size >= kLeastSegmentSize;
@@ -163,7 +228,7 @@ Task<> SegmentPool::maintain() {
         if (co_await had_space(prepare_spare(size))) note_full_disk();
       }
     }
-    if (!free_.empty() && allocated() > capacity_) {
+    if (allocated() > capacity_ && (!free_.empty() || reclaim())) {
       co_await remove_free_file();
       has_work_ = true;
     }
@@ -176,21 +241,30 @@ Task<> SegmentPool::save_manifest() {
   Manifest manifest{
       .identity = identity_, .next_sequence = next_sequence_, .other_identities = other_identities_};
   for (const Segment& segment : segments_) manifest.segments.push_back(segment.info());
+  for (const Segment& segment : released_) manifest.released.push_back(segment.info());
   co_await manifest_files_.save(std::move(manifest));
 }
 
-// A file leaves the manifest before anything in it changes, or a restart would take that for damage.
-Task<> SegmentPool::free_unpinned() {
+// The manifest calls a segment released before anything in its file changes, or a restart would take that for
+// damage.
+Task<> SegmentPool::release_unpinned() {
   if (unpinned_.empty()) co_return;
-  std::vector<SegmentFiles> freed;
-  std::erase_if(segments_, [&](Segment& segment) {
-    if (!unpinned_.contains(segment.info().sequence)) return false;
-    freed.push_back(segment.give_up_files());
-    return true;
-  });
-  unpinned_.clear();
+  std::vector<std::shared_ptr<Segment>> leaving;
+  size_t empty = 0;
+  for (const uint64_t sequence : std::exchange(unpinned_, {})) {
+    const auto segment =
+        std::ranges::find(segments_, sequence, [](const Segment& one) { return one.info().sequence; });
+    const bool is_empty = segment->stretches().empty();
+    if (!is_empty && segment->needs_table()) co_await had_space(segment->save_table());
+    leaving.push_back(keep_file(*segment));
+    released_.splice(is_empty ? released_.begin() : released_.end(), segments_, segment);
+    empty += is_empty ? 1 : 0;
+  }
   co_await save_manifest();
-  std::ranges::move(freed, std::back_inserter(free_));
+  leaving.clear();
+  for (; empty > 0; --empty) reclaim();
+  while (released_.size() > most_released(capacity_ / segment_size_) && reclaim()) {
+  }
 }
 
 // Unlike a failed write, a failure to open leaves nothing in doubt: the process may only be out of
@@ -203,10 +277,11 @@ Task<SegmentFiles> SegmentPool::take_files() {
       break;
     } catch (const Error& error) {
       if (error.code() == ErrorCode::kNoSpace) throw;
+      if (reclaim()) break;
       if (is_first) spdlog::warn("the journal cannot grow yet: {}", error.what());
     }
     co_await sleep_for(kFullDiskRetry);
-    co_await free_unpinned();
+    co_await release_unpinned();
   }
   SegmentFiles files = std::move(free_.back());
   free_.pop_back();
@@ -235,6 +310,14 @@ Task<> SegmentPool::prepare_spare(uint64_t size) {
   }
   spare_ = &spare;
   spare_ready_.notify();
+}
+
+// The disk counts as full only once no released segment is left to give way.
+Task<bool> SegmentPool::found_room_for_spare() {
+  while (!co_await had_space(prepare_spare(segment_size_))) {
+    if (!reclaim()) co_return false;
+  }
+  co_return true;
 }
 
 Task<> SegmentPool::prime() {

@@ -1,5 +1,8 @@
 // The journal's files: which are in use, which are free, and the one that is ready for the writer.
 // Preparing, listing and freeing them happens in the background, so an append waits for none of it.
+//
+// A segment whose last pin has gone is released: it counts as free, and is no part of any log. But healing
+// can read it, also after a restart, until its room is needed.
 #pragma once
 
 #include <list>
@@ -31,6 +34,10 @@ class SegmentPool {
   // All its batches are synced.
   void seal(Segment& segment, uint64_t length);
 
+  // Of all segments, released or not, the one with the group's first record at or after `from`, and the
+  // stretch from that record on. Null if there is none. Its file is not reused while the pointer is held.
+  std::pair<std::shared_ptr<Segment>, Stretch> find_any(GroupId group, Position from);
+
   uint64_t identity(StreamId stream) const;
   uint64_t segment_size() const { return segment_size_; }
   uint64_t sealed_bytes() const { return sealed_bytes_; }
@@ -44,15 +51,19 @@ class SegmentPool {
 
  private:
   Pin pin(Segment& segment);
+  std::shared_ptr<Segment> keep_file(Segment& segment);
+  bool reclaim();
   void wake();
   uint64_t allocated() const;
   void note_full_disk();
-  Task<> open_files(std::vector<SegmentInfo> listed);
+  Task<> open_files(Manifest manifest);
+  Task<> load_released();
   void disown(const HiddenEnds& hidden);
   Task<> save_manifest();
-  Task<> free_unpinned();
+  Task<> release_unpinned();
   Task<SegmentFiles> take_files();
   Task<> prepare_spare(uint64_t size);
+  Task<bool> found_room_for_spare();
   Task<> prime();
   Task<> remove_free_file();
   Task<> save_next_table();
@@ -65,8 +76,10 @@ class SegmentPool {
   std::map<StreamId, uint64_t> other_identities_;
   uint64_t next_sequence_ = 1;
 
-  std::list<Segment> segments_;  // Those of the manifest, in order.
-  std::set<uint64_t> unpinned_;  // Their sequence numbers.
+  std::list<Segment> segments_;         // Those of the manifest, in order.
+  std::set<uint64_t> unpinned_;         // Their sequence numbers.
+  std::list<Segment> released_;         // In the order of their release.
+  std::multiset<const Segment*> kept_;  // See keep_file().
   std::vector<SegmentFiles> free_;
   uint32_t next_file_ = 1;
   uint64_t sealed_bytes_ = 0;

@@ -62,6 +62,7 @@ TEST(Damage, APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoin
     co_await site.write("g", 0, noise(64 * kKiB, 1));
     const auto lost = co_await added_by(site.ship("g"), store, "packs/");
     co_await site.collect();
+    co_await site.forget_released_records();
     co_await site.collect_by_itself();
     co_await sleep_for(2 * kPeriod - runtime().wall_time().time_since_epoch() % kPeriod + 1s);
     const Timestamp begun = runtime().wall_time() - 1s;
@@ -254,6 +255,7 @@ TEST(Damage, IsFoundByTheScrubHoweverOftenACollectionIsOrdered) {
     co_await site.create("g", {.keep_all = 100s});
     const std::string key = (co_await added_by(site.fill("g", 1), store, "packs/")).begin()->first;
     co_await site.collect();
+    co_await site.forget_released_records();
     co_await site.collect_by_itself();
     co_await site.collect();
     store.damage(key, 100);

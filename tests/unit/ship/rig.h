@@ -80,7 +80,16 @@ class Site {
       co_await sleep_for(3s);
     }
   }
-  Task<> forget_released_records() { return restart_each(); }
+  // A restart seals their segments, and once those are released, they are of no use without their tables.
+  Task<> forget_released_records() {
+    co_await restart_each();
+    for (auto& [name, machine] : machines) {
+      for (const std::string& file : co_await machine.journal.list()) {
+        if (file.ends_with(".table")) co_await machine.journal.remove(file);
+      }
+    }
+    co_await restart_each();
+  }
   Task<> collect_by_itself() {
     collects_by_itself_ = true;
     return restart_each();
