@@ -19,9 +19,6 @@ needs_root = pytest.mark.skipif(
 
 UNSAMPLED = 9 * MiB
 
-# By then the log knows that a write was answered. Before, a start may take it for one in flight.
-TOLD_OF_ANSWERS = 3
-
 
 @pytest.fixture(params=["file", pytest.param("device", marks=needs_root)])
 def protected(request, shared_lab, folder):
@@ -97,7 +94,6 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     save(host, b"good", UNSAMPLED)
     good = shared_lab.bookmark(group, "good")
     save(host, b"evil", UNSAMPLED)
-    time.sleep(TOLD_OF_ANSWERS)
     host.kill()
     down = shared_lab.bookmark(group, "down", "--pin")
     time.sleep(4)  # Until then, the file's time could be the splitter's own work.
@@ -115,7 +111,6 @@ def test_a_restore_onto_the_primary_just_after_a_crash_stands(shared_lab, protec
     save(host, b"good", UNSAMPLED)
     good = shared_lab.bookmark(group, "good")
     save(host, b"evil", UNSAMPLED)
-    time.sleep(TOLD_OF_ANSWERS)
     host.kill()
     shared_lab.varve("restore", good, "--onto", f"v={primary}", "--yes")
     meanwhile = shared_lab.bookmark(group, "meanwhile")

@@ -134,7 +134,7 @@ Task<> SimPrimary::apply(splitter::EditBatch batch) {
     tamper(record);
   }
   co_await make_durable(false);
-  batch.line->note_durable(batch.place, [](const std::function<void()>& prelude) { prelude(); });
+  batch.line->note_durable(batch.place);
   if (world_.chance(0.5)) co_await delay();  // A writer may hear of an edit before the loop does.
 }
 

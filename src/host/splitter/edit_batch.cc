@@ -20,7 +20,7 @@ uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()
   return first_ + waiting_.size() - 1;
 }
 
-void AnswerLine::note_durable(uint64_t place, const PreludeRunner& run) {
+void AnswerLine::note_durable(uint64_t place) {
   std::unique_lock lock(mutex_);
   waiting_.at(place - first_).is_durable = true;
   if (std::exchange(is_answering_, true)) return;
@@ -32,7 +32,7 @@ void AnswerLine::note_durable(uint64_t place, const PreludeRunner& run) {
       if (waiting_.front().prelude) due.prelude = std::move(waiting_.front().prelude);
     }
     lock.unlock();
-    if (due.prelude) run(due.prelude);
+    if (due.prelude) due.prelude();
     answer_all(due.tickets, nullptr);
     lock.lock();
   }

@@ -19,9 +19,6 @@ struct Edit {
 // Gives the same answer to each of those that has a writer, and takes the writer away.
 void answer_all(std::span<nbd::Ticket> tickets, const Error* failure);
 
-// Calls a prelude, or skips it while the disk that it writes is slow.
-using PreludeRunner = std::function<void(const std::function<void()>&)>;
-
 // Batches become durable in any order, and are answered in the order of the log. So one write id says which
 // writes have been acknowledged.
 class AnswerLine {
@@ -30,8 +27,8 @@ class AnswerLine {
   // together with this one. Returns the batch's place.
   uint64_t join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude);
 
-  // Any thread may call it. It blocks, and only one thread at a time is in `run`.
-  void note_durable(uint64_t place, const PreludeRunner& run);
+  // Any thread may call it. It blocks, and only one thread at a time is in a prelude.
+  void note_durable(uint64_t place);
 
   // For the oldest batch, once the primary is done with it. Returns the tickets that are left to answer.
   std::vector<nbd::Ticket> leave(uint64_t place);

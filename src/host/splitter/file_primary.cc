@@ -20,10 +20,6 @@
 namespace varve::splitter {
 namespace {
 
-// A prelude that has held writes up is skipped for a while.
-constexpr Duration kHeldUp = 1ms;
-constexpr int kRestPerHoldUp = 200;
-
 // The calls that block, for any thread. Jobs share it, so that nobody waits for one that was cancelled.
 class OpenPrimary : public nbd::Source {
  public:
@@ -87,7 +83,7 @@ class OpenPrimary : public nbd::Source {
 
   void apply(const EditBatch& batch) {
     editor_.make(batch.edits, size_);
-    batch.line->note_durable(batch.place, std::bind_front(&OpenPrimary::run_unless_slow, this));
+    batch.line->note_durable(batch.place);
   }
 
   void sync() { editor_.sync(); }
@@ -110,14 +106,6 @@ class OpenPrimary : public nbd::Source {
   }
 
  private:
-  void run_unless_slow(const std::function<void()>& prelude) {
-    const Instant began = Instant::clock::now();
-    if (began < resting_until_) return;
-    prelude();
-    if (const Duration took = Instant::clock::now() - began; took > kHeldUp)
-      resting_until_ = began + (kRestPerHoldUp * took);
-  }
-
   Bytes read_up_to(Range range) const {
     return is_device_ ? read_aligned(reader_, range.offset, range.length, sector_size_)
                       : reader_.read(range.offset, range.length);
@@ -154,7 +142,6 @@ class OpenPrimary : public nbd::Source {
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
   DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
-  Instant resting_until_;
 };
 
 class ThreadedPrimary : public FilePrimary {
