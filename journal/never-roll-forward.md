@@ -29,8 +29,20 @@ Writing the primary and the journals at the same time would need the ranges to b
 ## One step
 
 Ranges that are sent one by one give moments that the disk never held. One record with many ranges would have changed every reader of the log. A refused stretch around them would have been a gap by another name.
-So a `step` record makes the leader wait for all of them, and append them in one turn, a nanosecond apart. Two cases take more than one step: over 32 MiB, and a failover that cuts one in two.
-A position, or a time to the nanosecond, can also name a place inside a step. The newest write goes first, so such a point still has every acknowledged write. But where two unacknowledged writes overlap, it shows the older one in part, though the disk may not.
+So a `step` record makes the leader wait for all of them, and append them in one turn, a nanosecond apart.
+
+That was not enough. A position could name a place inside a step, a failover could keep half of one, and over 32 MiB took several. Sending the newest write first only made such points less wrong.
+So the refused stretch came after all, as the one rule: the log's state counts a step's changes, and no moment between the first and the last is a point. Appending them together now only keeps that stretch to nanoseconds.
+It shares the list of rollbacks, so readers, retention and bookmarks needed no change. The price: if a host dies again inside a step that came in parts, its group has no new point until it starts or its volume is retired.
+The tests are `Crash.NoPointIsInsideAStepOfAnySize` and `Crash.AStepThatIsCutShortHasNoPointUntilItIsWhole`.
+
+## The tally is never skipped
+
+A tally that had taken over 1 ms was skipped for 200 times as long, and on a busy host being descheduled is enough for that. While a flush synced the tally, that was harmless. Once flushes were free, a kill could leave a flushed write looking unanswered, and history followed another program's bytes there with no gap.
+The skipping is gone (`FilePrimary.TheTallyPrecedesEveryAnswerHoweverSlowItHasBeen`). It costs no sync: one `pwrite` to a cached page for each round of answers, as on an idle host. A state directory whose file system stalls that write now holds answers up each time. That was not timed.
+A shared mapping would spare the update of the file's times, but a kill can tear a copy into it, and a failing disk raises SIGBUS.
+
+After a power cut, or if the state directory takes no writes, the last 100 ms or so of answers are still unknown. Take a write that was answered, and whose old bytes another program put back, and one that never reached the disk. The log, the primary and the state directory are the same in both. Only a third sync before each answer or flush would part them.
 
 ## How the primary is written
 

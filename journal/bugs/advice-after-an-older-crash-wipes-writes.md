@@ -1,6 +1,6 @@
 # The advice after an older splitter's crash wiped flushed writes
 
-**Found by** a model tester, before 0.4.0 was released. **State:** fixed in part.
+**Found by** a model tester, before 0.4.0 was released. **State:** fixed.
 
 ## How it showed
 
@@ -25,10 +25,13 @@ The start compared the primary with the log's end, and named `latest`, which is 
 In any other case the refusal says to restore nothing, and names only `--supersede`, which writes nothing.
 If the group was in a gap, a write that was never flushed and that a power cut took is then in no point. A bare disk would have lost it too.
 
-The rule trusts the log's end in slight doubt. If two journals had ignored their syncs, and the state directory had not yet witnessed the writes that they lost, a restore would take those from the primary too. Lost writes that it has witnessed, or strong doubt, lead to a copy and never to this refusal.
+At first the rule trusted the log's end in slight doubt. If two journals had ignored their syncs, and the state directory had not yet witnessed the writes that they lost, the restore took those from the primary too.
+No record can show such a write, so now the content must: the start compares the whole primary with history, and names a restore onto it only if each byte is history's, at the log's end or at the note's checkpoint. So that restore overwrites nothing of which the primary has the only copy.
+Otherwise it names the same restore onto another disk, and `--supersede`. A page that the kernel wrote back between two of its versions also gets that answer, which is safe. Searching every version would bring back the code that was removed.
+It costs one read of the primary before a refusal. A lost write that only put the checkpoint's bytes back leaves the same primary, note and log as one that was never made.
 
 Two other messages named a restore without its price. One was for a primary's file that was removed while it is served, which is the only copy during a gap. The other was for a rollback whose comparison fails. Both now say it.
 
 ## Tests
 
-`OlderSplitter.NoRestoreIsNamedIfNoPointHasTheLastWrite`, and `test_the_advice_after_an_older_splitters_crash_loses_no_write_and_ends_the_refusal`, which crashes a real older splitter in five situations and does what the refusal says.
+`OlderSplitter.NoRestoreIsNamedIfNoPointHasTheLastWrite`, `OlderSplitter.NoRestoreOntoThePrimaryIsNamedIfOnlyThatHasAWrite`, and `test_the_advice_after_an_older_splitters_crash_loses_no_write_and_ends_the_refusal`, which crashes a real older splitter in five situations and does what the refusal says.

@@ -4,18 +4,35 @@ Seed 2774 of the simulator found it. Every node's disk ignores its syncs, a writ
 The splitter serves at once and compares in the background. The application makes two writes elsewhere, and then overwrites the lost range, 150 ms before the comparison ends. That finds no difference, so no gap opens.
 
 The restored image was the volume as of the two later writes, but for the three bytes that the lost write had changed. It is a prefix of the log, and is marked as unproven. But the disk never held it, and the warning reads as if only the last writes could be missing.
-The judge asks that an unproven volume be as it once was. That is the right demand, so it was left as it is, and the seed fails.
+The judge asks that an unproven volume be as it once was. That is the right demand, so it was left as it is.
 
 By reading, the released splitter could do the same with a flushed write. Now every saved write outlasts the power cut on the primary, so it takes less luck.
 
 ## Options
 
-None is built.
-
 | | Cost |
 | --- | --- |
-| Compare before serving | After every power cut of a whole site, each volume waits for a read of all its bytes |
+| Compare before serving | After every power cut of a whole site, each volume waits for a read of all its bytes, and for the store |
 | Refuse the moments from the first new write to the end of the comparison | Every such power cut costs a gap, though honest disks lose nothing |
-| Until the comparison ends, take the checksum of each page before its first overwrite, and compare that | A read before those writes. The checksums must outlast a second crash, or that must open the gap. It is the only one that costs honest disks neither a wait nor a gap, and it would prove those moments too |
+| Compare each range with history before its first overwrite | Writes wait for the store |
+| **Take each range's checksum before its first overwrite, and compare that later** | Built. It costs honest disks neither the store nor a gap |
 
-Its test is `KnownIssue.LostWriteThatIsOverwrittenLeavesAHole`.
+## The rule
+
+**Until a recheck has compared a byte, nothing erases it unseen.** A write to such bytes waits for a read of them and one sync of the state directory, shared by its batch. The checksum is kept with a position at which history must have had those bytes, so it outlasts a second crash, and a second loss. A difference makes a gap from the doubt on, as any other does.
+
+A copy erases the trace too, from history's side. So any gap that opens during a recheck withholds the moments since the doubt. They are not made a gap, since with honest disks they are right, and `give-up` has them back.
+Seed 2785 showed the price: a `gap` host went alone just after an honest power cut, and a bookmark then needed that word. The simulator now gives it, and still requires the exact bytes. Taking checksums before each copy too would spare it, but after a crash the splitter no longer knows which dirty bytes it has changed itself.
+That also serves wherever a checksum cannot be taken, kept or compared: the splitter just opens a gap.
+
+The checksums are compared with history's bytes, up to a MiB in a request, since stored checksums have other bounds than writes do. A large volume under scattered writes therefore takes about a request for each, and its recheck ends later. None of this was timed, and none of it runs outside a recheck.
+
+## What is left
+
+A restore that is made before the recheck has got there, or after the host or its state directory was lost meanwhile, still gives such a moment, as unproven.
+Take two histories. In one, write A is saved and every journal drops it. In the other, A is never made. In both the power fails, the host returns, B is saved, and the host is destroyed before A's range is read. The journals, etcd and the store are the same, and in the second history B must be restored.
+Only taking no write until the whole primary is compared avoids the first, and that stops every application after every honest power cut, for as long as the store is down too.
+
+## Tests
+
+`Blackout.ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared`, which also requires no gap from honest disks through a second power cut, and `Blackout.MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen`.

@@ -138,9 +138,10 @@ std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& stat
     return {ErrorCode::kNotRetained, "it is before the end of the first copy"};
   if (std::string why = explain_copying(state, time); !why.empty()) return {ErrorCode::kNotRetained, why};
   if (const Outage* unfinished = find_outage(state.first_copies, time)) {
-    return {ErrorCode::kNotRetained, !unfinished->to && state.is_rolling_back()
-                                         ? "a rollback has begun, and has not ended on every volume"
-                                         : "a rollback, or a new volume's first copy, had not ended"};
+    return {ErrorCode::kNotRetained,
+            !unfinished->to && state.is_rolling_back()
+                ? "a rollback has begun, and has not ended on every volume"
+                : "a start after a crash, a rollback, or a new volume's first copy, had not ended"};
   }
   if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time, is_shipped)};
   if (const auto hosts = hosts_withholding(state, time); !hosts.empty()) {

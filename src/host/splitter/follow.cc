@@ -7,28 +7,26 @@
 namespace varve::splitter {
 namespace {
 
-// A leader holds a step in memory until all of it has come. It has room for the largest write, in pieces.
-constexpr size_t kLargestStep = kMaxWriteSize + (64 * kKiB);
+// A leader holds each part of a step in memory until all of that part has come.
+constexpr size_t kLargestPart = kMaxWriteSize + (64 * kKiB);
 
-// More than fits takes several steps. The newest write comes first and is not divided if it fits, so that
-// after each step every write is either whole or as it is on the primary.
-class Steps {
+class Step {
  public:
-  explicit Steps(Attachment& log) : log_(log) {}
-
-  Task<> make_room(uint64_t bytes) {
-    if (bytes_ + bytes > kLargestStep) co_await send();
-  }
+  explicit Step(Attachment& log) : log_(log) {}
 
   Task<> add(Record record) {
-    co_await make_room(record.footprint());
+    if (bytes_ + record.footprint() > kLargestPart) co_await send_part(false);
     bytes_ += record.footprint();
     records_.push_back(std::move(record));
   }
 
-  Task<> send() {
+  Task<> finish() { return send_part(true); }
+
+ private:
+  Task<> send_part(bool is_last) {
     if (records_.empty()) co_return;
     Record step = make_record(RecordKind::kStep);
+    step.offset = is_last ? 0 : 1;
     step.length = records_.size();
     log_.append(std::move(step));
     for (Record& record : std::exchange(records_, {})) log_.append(std::move(record));
@@ -36,18 +34,16 @@ class Steps {
     co_await log_.wait_until_saved(log_.last_appended());
   }
 
- private:
   Attachment& log_;
   std::vector<Record> records_;
   size_t bytes_ = 0;
 };
 
-// Returns how many bytes that was, or nothing if some cannot be read. The step that lacks them is not sent.
-Task<std::optional<uint64_t>> send_ranges(Primary& primary, Steps& steps, std::span<const Range> ranges) {
+// Returns how many bytes that was, or nothing if some cannot be read. The step is then left unfinished.
+Task<std::optional<uint64_t>> send_ranges(Primary& primary, Step& step, std::span<const Range> ranges) {
   RangeSet sent;
   uint64_t bytes = 0;
   for (const Range& range : ranges) {
-    co_await steps.make_room(range.length);
     for (Range rest : sent.gaps_in(range.within({0, primary.size()}))) {
       bytes += rest.length;
       while (!rest.empty()) {
@@ -58,12 +54,12 @@ Task<std::optional<uint64_t>> send_ranges(Primary& primary, Steps& steps, std::s
           co_return std::nullopt;  // The copy reports it.
         }
         rest = Range::between(rest.offset + record.length, rest.end());
-        co_await steps.add(std::move(record));
+        co_await step.add(std::move(record));
       }
     }
     sent.add(range);
   }
-  co_await steps.send();
+  co_await step.finish();
   co_return bytes;
 }
 
@@ -81,13 +77,13 @@ Task<> follow_primary(Replica& replica, Attachment& log, VolumeView& view, std::
   Ledger& ledger = replica.ledger;
   const uint64_t size = replica.primary.size();
   const bool lacks_resize = size != view.state.size && ledger.note().resizing_to == view.state.size;
-  // Until all that a shrink cut off is back, history has zeros there, which the primary never had.
+  // A shrink may have cut off any amount, and the volume is not served until the step has ended.
   const bool can_undo_resize = lacks_resize && size <= view.state.size + kMaxWriteSize;
   std::optional<uint64_t> bytes;
   if (!ledger.dirty().any() && !ledger.note().ahead && (size == view.state.size || can_undo_resize)) {
-    Steps steps(log);
-    if (lacks_resize) co_await steps.add(make_resize(size));
-    bytes = co_await send_ranges(replica.primary, steps, ranges);
+    Step step(log);
+    if (lacks_resize) co_await step.add(make_resize(size));
+    bytes = co_await send_ranges(replica.primary, step, ranges);
     if (log.last_appended() > view.state.last_write) view.state.size = size;
   }
   if (!bytes) {

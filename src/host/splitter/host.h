@@ -43,6 +43,22 @@ struct Host {
     }
   }
 
+  // The bytes from the request's offset to its end, which must be few.
+  Task<Bytes> read_bytes(ReadVolumeRequest request, Duration patience) {
+    const Range range = Range::between(request.offset, request.end);
+    std::vector<uint8_t> content(range.length);
+    co_await read_history(std::move(request), patience, [&](const VolumeRuns& reply) -> Task<> {
+      for (const VolumeRun& run : reply.runs) {
+        const Range part = range.within({run.offset, run.content.size()});
+        if (!part.empty())
+          copy_bytes(run.content.slice(part.offset - run.offset, part.length),
+                     &content[part.offset - range.offset]);
+      }
+      co_return;
+    });
+    co_return Bytes(std::move(content));
+  }
+
   // A store that refuses a node is an outage like any other, and no verdict on the volume.
   Task<VolumeRuns> read_or_wait(ReadVolumeRequest request, Duration patience) {
     try {

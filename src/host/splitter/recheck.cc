@@ -41,6 +41,8 @@ Task<> Rechecker::run() {
     try {
       if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
       if (!protection_.is_protected()) continue;
+      Overwritten& overwritten = replica_.ledger.overwritten();
+      if (!note_.recheck && overwritten.is_in_use()) co_await overwritten.discard();
       // One that opened it under the splitter which this has replaced.
       if (!std::exchange(has_searched, true)) co_await replica_.primary.search_for_writers();
       if ((!is_due() || !note_.comparison.unread.empty()) && now() >= ask_log_at_)

@@ -99,7 +99,9 @@ std::vector<RestorableRange> GroupReport::restorable() const {
   const GroupState& known = state();
   if (!known.first_point || !stored) return {};
   std::vector<Outage> outages = known.gaps_and_withheld();
-  outages.insert(outages.end(), known.first_copies.begin(), known.first_copies.end());
+  // A step after a crash usually refuses only some nanoseconds, which are not worth a break in the list.
+  std::ranges::copy_if(known.first_copies, std::back_inserter(outages),
+                       [](const Outage& outage) { return !outage.to || *outage.to - outage.from > 100us; });
   std::ranges::copy(unplaced_times(known), std::back_inserter(outages));
   for (const auto& [from, to] : spoiled())
     outages.push_back({from - 1ns, to ? std::optional(*to + 1ns) : std::nullopt});

@@ -42,6 +42,11 @@ bool none_of_volumes(const GroupState& state, const auto& test) {
       state.volumes, [&](const auto& entry) { return static_cast<bool>(std::invoke(test, entry.second)); });
 }
 
+// History holds part of a rollback or of a step, which is no state of the application's.
+bool is_a_mix(const GroupState& state) {
+  return state.is_rolling_back() || !none_of_volumes(state, &VolumeState::is_in_step);
+}
+
 void end_finished_rollback(GroupState& state) {
   const auto has_work = [](const VolumeState& volume) {
     return volume.rollback && !volume.rollback->is_done;
@@ -74,7 +79,7 @@ void withhold(GroupState& state, VolumeState& volume, Timestamp last) {
 // Makes the open entries of `copying` those of the present. New ones begin after `since`.
 void note_copying(GroupState& state, Timestamp since) {
   std::set<std::string_view> unnoted;
-  if (state.first_point && !state.is_rolling_back()) {
+  if (state.first_point && !is_a_mix(state)) {
     for (const auto& [id, volume] : state.volumes) {
       if (volume.phase == VolumePhase::kFirstCopy) unnoted.insert(volume.name);
     }
@@ -139,6 +144,10 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     open_outage(state.gaps, from);
     if (details.differs || volume.awaits_repair)
       add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
+    // The copy may erase the only trace of a lost write, and these moments may have later writes without it.
+    if (const Timestamp since = volume.rechecked_since.value_or(from);
+        since < std::min(from, volume.written_at))
+      insert_within(state.withheld[volume.host], since, from + 1ns, kMaxWithheldForHost);
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
   }
@@ -278,6 +287,19 @@ void note_lone_start(VolumeState& volume, const Record& record) {
         std::clamp(details.outside_change->after, *volume.vouched_until, record.time - 1ns);
 }
 
+// No moment between a step's first change and its last is a point, whatever has come between them. A splitter
+// that finds a step unfinished sends all of it again, or opens a gap.
+void note_step(GroupState& state, VolumeState& volume, const Record& record) {
+  if (record.kind == RecordKind::kStep) {
+    volume.step_left = record.offset == 0 ? record.length : UINT64_MAX;
+  } else if (volume.step_left > 0 || volume.is_in_step) {
+    volume.step_left = record.changes_content() && volume.step_left > 0 ? volume.step_left - 1 : 0;
+    if (std::exchange(volume.is_in_step, volume.step_left > 0) == (volume.step_left > 0)) return;
+    if (volume.is_in_step && state.first_point) open_outage(state.first_copies, record.time - 1ns);
+    state.close_finished_outages();
+  }
+}
+
 // Returns whether the record is news.
 bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& record) {
   const Defer heard([&, may_start_alone = record.kind == RecordKind::kDetach && volume.vouched_until] {
@@ -294,6 +316,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
   }
   volume.last_write = record.write;
   volume.write_hash = write_hash_after(volume.write_hash, record);
+  note_step(state, volume, record);
   volume.idle_records = record.changes_content() && !record.is_copy ? 0 : volume.idle_records + 1;
   if (record.changes_content()) volume.written_at = record.time;
   if (record.changes_content()) volume.unacknowledged.see(record, volume.size);
@@ -399,7 +422,7 @@ void GroupState::close_finished_outages() {
   note_copying(*this, time);
   if (none_of_volumes(*this, &VolumeState::mismatch) && none_of_volumes(*this, &VolumeState::awaits_repair))
     close_outage(suspect, time);
-  if (any_in_phase(*this, VolumePhase::kFirstCopy) || is_rolling_back()) return;
+  if (any_in_phase(*this, VolumePhase::kFirstCopy) || is_a_mix(*this)) return;
   close_outage(first_copies, time);
   if (!first_point && !volumes.empty()) first_point = time;
 }

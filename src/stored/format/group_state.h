@@ -94,6 +94,8 @@ struct VolumeState {
   std::vector<Divergence> divergences;  // The oldest first.
   uint64_t write_hash = 0;              // Of the record `last_write`: see write_chain.h.
   bool awaits_copies = false;           // Its doubt also ends by the word of Placement::unheard.
+  uint64_t step_left = 0;               // How many changes its step still lacks.
+  bool is_in_step = false;              // It has some of them, so no moment is a point.
 
   // No later record changes the primary.
   WriteId last_change() const { return WriteId{last_write.value - idle_records}; }
@@ -176,7 +178,7 @@ struct GroupState {
   uint64_t attachments = 0;  // Compared with the placement's, it shows whether any attachment is unknown.
   std::optional<Timestamp> first_point;  // When the first copies first ended. Nothing before is a point.
   std::vector<Outage> gaps;              // In order, and disjoint.
-  std::vector<Outage> first_copies;      // Later ones, of volumes that were added, and rollbacks.
+  std::vector<Outage> first_copies;      // Later ones, of volumes that were added, rollbacks, and steps.
   std::vector<Outage> mistimed;          // Verdicts on readings that are gone. Ask unplaced_times().
   std::vector<Outage> suspect;   // Restorable, but a primary may have held bytes then that history lacks.
   uint64_t last_rollback = 0;    // Its token.

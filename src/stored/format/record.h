@@ -26,7 +26,7 @@ enum class RecordKind : uint8_t {
   kVouch = 6,    // Payload: Vouch.
   kDetach = 7,   // A clean stop: every acknowledged write is in the log. Payload: Detach, or none.
   kChecked = 8,  // Payload: Checked.
-  kStep = 9,     // The volume's next `length` records enter the log together, a nanosecond apart.
+  kStep = 9,     // Its next `length` records enter the log together. If `offset` is 1, another part follows.
 
   // From the leader.
   kTick = 16,      // Moves time on.

@@ -1,6 +1,5 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
-#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -103,25 +102,76 @@ TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
   }
 }
 
-// The comparison finds no difference, so the moment is only unproven. It has the second write without the
-// first.
-TEST(KnownIssue, LostWriteThatIsOverwrittenLeavesAHole) {
-  expect_known_issue("the disk never held that", [](bool is_overwritten) {
+// Returns a moment at which history has the second write without the first. The store is down, so the
+// comparison has got nowhere.
+Task<Timestamp> write_after_a_lost_write(Site& site, bool is_lost) {
+  co_await site.write(kFirst);
+  co_await site.estate.ship();
+  co_await site.write(kSecond);
+  const auto state = site.host.state.take_copy();
+  if (is_lost) site.copy_disks();
+  co_await site.write({kFirst.offset + 5000, 3});
+  site.estate.store.faults().down = true;
+  site.host.power_cut();
+  site.host.state.put_back(state);
+  co_await site.restart_nodes();
+  co_await site.host.start();
+  co_await site.write(kSecond);
+  co_return co_await Estate::moment();
+}
+
+TEST(Blackout, ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared) {
+  for (const bool is_lost : {false, true}) {
+    for (const bool crashes_again : {false, true}) {
+      at_site([&](Site& site) -> Task<> {
+        const Timestamp moment = co_await write_after_a_lost_write(site, is_lost);
+        const Bytes held = site.host.primary->content();
+        co_await site.write({kFirst.offset + 100, 8 * kKiB});
+        co_await site.host.volume().zero(kFirst.offset, kFirst.length, false);
+        if (crashes_again) {
+          site.host.power_cut();
+          co_await site.host.start();
+          co_await site.write(kFirst);
+        }
+        site.estate.store.faults().down = false;
+        co_await sleep_for(3min);
+        co_await site.host.expect_mirrored();
+        const GroupState state = co_await site.estate.state();
+        EXPECT_FALSE(state.volumes.begin()->second.rechecked_since);
+        EXPECT_EQ(find_outage(state.gaps, moment) != nullptr, is_lost);
+        if (is_lost) co_return;
+        EXPECT_THAT(state.gaps_and_withheld(), IsEmpty());
+        EXPECT_TRUE(co_await site.estate.restore(moment) == held);
+      });
+    }
+  }
+}
+
+TEST(Blackout, MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen) {
+  for (int variant = 0; variant < 4; ++variant) {
+    const bool is_copied = variant % 2 == 1;
+    const bool is_lost = variant < 2;
     at_site([&](Site& site) -> Task<> {
-      co_await site.write(kSecond);
-      site.copy_disks();
-      co_await site.write(kFirst);
-      co_await site.black_out();
-      co_await site.write(kSecond);
-      const Bytes held = site.host.primary->content();
-      const Timestamp moment = co_await Estate::moment();
-      if (is_overwritten) co_await site.write(kFirst);
-      co_await sleep_for(30s);
-      co_await site.host.expect_mirrored();
-      if (co_await failure_of(site.estate.restore(moment)) == ErrorCode::kInGap) co_return;
-      EXPECT_TRUE(co_await site.estate.restore(moment) == held) << "the disk never held that";
+      const Timestamp moment = co_await write_after_a_lost_write(site, is_lost);
+      if (is_copied) {
+        site.host.primary->failing_edits = true;
+        EXPECT_TRUE(co_await failure_of(site.write({kFirst.offset + 6000, 100})));
+        site.host.primary->failing_edits = false;
+      } else {
+        site.host.state.fail_syncs(true);
+        co_await site.write(kFirst);
+        site.host.state.fail_syncs(false);
+      }
+      site.host.power_cut();
+      co_await site.host.start();
+      co_await sleep_for(10s);
+      site.estate.store.faults().down = false;
+      co_await sleep_for(3min);
+      co_await site.expect_gap_at(moment);
+      // A lost write may be found all the same. Right moments must not be lost for good.
+      EXPECT_TRUE(is_lost || find_outage((co_await site.estate.state()).gaps, moment) == nullptr);
     });
-  });
+  }
 }
 
 TEST(Blackout, DuringAStartPutsNoOlderBytesOverSavedOnes) {

@@ -21,17 +21,18 @@ Task<VolumeState> volume_state(Estate& estate) {
 }
 
 // The log gets all of these writes, and the power fails while the primary has some part of them.
-Task<> lose_power_during(Story& story, std::vector<Range> writes) {
+Task<> lose_power_during(Story& story, std::vector<Range> writes, bool are_zeros = false) {
   TestHost& host = story.host;
-  const uint64_t bytes = (co_await story.estate.state()).bytes;
-  uint64_t more = 0;
+  const WriteId last = (co_await volume_state(story.estate)).last_write;
   host.primary->slowest = 10min;
   Scope writing;
   for (const Range& range : writes) {
-    writing.spawn(deliver(host.volume().write(range.offset, story.estate.noise(range.length)), Promise<>()));
-    more += range.length;
+    Task<> write = are_zeros ? host.volume().zero(range.offset, range.length, false)
+                             : host.volume().write(range.offset, story.estate.noise(range.length));
+    writing.spawn(deliver(std::move(write), Promise<>()));
   }
-  while ((co_await story.estate.state()).bytes < bytes + more) co_await sleep_for(10ms);
+  while ((co_await volume_state(story.estate)).unacknowledged.ranges_after(last).size() < writes.size())
+    co_await sleep_for(10ms);
   writing.cancel();
   host.power_cut();
   host.primary->slowest = 300us;
@@ -137,6 +138,77 @@ TEST(Crash, TheStoresLatestIsNeverAPartOfTheStepWithWhichHistoryFollows) {
         }
       },
       {}, 1);
+}
+
+// Every record's moment is refused, or shows the volume as it was before the start or as it is after.
+Task<> expect_no_point_inside_the_step(Story& story, Task<> starting) {
+  Estate& estate = story.estate;
+  const Bytes before = co_await estate.restore(co_await Estate::moment());
+  Position from = (co_await estate.state()).position + 1;
+  estate.store.faults().down = true;
+  co_await std::move(starting);
+  const Timestamp followed = co_await Estate::moment();
+  std::vector<Timestamp> times;
+  for (const Position end = (co_await estate.state()).position; from <= end;) {
+    for (const Record& record :
+         co_await estate.admin.call_leader("g", ReadLogRequest{.from = from, .max_bytes = kMiB}, 5s)) {
+      if (record.changes_content()) times.push_back(record.time);
+      from = record.position + 1;
+    }
+  }
+  estate.store.faults().down = false;
+  EXPECT_GT(times.size(), 1);
+  for (const Timestamp time : times) {
+    if (co_await failure_of(estate.restore(time)) == ErrorCode::kNotRetained) continue;
+    const Bytes image = co_await estate.restore(time);
+    EXPECT_TRUE(image == before || image == story.host.primary->content());
+    if (testing::Test::HasFailure()) co_return;
+  }
+  EXPECT_TRUE(co_await estate.restore(followed) == story.host.primary->content());
+  EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
+}
+
+TEST(Crash, NoPointIsInsideAStepOfAnySize) {
+  for (const uint64_t length : {kMiB, 17 * kMiB}) {
+    simulate(
+        [&](Estate& estate) -> Task<> {
+          Story story(estate, Kind::kDevice);
+          story.host.primary = std::make_unique<sim::SimPrimary>(estate.world, 2 * length, Kind::kDevice);
+          story.host.primary->tamper(make_write(0, Bytes(std::string(2 * length, 'x'))));
+          co_await story.host.protect();
+          co_await lose_power_during(story, {{0, length}, {length, length}}, true);
+          co_await expect_no_point_inside_the_step(story, start_without_writing(story.host));
+        },
+        {}, 1);
+  }
+}
+
+// As when a failover keeps only its first records. The rest follows, or the next start sends all again.
+TEST(Crash, AStepThatIsCutShortHasNoPointUntilItIsWhole) {
+  for (const bool starts_again : {false, true}) {
+    GroupState state;
+    const auto apply = [&](Record record) {
+      record.position = state.position + 1;
+      record.time = state.time + 1s;
+      record.volume = VolumeId{1};
+      state.apply(record);
+      return point_at_or_before(state.time, state, {});
+    };
+    const Record step{.kind = RecordKind::kStep, .length = 2};
+    const Record attach = make_record(RecordKind::kAttach, encode(Attach{"v", "host", Session{1}, kMiB}));
+    apply(attach);
+    apply(make_record(RecordKind::kSynced));
+    apply(step);
+    const Timestamp before = state.time + 1s - 1ns;
+    EXPECT_EQ(apply(make_zero(0, 10)), before);
+    EXPECT_EQ(apply(make_record(RecordKind::kSnapshot, encode(state))), before);
+    if (starts_again) {
+      for (const Record& record : {attach, step, make_zero(0, 10)}) EXPECT_EQ(apply(record), before);
+    }
+    const auto after = apply(make_zero(20, 10));
+    EXPECT_EQ(after, state.time);
+    EXPECT_EQ(point_at_or_before(state.time - 1ns, state, {}), before);
+  }
 }
 
 TEST(Crash, AStartNeedsNeitherTheStoreNorTheJournalsRecords) {
@@ -398,6 +470,23 @@ TEST(OlderSplitter, NoRestoreIsNamedIfNoPointHasTheLastWrite) {
     co_await host.expect_mirrored();
     EXPECT_TRUE(host.primary->content() == left);
   });
+}
+
+// To the log and the note, a write that both journals have lost is one that was never made.
+TEST(OlderSplitter, NoRestoreOntoThePrimaryIsNamedIfOnlyThatHasAWrite) {
+  for (const uint64_t offset : {kHot + 10, kElsewhere}) {
+    tell([&](Story& story) -> Task<> {
+      TestHost& host = story.host;
+      co_await crash_as_an_older_splitter(story);
+      host.primary->tamper(make_write(offset, story.estate.noise(8)), Trace::kNone);
+      std::string refusal;
+      host.options.on_failure = [&](std::string_view, std::string_view why) { refusal = why; };
+      EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);
+      host.kill();
+      EXPECT_THAT(refusal, testing::Not(testing::HasSubstr("=PRIMARY")));
+      EXPECT_THAT(refusal, testing::HasSubstr("--onto v=ANOTHER_DISK"));
+    });
+  }
 }
 
 TEST(OlderSplitter, AnOperatorMayKeepSuchAPrimary) {

@@ -101,7 +101,7 @@ TEST(Rollback, DoesNotBeginAfterItsPromisesHaveRunOut) {
               ErrorCode::kFailed);
     co_await sleep_for(2min);
     EXPECT_TRUE(host.primary->content() == before);
-    EXPECT_THAT((co_await estate.state()).first_copies, testing::IsEmpty());
+    EXPECT_EQ((co_await estate.state()).last_rollback, 0);
   });
 }
 
