@@ -48,7 +48,7 @@ A refusal of labels that really were wrong stays too. Mapping such times by the 
 | 7594: the same | A paused leader found out, logged that, and died. The reading had no hosts yet, so its successor dropped it, and the refusal with it. It was first taken for the open bug of a leader that dies too soon, until the readings were printed | The list of what such a reading must not have is replaced by asking the judge: it is dropped only if all that is refused stays so. `ClockReadings.APauseStaysRefusedThoughItsLeaderIsLostBeforeItHearsAHost` |
 | 1149, once the first rule made disputes last | A node that sharpened its time by over 3 ms noted its former time as a rival. That refused right times for a round | A time that is held has no rival. `Log.ATimeThatIsSharpenedIsInNoDispute` |
 | 7009, 9078, 8194 | The simulator's judge | [Mended](loosened-tests.md#two-judges-of-clocks) |
-| 8934: a time gave later writes | [Open](bugs/paused-machine-mislabels-history.md#what-is-left) | |
+| 8934: a time gave later writes | A leader that was paused with its host died before its next round | [A label is confirmed before it counts](confirmed-labels.md) |
 
 The first rule holds only once a dispute has been noted. Applied to any answer that fits any other node's clock, one clock that is 10 ms off would put a cluster with 20 ms round trips in dispute for good. That was reasoned, not run.
 

@@ -73,6 +73,13 @@ The limit is accepted for most nodes that are wrong together with the store or t
 
 It is not accepted for an error of under 2 s beside a right store and right hosts, so the row stays open for that. One `Date` has whole seconds, but each answer bounds the store's clock from both sides, and many answers narrow that to about a round trip. The hosts show 0.5 s already. The known-issue case of this name shows it with 1 s.
 
+## Errors of under 2 s
+
+Both outside clocks are now [bounded to a round trip](../confirmed-labels.md#small-errors-of-most-nodes), and dispute the nodes' time if they prove the same lead. Tested by `StoreClock.AndAHostsShowASmallErrorBetweenTwoRestarts`, from 50 ms to 1.9 s.
+
 ## What is left
 
-`KnownIssue.ClocksASecondWrongAcrossARestartMislabelHistory` has every node a second fast between two restarts. Only the hosts show that. The store's `Date` could be read more finely, by finding when its second turns. That was not built.
+An error E that is smaller than the store's round trip. Take nodes that are off by E, beside a right store and right hosts. Now take right nodes, a right store whose requests take E longer one way and E less the other, and hosts that are off by -E.
+Every reading is the same, and in the second history one wrong clock must cost no time.
+
+The proof takes a few seconds from when a leader first hears a host. Times are served meanwhile, and stay so if that leader is lost first. That holds for errors of any size, and is no limit of all designs.

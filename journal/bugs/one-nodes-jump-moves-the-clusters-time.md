@@ -42,6 +42,12 @@ Tested by `Log.ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt` and `StoreCl
 
 The tests assert leaps of 10 s and an hour. The row is not closed: a leap of under 750 ms still mislabels for up to a second, and no test has a jump during a longer pause of the other machine, which the row also named.
 
+## Confirmed labels
+
+A leap of under 750 ms looked like an idle moment, and its late labels stayed unrefused if the leader died before its next round. A copy's clock cannot be earlier than the label, so [its answer now proves the leap](../confirmed-labels.md) before the commit.
+Tested by `Log.ALeaderThatLeapsAndDiesMislabelsNothing`.
+
 ## What is left
 
-A leap of under 750 ms looks like an idle moment to its node, and like slow frames in the hosts' clocks. Writes are labelled too late until the next round, and that stays unrefused if the leader dies first. `KnownIssue.ShortLeapOfALeaderThatDiesMislabelsHistory` shows it. A follower's clock in its answer would prove it, as that cannot be earlier than the label. That was not built.
+No wrong answer is known. A leader that leaps by under a minute beside one other node, with no store to ask, keeps its time. Its log runs ahead, and those times are refused (`KnownIssue.LeaderThatLeapsBesideOneNodeAndNoStoreTakesItsLogAlong`).
+The nodes read the same as when the leader stalls while the other machine is paused.

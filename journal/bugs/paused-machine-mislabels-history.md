@@ -43,8 +43,18 @@ Tested by `Log.APausedLeaderBesideOneNodeMislabelsNothingEvenIfItDiesAtOnce` and
 
 The tests assert true labels where the host's clock is right. The row is not closed, since [the design](../../docs/design/time.md#limits) admits a narrower form of it: a host's clock that is up to 50 ms slow, or has just stepped, hides a pause, and nothing is refused if the leader then dies. No test shows that.
 
+## Confirmed labels
+
+If the host was paused with the leader, or its clock stepped back just then, its frame looked like a slow one. A write was labelled too early, and that stayed unrefused if the leader died within the second.
+In the simulator's seed 8934 a node and the host stood still for 302 ms. The node took the log over, labelled writes, and lost power 0.87 s after it woke.
+
+Now [a copy's clock confirms each label](../confirmed-labels.md) before it is committed. Tested by `Log.ALeaderThatIsPausedWithItsHostAndDiesMislabelsNothing` and `Log.ASuccessorRefusesTheLabelsThatAPausedLeaderLeftUnconfirmed`.
+
 ## What is left
 
-If the host is paused with the leader, or its clock steps back just then, its frame looks like a slow one. A write is then labelled too early, and that stays unrefused if the leader dies within the second. If the leader lives, it refuses those times (`Log.AHostThatIsPausedWithANodeGivesNoWrongTime`). `KnownIssue.LeaderThatIsPausedWithItsHostAndDiesMislabelsHistory` shows it. A follower's clock in its answer would show the pause before the write is acknowledged.
+The leader wakes with its host and labels a write, and every copy restarts before that is answered. The journals have the write, but not when they got it, so it keeps its early label. It was never acknowledged by that leader.
+`KnownIssue.BlackoutAsAPausedLeaderWakesMislabelsAnUnansweredWrite` shows it.
 
-The simulator's seed 8934 shows it, at `b186e667` and since. A node and the host stand still together for 302 ms. The node takes the log over and labels writes, and loses power 0.87 s after it woke, before its next round. Its next life finds the dispute, and refuses times only from the log's end.
+Two histories leave the same disks. In one, the write is sent at L, labelled L and acknowledged, and the power fails 1 ms later. In the other, it is sent at L + P and labelled L, and the power fails then. A time between must have
+the write in the first and lack it in the second. So a design that stores a write before another machine's clock has confirmed it must either serve a wrong time here, or refuse the times of every power cut.
+That is no limit of all designs: [two others](../confirmed-labels.md#options) would close it, at a price on the write path.

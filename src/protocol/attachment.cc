@@ -161,7 +161,8 @@ Task<Location> Attachment::watch_for_successor(Location at) {
 
 void Attachment::send_unsent() {
   if (!channel_ || !channel_->is_open()) return;
-  const WritesFrame head{group_.id, volume_, session_, began_, progress_.saved, runtime().wall_time()};
+  const WritesFrame head{group_.id,    volume_, session_, began_, progress_.saved, runtime().wall_time(),
+                         lead_at_most_};
   if (std::exchange(must_ask_, false)) channel_->send(head);
   while (sent_ < last_appended() && (in_flight_ < kWindow || sent_ < step_ends_)) {
     const auto records = first_frame_of(unsaved_.all().subspan(sent_ - progress_.saved));
@@ -183,6 +184,7 @@ void Attachment::send_unsent() {
 
 void Attachment::on_answer(const FrameBody& answer) {
   const auto& reply = std::get<WriteReply>(answer);
+  lead_at_most_ = runtime().wall_time() - reply.time;
   quiet_since_ = now();
   has_asked_ = false;
   if (reply.saved < progress_.saved ||

@@ -72,6 +72,7 @@ class Attachment final : Channel::Listener {
   std::function<Task<>(Epoch)> keep_;
   Session session_;
   WriteReply progress_;
+  Duration lead_at_most_ = WritesFrame{}.lead_at_most;
   Fifo<Record> unsaved_;
   WriteId step_ends_;  // The leader answers no part of a step, so the window must not hold one back.
   Position began_;

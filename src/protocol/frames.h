@@ -33,6 +33,7 @@ struct WritesFrame {
       began;  // Of the session. Positions are never used twice, so it tells a lost one from a fenced one.
   WriteId acknowledged;  // If the log lacks this one it has lost saved writes, and the answer is kInGap.
   Timestamp wall_time;   // The host's, when it sends.
+  Duration lead_at_most = 24h;  // Its clock when the last answer came, less that answer's label.
 };
 
 // From a leader: records with consecutive positions, or none. The refusal is kFenced if the epoch is sealed
@@ -50,7 +51,8 @@ struct SyncedFrame {
   Position through;
   double fullness = 0;  // These two are its journal's Pressure.
   double group_limit = 0;
-  uint64_t hash = 0;  // Of its record at `through`.
+  uint64_t hash = 0;    // Of its record at `through`.
+  Timestamp wall_time;  // The copy's, when it answers.
 };
 
 // It ends the channel.

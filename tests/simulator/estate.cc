@@ -91,10 +91,11 @@ Task<> NodeMachine::live() {
     const auto node = co_await Node::start(parts);
     co_await node->wait_until_removed();
   } catch (const Error&) {
-    // A spell of too few clocks lasts until this node has been started again, and has been read.
+    // If its disk fails, a spell of too few clocks lasts until it has been started again, and has been read.
     Windows& spells = estate_.excuses.too_few_clocks;
     const Timestamp time = world().true_time();
-    if (!spells.empty() && spells.back().to >= time) spells.back().to = time + 2s;
+    if ((disk.has_fault() || index_disk.has_fault()) && !spells.empty() && spells.back().to >= time)
+      spells.back().to = time + 2s;
     throw;
   }
 }

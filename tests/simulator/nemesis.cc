@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/admin/messages.h"
+#include "node/log/placement.h"
 #include "simulator/snapshot.h"
 #include "simulator/stale_disks.h"
 
@@ -88,7 +89,14 @@ Task<> Nemesis::inflict(Fault fault) {
                               &Nemesis::reset_connections};
   const auto count = static_cast<int>(std::ranges::count(on_network, fault));
   network_faults_ += count;
+  const std::array on_nodes{&Nemesis::kill_node, &Nemesis::cut_power,   &Nemesis::black_out,
+                            &Nemesis::pause,     &Nemesis::stand_still, &Nemesis::slow_processors};
+  Windows& held = estate_.excuses.held_records;
+  const size_t index = held.size();
+  const bool holds_records = count > 0 || std::ranges::count(on_nodes, fault) > 0;
+  if (holds_records) held.push_back({world_.true_time() - 100ms});  // A record may be on its way.
   co_await (this->*fault)();
+  if (holds_records) held[index].to = world_.true_time() + kClocksAreReadWithin;
   network_faults_ -= count;
 }
 
@@ -326,6 +334,22 @@ Task<> Nemesis::jump_clock() {
   co_await leave_clock_wrong(machine, jump);
 }
 
+Task<> Nemesis::excuse_groups_led_by(const Machine& machine, Window times) {
+  std::set<std::string> led;
+  for (; world_.true_time() < times.to; co_await sleep_for(1ms)) {
+    for (const GroupInfo& group : estate_.plan.groups) {
+      const auto& entries = estate_.kv.snapshot().entries;
+      const auto info = entries.find(group_key(group.name));
+      if (info == entries.end()) continue;
+      const auto entry = entries.find(placement_key(decode<GroupInfo>(info->second.value).id));
+      if (entry == entries.end()) continue;
+      const auto holders = decode<Placement>(entry->second.value).open.holders;
+      if (!holders.empty() && holders.front().node == machine.name() && led.insert(group.name).second)
+        estate_.excuses.standstills[group.name].push_back(times);
+    }
+  }
+}
+
 // As when a virtual machine is migrated. Its time service mends its wall clock later.
 Task<> Nemesis::stand_still() {
   Machine& machine = any_node();
@@ -335,9 +359,11 @@ Task<> Nemesis::stand_still() {
   const Duration span = spread(world_, 10ms, 5s);
   spdlog::info("FAULT: {} stands still for {} s, and so do its clocks", machine.name(), to_seconds(span));
   estate_.excuses.longest_standstill = std::max(estate_.excuses.longest_standstill, span);
-  // Its logs refuse the times from its last reading until it has found out.
-  estate_.excuses.standstills.push_back(
-      {world_.true_time() - kClocksAreReadWithin, world_.true_time() + span + kClocksAreReadWithin});
+  // Its logs may refuse the times from its last reading until it has found out.
+  const Duration round = 1s + 10 * estate_.plan.latency;
+  Scope watching;
+  watching.spawn(
+      excuse_groups_led_by(machine, {world_.true_time() - round, world_.true_time() + span + round}));
   // A host may share the machine.
   Machine& host = pick(world_, hosts_);
   const bool has_host = world_.chance(0.4) && !std::exchange(host.claimed, true);

@@ -34,6 +34,7 @@ class Nemesis {
   Task<> jump_clock();
   Task<> stand_still();
   Task<> count_clocks();
+  Task<> excuse_groups_led_by(const Machine& machine, Window times);
   Task<> inflict(Fault fault);
   Task<> leave_clock_wrong(Machine& machine, Duration error, Machine* with = nullptr);
   Task<> jump_minority_of_clocks();

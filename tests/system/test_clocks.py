@@ -57,6 +57,25 @@ def test_a_time_of_wrong_clocks_is_refused_with_the_points_around_it(lab):
         assert images == [b"before", b"during"] * 2
 
 
+def test_clocks_that_are_a_second_fast_between_two_restarts_give_no_wrong_time(lab):
+    lab.create_group("g")
+    client = lab.protect("g/v", size=MiB).client("g/v")
+    lab.wait("g", "protected")
+    client.pwrite(b"before", 0)
+    right = f"g@{format_time(time.time_ns())}"
+    client.pwrite(b"later", 4096)
+    lab.restart_nodes_with_one_clock(lead=1)
+    client.pwrite(b"during", 0)
+    wrong = f"g@{format_time(time.time_ns())}"
+    wait_until(lambda: "dispute" in lab.try_restore(wrong, lab.fresh_path("x")).stderr, "the refusal")
+    lab.restart_nodes_with_one_clock()
+    client.pwrite(b"after", 0)
+    lab.wait("g", "shipped")
+    for from_store in (False, True):
+        lab.try_restore(wrong, lab.fresh_path("x"), from_store, expect=5)
+        assert (lab.restore(right, from_store) / "v.img").read_bytes()[:6] == b"before"
+
+
 def test_a_node_that_restarts_with_a_fast_clock_deletes_no_token(lab):
     token = lab.varve("token", "--valid", "1h").stdout.strip()
     lab.kill("node1", "node2")

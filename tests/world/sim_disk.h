@@ -51,6 +51,8 @@ class SimDisk : public Disk {
   // Growing the files' total size past this throws kNoSpace.
   void set_space(uint64_t bytes) { space_ = bytes; }
 
+  bool has_fault() const { return failing_ || unreadable_ || unopenable_ || space_ != UINT64_MAX; }
+
   uint64_t bytes_used() const;
   uint64_t bytes_read() const { return bytes_read_; }
   uint64_t syncs() const { return syncs_; }

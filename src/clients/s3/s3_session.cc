@@ -206,7 +206,7 @@ void S3Store::Session::judge(const S3Call& call, const HttpResponse& response) {
 
 // A date is rounded down to a second, and is from some moment of the round trip.
 void S3Store::Session::note_date(const HttpResponse& response, Instant asked) {
-  if (now() - asked > 1s || (last_date_ && asked < last_date_->at + 500ms)) return;
+  if (now() - asked > 1s) return;
   if (const time_t date = curl_getdate(response.header("date").c_str(), nullptr);
       date > 0 && date < UINT32_MAX)
     last_date_ = {std::chrono::system_clock::from_time_t(date) + 500ms, asked + (now() - asked) / 2};

@@ -40,6 +40,14 @@ constexpr Duration kBetweenOutsideNews = 10s;
 constexpr Duration kSlowestOutsideNews = kBetweenOutsideNews + kLongestPause + 5s;
 constexpr Duration kDateLasts = 1min;
 
+// From this lead on, one date from the store is enough for the judge.
+constexpr Duration kPlainLead = kStoreResolution + 1s;
+
+// Finding when the store's second turns takes many requests.
+constexpr Duration kLongestSearch = 3s;
+constexpr Duration kBetweenDates = 5ms;
+constexpr Duration kSearchLasts = 10min;
+
 // No sum of two leads overflows.
 constexpr Timestamp kLatestClock{std::chrono::years(140)};
 
@@ -84,6 +92,7 @@ ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, 
       reading_{.life = runtime().random()} {
   tasks_.spawn(run());
   tasks_.spawn(watch());
+  tasks_.spawn(follow_outside());
 }
 
 bool ClusterClock::is_checked() const { return answered_ == alarms_ && now() - awake_ <= kShortestLeap; }
@@ -102,18 +111,64 @@ Task<> ClusterClock::watch() {
     has_time_ &= asleep <= kLongLeap;
     has_leapt_ = true;
     hosts_.forget();
-    ++alarms_;
-    alarmed_.notify();
+    raise_alarm();
   }
 }
 
-void ClusterClock::hear(const std::string& host, Timestamp sent) {
-  if (hosts_.hear(host, offset_of(sent, now()), offset_) <= kTimeTolerance + margin_) return;
+void ClusterClock::raise_alarm() {
+  ++alarms_;
+  alarmed_.notify();
+}
+
+void ClusterClock::hear(const std::string& host, Timestamp sent, Duration lead_at_most) {
+  const Duration limit = offset_ + std::clamp<Duration>(lead_at_most, -24h, 24h);
+  if (hosts_.hear(host, offset_of(sent, now()), limit, offset_) <= kTimeTolerance + margin_) return;
   Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
   if (now() < heeded_from) return;
   heeded_from = now() + kBetweenFalseAlarms;
-  ++alarms_;
-  alarmed_.notify();
+  raise_alarm();
+}
+
+void ClusterClock::hear_copy(const NodeName& node, Timestamp label, Timestamp answered) {
+  if (node == self_) return;
+  const Timestamp heard = time();
+  answered = std::clamp(answered, Timestamp{}, kLatestClock);
+  // In a log that is ahead of the clock, a label does not say when its record left.
+  const bool is_ahead = label > heard;
+  const LeadBounds lead{answered - heard, answered - (is_ahead ? Timestamp{} : label)};
+  const auto odd = odd_copies_.find(node);
+  if (rules_out(lead, odd == odd_copies_.end() ? 0s : odd->second - offset_)) {
+    odd_copies_[node] = offset_ + std::clamp<Duration>(0s, lead.least, lead.most);
+    raise_alarm();
+  } else if (!is_ahead && answered_ == alarms_) {
+    witness_ = {node, label, answered};
+  }
+}
+
+bool ClusterClock::rules_out(LeadBounds bounds, Duration lead) const {
+  return std::max(bounds.least - lead, lead - bounds.most) > kTimeTolerance + margin_;
+}
+
+Task<> ClusterClock::confirm(GroupState log) {
+  if (!is_checked()) co_await with_timeout(1s, "reading another node's clock", wait_until_checked());
+  if (!has_news_for(log)) co_return;
+  const std::vector<Outage> unplaced = unplaced_times(log);
+  add_reading(log, read_for(log, std::max(time(), log.time + 1ns)));
+  if (unplaced_times(log) != unplaced) throw Error(ErrorCode::kUnavailable, "the clocks changed meanwhile");
+}
+
+void ClusterClock::judge_tail(GroupState& log, std::span<const Record> tail, const NodeName& leader,
+                              Arrival arrival) const {
+  if (!log.clock_readings.empty() && log.clock_readings.back().life == reading_.life) return;
+  auto writes =
+      tail | std::views::filter([&](const Record& record) {
+        return record.changes_content() && tail.back().position - record.position <= tail.back().uncommitted;
+      });
+  if (writes.empty()) return;
+  const auto delay_until = [&](Instant at) { return offset_ - offset_of(tail.back().time, at); };
+  const Duration way = peers_.contains(leader) ? peers_.at(leader).round_trip : 0s;
+  if (delay_until(arrival.earliest) > kTimeTolerance + margin_ + way)
+    refuse_times(log, {writes.front().time - 1ns, writes.back().time + delay_until(arrival.latest)});
 }
 
 Task<> ClusterClock::run() {
@@ -134,7 +189,11 @@ Task<> ClusterClock::run() {
         has_parted_ &= dispute_ != 0s;
         has_leapt_ &= alarms != alarms_;
       }
-      answered_ = alarms;
+      if (std::exchange(answered_, alarms) == alarms_) {
+        for (const auto& [node, peer] : round) {
+          if (abs(peer.offset - offset_) <= kTimeTolerance) odd_copies_.erase(node);
+        }
+      }
       note_outside();
       compared_.notify();
     } else {
@@ -270,6 +329,15 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
                  has_parted_ ? "this machine's clocks were off" : "most nodes' clocks have stepped",
                  format_rough_duration(abs(move)));
     if (!has_parted_) confirmed_ = time();  // Labels kept to the old clocks until now.
+    // A label was not off by that much if a copy, which was not paused with us, had it sooner.
+    if (witness_ && abs(witness_->answered - witness_->label) < abs(move) / 2 &&
+        round.contains(witness_->node)) {
+      const Peer& copy = round.at(witness_->node);
+      if (!copy.keeps_pace && abs(copy.offset - offset) < abs(move) / 4)
+        confirmed_ = std::max(confirmed_, witness_->label);
+    }
+    witness_.reset();
+    outside_rival_ = {};
     note_event();
     (has_parted_ ? reading_.lost : reading_.stepped) += move;
     // Nothing was labelled after a leap. After a pause it may have been, for a host that was paused too.
@@ -294,17 +362,79 @@ void ClusterClock::note_event() {
 }
 
 // Any answer has a date.
-Task<> ClusterClock::ask_store() {
-  if (store_ == nullptr) co_return;
+Task<std::optional<LeadBounds>> ClusterClock::ask_store() {
+  if (store_ == nullptr) co_return std::nullopt;
   try {
     co_await with_timeout(kLongestUsefulReading, "asking the store",
                           store_->get("clock", Urgency::kMetadata));
   } catch (const Error&) {  // The other clocks decide.
   }
+  const std::optional<StoreDate> date = store_->last_date();
+  if (!date || now() - date->at > kLongestUsefulReading) co_return std::nullopt;
+  // It is the middle of a second, at the middle of a round trip that has ended.
+  const Duration lead = offset_of(date->time, date->at) - offset_;
+  const Duration error = 500ms + (now() - date->at);
+  co_return LeadBounds{lead - error, lead + error};
+}
+
+// Each date bounds the store's clock, and those around the turn of a second do so to a round trip. Nothing if
+// the store does not answer.
+Task<std::optional<bool>> ClusterClock::does_store_back(LeadBounds hosts) {
+  const Duration lead = abs(std::clamp<Duration>(0s, hosts.least, hosts.most));
+  std::optional<LeadBounds> store;
+  bool has_failed = false;
+  for (const Instant end = now() + kLongestSearch; now() < end;) {
+    if (const std::optional<LeadBounds> date = co_await ask_store()) {
+      store =
+          store ? LeadBounds{std::max(store->least, date->least), std::min(store->most, date->most)} : *date;
+      if (rules_out({store->least - hosts.most, store->most - hosts.least}, 0s)) co_return false;
+      if (store->most - store->least < lead / 2) co_return rules_out(*store, 0s);
+    } else {
+      has_failed = true;
+    }
+    co_await sleep_for(std::max(lead / 5, kBetweenDates));
+  }
+  if (store && rules_out(*store, 0s)) co_return true;
+  co_return has_failed ? std::nullopt : std::optional(outside_rival_ != 0s);
+}
+
+// If the hosts prove a lead and the store shows the same, they dispute the nodes' time, until one of them
+// rules that lead out.
+Task<> ClusterClock::follow_outside() {
+  Duration sought{};
+  Instant sought_at = now() - kSearchLasts;
+  while (true) {
+    co_await compared_.wait();
+    const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
+    if (!hosts) continue;
+    Duration lead = rules_out(*hosts, 0s) ? std::clamp<Duration>(0s, hosts->least, hosts->most) : 0s;
+    if (!rules_out(*hosts, outside_rival_) || abs(lead - outside_rival_) < abs(outside_rival_) / 4)
+      lead = outside_rival_;
+    if (lead == 0s) {
+      rival_after_ = time() - kSlowestOutsideNews;
+    } else {
+      const bool is_new = event_at_ >= sought_at || abs(lead - sought) > kTimeTolerance + abs(sought) / 4;
+      const Duration pause = is_new ? kBetweenOutsideNews : outside_rival_ != 0s ? kDateLasts : kSearchLasts;
+      if (abs(lead) >= kPlainLead || now() - sought_at < pause) continue;
+      sought_at = now();
+      const std::optional<bool> is_backed = co_await does_store_back(*hosts);
+      sought = is_backed ? lead : 0s;
+      if (!is_backed || event_at_ > sought_at) continue;
+      if (!*is_backed) {
+        lead = {};
+        rival_after_ = time() - kSlowestOutsideNews;
+      }
+    }
+    if (std::exchange(outside_rival_, lead) == lead) continue;
+    rival_version_ = ++reading_.version;
+    spdlog::warn("the store's and the hosts' clocks lead the cluster's time by {} s", to_seconds(lead));
+    compared_.notify();
+  }
 }
 
 OutsideLeads ClusterClock::read_outside() {
-  OutsideLeads leads{.hosts = hosts_.lead(offset_, event_at_)};
+  OutsideLeads leads;
+  if (const auto hosts = hosts_.lead(offset_, event_at_)) leads.hosts = hosts->least;
   const std::optional<StoreDate> date = store_ != nullptr ? store_->last_date() : std::nullopt;
   if (date && date->at >= event_at_ && now() - date->at < kDateLasts)
     leads.store = offset_of(date->time, date->at) - offset_;
@@ -337,13 +467,23 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
   ClockReading reading = reading_;
   reading.time = time;
   reading.clock = this->time();
+  if (outside_rival_ < 0s) reading.least = std::min(reading.least, outside_rival_);
+  if (outside_rival_ > 0s) reading.most = std::max(reading.most, outside_rival_);
   if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {
     reading.after = log.time;
     return reading;
   }
   const ClockReading& last = log.clock_readings.back();
-  reading.ends_error = last.version < error_version_;
+  // A pause costs no time in a log whose labels are all from before it.
+  reading.ends_error =
+      last.version < error_version_ && (last.stepped != reading.stepped || log.time > error_after_);
   reading.after = std::clamp(reading.ends_error ? error_after_ : reading.after, last.time, time);
+  if (outside_rival_ != 0s && last.version < rival_version_) {
+    for (const ClockReading& earlier : log.clock_readings) {
+      if (runs_on(earlier, reading))
+        reading.after = std::min(reading.after, std::max(earlier.after, rival_after_));
+    }
+  }
   return reading;
 }
 

@@ -11,6 +11,15 @@
 
 namespace varve {
 
+// When a record set out for a copy, on this node's monotonic clock: by the time it arrived, and no longer
+// before than the way usually takes.
+struct Arrival {
+  Instant earliest = now();
+  Instant latest = now();
+
+  void lower_to(Instant from, Instant to) { *this = {std::min(earliest, from), std::min(latest, to)}; }
+};
+
 class ClusterClock {
  public:
   ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store = nullptr);
@@ -27,7 +36,19 @@ class ClusterClock {
 
   // Call it before a host's frame is labelled. No write is made after its label, so a host's clock that has
   // gained shows a pause of this machine, or a step of its own.
-  void hear(const std::string& host, Timestamp sent);
+  void hear(const std::string& host, Timestamp sent, Duration lead_at_most);
+
+  // Call it before a record is committed. A copy read its clock between the label and now. If it shows
+  // another time, one of the two machines is off, and this clock is not checked until a round has said which.
+  void hear_copy(const NodeName& node, Timestamp label, Timestamp answered);
+
+  // Throws kUnavailable unless the checked clock refuses just the times that `log` does.
+  Task<> confirm(GroupState log);
+
+  // `log` ends with `tail`, which `leader` may not have lived to confirm. If that arrived later than it is
+  // labelled, its way was slow or its labels are early, so the times between are refused.
+  void judge_tail(GroupState& log, std::span<const Record> tail, const NodeName& leader,
+                  Arrival arrival) const;
 
   // Whether `log` lacks the present reading.
   bool has_news_for(const GroupState& log) const;
@@ -52,12 +73,23 @@ class ClusterClock {
   };
   using Round = std::map<NodeName, Peer>;
 
+  // A copy's answer that fitted.
+  struct Witness {
+    NodeName node;
+    Timestamp label;
+    Timestamp answered;
+  };
+
   Task<> run();
+  void raise_alarm();
   Task<> watch();
   Task<Round> read_clocks(std::vector<NodeName> nodes);
   Peer update(const NodeName& node, Peer read, Duration earliest);
   Task<> compare(Round round, size_t listed);
-  Task<> ask_store();
+  Task<std::optional<LeadBounds>> ask_store();
+  Task<> follow_outside();
+  Task<std::optional<bool>> does_store_back(LeadBounds hosts);
+  bool rules_out(LeadBounds bounds, Duration lead) const;
   OutsideLeads read_outside();
   void move_to(Duration offset, const Round& round);
   void note_event();
@@ -78,7 +110,9 @@ class ClusterClock {
   Round peers_;
   HostClocks hosts_;
   std::map<std::string, Instant> false_alarms_;  // By host.
-  Duration dispute_{};                           // See own_error().
+  std::map<NodeName, Duration> odd_copies_;      // The offsets of those whose answers have raised an alarm.
+  std::optional<Witness> witness_;
+  Duration dispute_{};  // See own_error().
 
   // Since the last round that changed nothing:
   Timestamp confirmed_;      // When that began.
@@ -90,6 +124,9 @@ class ClusterClock {
   Instant outside_noted_at_;
   uint64_t error_version_ = 0;  // The last reading that ended an error, and when that may have begun.
   Timestamp error_after_;
+  Duration outside_rival_{};    // A lead that both the store and the hosts have shown,
+  uint64_t rival_version_ = 0;  // the reading that first had it,
+  Timestamp rival_after_;       // and when it may have begun.
   Signal alarmed_;
   Signal compared_;
   Scope tasks_;

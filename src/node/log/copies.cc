@@ -49,7 +49,7 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   Live& live = live_[request.stream];
   live.committed.apply(request.snapshot);
   live.synced = request.snapshot.position;
-  co_return OpenReply{journal_.identity(request.stream), life_, fullness()};
+  co_return OpenReply{journal_.identity(request.stream), life_, fullness(), runtime().wall_time()};
 }
 
 Copies::Live& Copies::open_epoch(const AppendFrame& head) {
@@ -104,6 +104,7 @@ void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record>
   intake_.add_stored(bytes);
   live.rate = head.rate;
   live.heard = now();
+  live.delay.note(records.back(), head.committed);
 }
 
 void Copies::follow(StreamId stream, std::function<void(LogMark)> on_synced) {
@@ -121,7 +122,8 @@ void Copies::note_synced(StreamId stream, Position through) {
 
 void Copies::answer(const Live& live) {
   const Pressure own = pressure();
-  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced)});
+  live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced),
+                                 runtime().wall_time()});
 }
 
 void Copies::go_back(StreamId stream) {
@@ -143,6 +145,8 @@ Task<SealReply> Copies::handle(SealRequest request) {
     const auto tail = live->second.tail.all();
     reply.has_gone_back = live->second.has_gone_back;
     if (!reply.has_gone_back) reply.live = {live->second.committed, {tail.begin(), tail.end()}};
+    reply.quiet_for = now() - live->second.heard;
+    reply.usual_delay = live->second.delay.longest();
   }
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;

@@ -98,6 +98,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp cluster_time = clock.time();
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
+  if (end.arrival) clock.judge_tail(state, end.tail.records, placement.leader(), *end.arrival);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time);
@@ -247,7 +248,9 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     is_out_of_room = is_out_of_room || reply.fullness > Copies::kAppendLimit;
     context.peers.note_pressure(copies[index], {reply.fullness, context.pressure(copies[index]).group_limit});
     next.lives[copies[index]] = reply.life;
+    context.clock.hear_copy(copies[index], snapshot.time, reply.wall_time);
   });
+  co_await context.clock.confirm(state_at_end({.records = {snapshot}}));
   times.note("copy");
 
   next.state.apply(snapshot);

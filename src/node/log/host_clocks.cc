@@ -19,18 +19,27 @@ constexpr Duration kSlowNetwork = 50ms;
 // Two clocks part by less than one part in this many.
 constexpr int kDriftBound = 5000;
 
+// With an even count, both middle ones must show a lead.
+Duration median_of(std::vector<Duration> leads) {
+  std::ranges::sort(leads);
+  return std::clamp<Duration>(0s, leads[(leads.size() - 1) / 2], leads[leads.size() / 2]);
+}
+
 }  // namespace
 
-Duration HostClocks::hear(const std::string& host, Duration offset, Duration own) {
+Duration HostClocks::hear(const std::string& host, Duration offset, Duration limit, Duration own) {
   const Instant instant = now();
-  Host& clock = hosts_.try_emplace(host, Host{offset, offset, own, instant, instant, instant}).first->second;
+  Host& clock = hosts_.try_emplace(host, Host{offset, offset, own, instant, instant, instant, limit, limit})
+                    .first->second;
   const bool is_new = clock.window_began == clock.first_heard;
   const bool ends_window = instant - clock.window_began > kWindow;
   if (ends_window) {
     clock.before = std::exchange(clock.greatest, offset);
+    clock.limit_before = std::exchange(clock.limit, limit);
     clock.window_began = instant;
   }
   clock.greatest = std::max(clock.greatest, offset);
+  clock.limit = std::min(clock.limit, limit);
   const Duration shown = std::max(clock.greatest, clock.before);
   // It falls slowly, or the end of each busy spell would look like a gain.
   clock.expected -= (instant - std::exchange(clock.heard, instant)) / kDriftBound;
@@ -41,16 +50,17 @@ Duration HostClocks::hear(const std::string& host, Duration offset, Duration own
   return gain;
 }
 
-std::optional<Duration> HostClocks::lead(Duration own, Instant since) {
+std::optional<LeadBounds> HostClocks::lead(Duration own, Instant since) {
   std::erase_if(hosts_, [](const auto& entry) { return now() - entry.second.heard > kSilentHost; });
   std::vector<Duration> leads;
+  std::vector<Duration> limits;
   for (const auto& [name, clock] : hosts_) {
-    if (clock.heard > std::max(since, clock.first_heard) + kLeastHeardFor)
-      leads.push_back(std::max(clock.greatest, clock.before) - own);
+    if (clock.heard <= std::max(since, clock.first_heard) + kLeastHeardFor) continue;
+    leads.push_back(std::max(clock.greatest, clock.before) - own);
+    limits.push_back(std::max(leads.back(), std::min(clock.limit, clock.limit_before) - own));
   }
   if (leads.empty()) return std::nullopt;
-  std::ranges::sort(leads);
-  return std::clamp<Duration>(0s, leads[(leads.size() - 1) / 2], leads[leads.size() / 2]);
+  return LeadBounds{median_of(std::move(leads)), median_of(std::move(limits))};
 }
 
 }  // namespace varve

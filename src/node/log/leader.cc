@@ -58,9 +58,17 @@ Leader::Leader(LogContext& context, GroupInfo group, const NewEpoch& first)
 Task<> Leader::follow_clock() {
   while (true) {
     co_await context_.clock.compared().wait();
-    if (has_room_within(kMaxUncommittedBytes)) read_clock();
+    // Commits wait for the reading, so it cannot wait for the room that they make.
+    const bool is_awaited = replicator_ && head_.position > committed_.position;
+    if (is_awaited ? context_.clock.is_checked() : has_room_within(kMaxUncommittedBytes)) read_clock();
+    if (replicator_) replicator_->advance();
     note_progress();
   }
+}
+
+// A label counts once the copies' clocks have borne it out, or with the reading that refuses its time.
+bool Leader::is_confirmed(Position through) const {
+  return context_.clock.is_checked() && !context_.clock.has_news_for(head_) && through >= last_verdict_;
 }
 
 void Leader::resume(const NewEpoch& next) {
@@ -69,6 +77,7 @@ void Leader::resume(const NewEpoch& next) {
   released_ = next.released;
   stopped_tail_.clear();
   loss_.reset();
+  last_verdict_ = {};
   laps_at_release_.clear();
   reader_.forget_read_ahead();
   since_snapshot_ = 0;
@@ -81,7 +90,8 @@ void Leader::resume(const NewEpoch& next) {
   };
   is_out_of_room_ = pressure().fullness > Copies::kAppendLimit;
   replicator_.reset();
-  replicator_ = std::make_unique<Replicator>(context_, stream, head_.position, next.lives, written_, commit);
+  replicator_ = std::make_unique<Replicator>(context_, stream, head_.position, next.lives, written_, commit,
+                                             std::bind_front(&Leader::is_confirmed, this));
   note_progress();
 }
 
@@ -175,6 +185,7 @@ Timestamp Leader::read_clock() {
   add_reading(state, context_.clock.read_for(state, next_time(clock)));
   const bool is_news = unplaced_times(state) != unplaced_times(head_);
   sequence(is_news ? make_news(std::move(state)) : make_record(RecordKind::kSnapshot, encode(state)), clock);
+  if (is_news) last_verdict_ = head_.position;
   return clock;
 }
 

@@ -87,6 +87,7 @@ class Leader : public GroupLog {
   Timestamp next_time(Timestamp clock) const;
   void sequence(Record record, Timestamp clock);
   Timestamp read_clock();
+  bool is_confirmed(Position through) const;
   Task<> follow_clock();
   void note_progress();
   void require_leading() const;
@@ -110,6 +111,7 @@ class Leader : public GroupLog {
   Instant released_at_ = now();
   std::optional<Instant> passed_at_;  // The first release of another log that was seen well after that.
   Timestamp served_until_;
+  Position last_verdict_;  // The last reading that changed which times are refused.
   bool deposed_ = false;
   bool is_out_of_room_ = false;
   Epoch whole_in_;

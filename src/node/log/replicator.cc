@@ -18,8 +18,14 @@ constexpr Duration kIdleNotice = 250ms;
 }  // namespace
 
 Replicator::Replicator(LogContext& context, StreamId stream, Position opened,
-                       const std::map<NodeName, uint64_t>& lives, const RateMeter& rate, Commit commit)
-    : context_(context), stream_(stream), rate_(rate), commit_(std::move(commit)), committed_(opened) {
+                       const std::map<NodeName, uint64_t>& lives, const RateMeter& rate, Commit commit,
+                       IsConfirmed is_confirmed)
+    : context_(context),
+      stream_(stream),
+      rate_(rate),
+      commit_(std::move(commit)),
+      is_confirmed_(std::move(is_confirmed)),
+      committed_(opened) {
   // The other copies have further to go, so they are fed first.
   for (const auto& [node, life] : lives)
     copies_.emplace(node == context.self ? copies_.end() : copies_.begin(), *this, node, life, opened);
@@ -50,7 +56,9 @@ Replicator::Copy::Copy(Replicator& of, NodeName on, uint64_t in_life, Position o
 }
 
 void Replicator::Copy::on_answer(const FrameBody& answer) {
-  const auto& [through, fullness, group_limit, hash] = std::get<SyncedFrame>(answer);
+  const auto& [through, fullness, group_limit, hash, wall_time] = std::get<SyncedFrame>(answer);
+  if (through > synced && through <= owner.end())
+    owner.context_.clock.hear_copy(node, owner.between(synced, through).back().time, wall_time);
   owner.context_.peers.note_pressure(node, {fullness, group_limit});
   owner.note_synced(*this, {through, hash});
 }
@@ -147,7 +155,7 @@ void Replicator::advance() {
     if (copy.synced < fastest->synced && !copy.behind_since) copy.behind_since = now();
   }
   const Position agreed = slowest->synced;
-  if (agreed == committed_) return;
+  if (agreed == committed_ || !is_confirmed_(agreed)) return;
   for (; committed_ < agreed; ++committed_) {
     uncommitted_bytes_ -= uncommitted_.front().footprint();
     committing_.push_back(uncommitted_.take_front());

@@ -26,15 +26,19 @@ class Replicator {
   // It gets the records in order. It may append, but not destroy the replicator.
   using Commit = std::function<void(std::span<const Record>)>;
 
+  // Whether the labels up to there may count. Call advance() when a no may have become a yes.
+  using IsConfirmed = std::function<bool(Position)>;
+
   // `opened` is the epoch's snapshot, and `lives` has its copies. `rate` is the log's, for them to report.
   Replicator(LogContext& context, StreamId stream, Position opened, const std::map<NodeName, uint64_t>& lives,
-             const RateMeter& rate, Commit commit);
+             const RateMeter& rate, Commit commit, IsConfirmed is_confirmed);
   Replicator(const Replicator&) = delete;
   Replicator& operator=(const Replicator&) = delete;
   ~Replicator();
 
   // All that is appended in one turn of the loop is sent together.
   void append(Record record);
+  void advance();
 
   std::span<const Record> uncommitted() const { return uncommitted_.all(); }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
@@ -72,12 +76,12 @@ class Replicator {
   void look_after(Copy& copy);
   void note_failure(Copy& copy, const Error& error);
   void note_synced(Copy& copy, LogMark mark);
-  void advance();
 
   LogContext& context_;
   StreamId stream_;
   const RateMeter& rate_;
   Commit commit_;
+  IsConfirmed is_confirmed_;
   Position committed_;
   Fifo<Record> uncommitted_;
   size_t uncommitted_bytes_ = 0;

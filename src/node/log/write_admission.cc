@@ -63,7 +63,7 @@ void WriteAdmission::receive(WireLink& link, const WireFrame& frame, std::span<R
     return refuse({link, frame}, head.volume, verdict);
   }
 
-  context_.clock.hear(link.peer().name, head.wall_time);
+  context_.clock.hear(link.peer().name, head.wall_time, head.lead_at_most);
   Feed& feed = feeds_[head.volume];
   if (head.session != feed.head.session || frame.channel > feed.back.channel()) {
     if (head.session != feed.head.session)

@@ -29,11 +29,6 @@ bool is_disputed(const ClockReading& reading) {
   return std::max(-reading.least, reading.most) > kTimeTolerance;
 }
 
-// One node labelled both, and its time ran evenly from the one to the other.
-bool runs_on(const ClockReading& earlier, const ClockReading& later) {
-  return earlier.life == later.life && earlier.stepped == later.stepped && earlier.lost == later.lost;
-}
-
 // How far the nodes' clocks stepped between two readings. A new leader cannot say, but a step shows if both
 // outside clocks seem to have moved alike.
 Duration step_between(const ClockReading& earlier, const ClockReading& later) {
@@ -184,6 +179,10 @@ bool can_replace_last(std::vector<ClockReading> readings, ClockReading reading) 
 
 }  // namespace
 
+bool runs_on(const ClockReading& earlier, const ClockReading& later) {
+  return earlier.life == later.life && earlier.stepped == later.stepped && earlier.lost == later.lost;
+}
+
 bool decide_for(const OutsideLeads& outside, Duration lead, Duration other) {
   return votes_for({.store = outside.store}, lead, other) > votes_for(outside, other, lead);
 }
@@ -218,9 +217,12 @@ void add_reading(GroupState& log, ClockReading reading) {
   const std::vector<Outage> left = judge(readings);
   for (const Outage& stretch : verdict) {
     const Timestamp to = stretch.to.value_or(readings.back().time);
-    if (stretch.from < to && std::ranges::count(left, stretch) == 0)
-      insert_stretch(log.mistimed, {stretch.from, to});
+    if (stretch.from < to && std::ranges::count(left, stretch) == 0) refuse_times(log, {stretch.from, to});
   }
+}
+
+void refuse_times(GroupState& log, Outage times) {
+  insert_stretch(log.mistimed, times);
   while (log.mistimed.size() > kMaxMistimed)
     insert_stretch(log.mistimed, {log.mistimed[0].from, log.mistimed[1].to});
 }

@@ -385,15 +385,13 @@ Task<> write_as_leader_wakes(Spells& test, Duration span) {
   });
 }
 
-TEST(Log, APausedLeaderOfThreeNodesMislabelsNothing) {
+TEST(Log, APausedLeaderOfThreeNodesMislabelsNothingAndCostsNoTime) {
   for (const Duration span : {20ms, 300ms, 3000ms}) {
     SCOPED_TRACE(to_seconds(span));
     with_spells([&](Spells& test) -> Task<> {
-      const Timestamp paused = test.cluster.world.true_time();
       co_await write_as_leader_wakes(test, span);
       co_await test.pass();
-      for (const Timestamp time : {paused - 1100ms, paused + span + 1s})
-        EXPECT_FALSE(co_await test.refuses(time));
+      EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
       co_await test.expect_true_labels();
     });
   }
@@ -459,23 +457,81 @@ TEST(Log, AHostThatIsALittleSlowShowsAShorterPause) {
   });
 }
 
-TEST(KnownIssue, LeaderThatIsPausedWithItsHostAndDiesMislabelsHistory) {
-  expect_known_issue("is labelled", [](bool does_host_step) {
-    with_spells([&](Spells& test) -> Task<> {
-      if (does_host_step) dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-300ms);
-      co_await kill_leader_after(test, [](sim::Process& leader) { return stand_still(leader, 300ms); });
-    });
+Task<> stand_still_with_host(sim::Process& leader, Duration span) {
+  co_await stand_still(leader, span);
+  dynamic_cast<sim::Process&>(runtime()).shift_wall_clock(-span);
+}
+
+TEST(Log, ALeaderThatIsPausedWithItsHostAndDiesMislabelsNothing) {
+  for (const Duration span : {10ms, 40ms, 300ms}) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          co_await kill_leader_after(
+              test, [&](sim::Process& leader) { return stand_still_with_host(leader, span); });
+        },
+        8);
+  }
+}
+
+TEST(Log, ALeaderThatLeapsAndDiesMislabelsNothing) {
+  for (const Duration leap : {20ms, 400ms, 4000ms}) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          co_await kill_leader_after(test, [&](sim::Process& leader) -> Task<> {
+            leader.hold_steady_clock_back(-leap);
+            leader.shift_wall_clock(leap);
+            co_return;
+          });
+        },
+        8);
+  }
+}
+
+// The leader, or every node, is killed before the next write has been answered.
+Task<> kill_under_a_write(Spells& test, Duration paused_for, bool kills_all) {
+  const NodeName leader = (co_await test.cluster.status()).leader;
+  co_await sleep_for(300ms);
+  co_await stand_still_with_host(test.cluster.machine(leader).process, paused_for);
+  co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+    if (part == 0) co_return co_await test.write();
+    co_await sleep_for(test.cluster.world.between(100us, 3ms));
+    const std::vector<NodeName> killed = kills_all ? test.nodes : std::vector{leader};
+    for (const NodeName& node : killed) test.cluster.kill(node);
+    co_await sleep_for(2s);
+    for (const NodeName& node : killed) co_await test.cluster.start(node);
+  });
+  co_await test.pass();
+  co_await test.expect_true_labels();
+}
+
+TEST(Log, ASuccessorRefusesTheLabelsThatAPausedLeaderLeftUnconfirmed) {
+  with_spells([](Spells& test) { return kill_under_a_write(test, 40ms, false); }, 20);
+}
+
+TEST(Log, AFailoverOrABlackoutUnderAWriteCostsNoTime) {
+  for (const bool kills_all : {false, true}) {
+    with_spells(
+        [&](Spells& test) -> Task<> {
+          co_await kill_under_a_write(test, 0s, kills_all);
+          EXPECT_TRUE(unplaced_times((co_await test.cluster.status()).state).empty());
+        },
+        20);
+  }
+}
+
+TEST(KnownIssue, BlackoutAsAPausedLeaderWakesMislabelsAnUnansweredWrite) {
+  expect_known_issue("is labelled", [](bool kills_all) {
+    with_spells([&](Spells& test) { return kill_under_a_write(test, 40ms, kills_all); }, 20);
   });
 }
 
-TEST(KnownIssue, ShortLeapOfALeaderThatDiesMislabelsHistory) {
-  expect_known_issue("is labelled", [](bool is_short) {
+TEST(KnownIssue, PausedNodeBesideOneOtherCostsRightTimes) {
+  expect_known_issue("a right time is refused", [](bool is_third_down) {
     with_spells([&](Spells& test) -> Task<> {
-      co_await kill_leader_after(test, [leap = is_short ? 400ms : 4000ms](sim::Process& leader) -> Task<> {
-        leader.hold_steady_clock_back(-leap);
-        leader.shift_wall_clock(leap);
-        co_return;
-      });
+      if (is_third_down) test.cluster.kill("n3");
+      const NodeName follower = (co_await test.cluster.status()).leader == "n1" ? "n2" : "n1";
+      co_await stand_still(test.cluster.machine(follower).process, 100ms);
+      EXPECT_FALSE(co_await test.refuses(co_await test.pass())) << "a right time is refused";
     });
   });
 }
@@ -531,6 +587,11 @@ TEST(Log, MachinesThatArePausedInTurnCostNoTime) {
   });
 }
 
+Task<> expect_true_time(Spells& test) {
+  EXPECT_LT(abs((co_await test.cluster.status()).state.time - test.cluster.world.true_time()), 20ms)
+      << "the log has leapt";
+}
+
 TEST(Log, ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt) {
   for (const Duration leap : {Duration(10s), Duration(1h)}) {
     for (const bool is_leaders : {false, true}) {
@@ -542,6 +603,7 @@ TEST(Log, ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt) {
         process.hold_steady_clock_back(-leap);
         process.shift_wall_clock(leap);
         co_await test.pass();
+        if (!is_leaders || leap > 1min) co_await expect_true_time(test);  // The next test has the rest.
         co_await test.cluster.start("n3");
         co_await test.pass();
         const Timestamp later = co_await test.pass();
@@ -551,6 +613,21 @@ TEST(Log, ALeapOfOneOfTheOnlyTwoClocksDoesNotTakeTheLogWithIt) {
       });
     }
   }
+}
+
+TEST(KnownIssue, LeaderThatLeapsBesideOneNodeAndNoStoreTakesItsLogAlong) {
+  expect_known_issue("the log has leapt", [](bool is_short) {
+    with_spells([&](Spells& test) -> Task<> {
+      test.cluster.kill("n3");
+      co_await test.pass();
+      const Duration leap = is_short ? 10s : 1h;
+      sim::Process& leader = test.cluster.machine((co_await test.cluster.status()).leader).process;
+      leader.hold_steady_clock_back(-leap);
+      leader.shift_wall_clock(leap);
+      co_await test.pass();
+      co_await expect_true_time(test);
+    });
+  });
 }
 
 // As on a loaded machine, where a message waits far longer than times are exact to.

@@ -108,7 +108,8 @@ class HookedStore : public ObjectStore, Hooked {
     return around("list " + prefix, store_->list(prefix));
   }
   std::optional<StoreDate> last_date() const override {
-    return clock ? std::optional(StoreDate{clock(), now()}) : std::nullopt;
+    if (!clock) return std::nullopt;
+    return StoreDate{std::chrono::floor<std::chrono::seconds>(clock()) + 500ms, now()};
   }
 
   std::function<Timestamp()> clock;

@@ -1,7 +1,6 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
 #include "stored/format/clock_readings.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -198,18 +197,46 @@ TEST(StoreClock, AndAHostsRefuseASpellOfEveryNodeWhileItLasts) {
   }
 }
 
-TEST(KnownIssue, ClocksASecondWrongAcrossARestartMislabelHistory) {
-  expect_known_issue("a wrong time is served", [](bool is_small) {
+TEST(StoreClock, AndAHostsShowASmallErrorBetweenTwoRestarts) {
+  for (const Duration error : {1900ms, 1000ms, -1000ms, 300ms, -300ms, 50ms, -50ms}) {
+    SCOPED_TRACE(to_seconds(error));
     with_witnesses([&](Witnesses& test) -> Task<> {
       co_await test.begin();
-      co_await test.work();
-      co_await test.restart_with({.nodes = is_small ? 1s : 3s});
+      const Timestamp before = co_await test.work();
+      co_await test.restart_with({.nodes = error});
       const Timestamp wrong = co_await test.work();
       co_await test.restart_with({});
-      co_await test.work();
-      EXPECT_TRUE(co_await test.refuses(wrong)) << "a wrong time is served";
+      const Timestamp after = co_await test.work();
+      for (const Duration by : {-20s, 0s, 18s}) EXPECT_TRUE(co_await test.refuses(wrong + by));
+      for (const Timestamp right : {before, after}) EXPECT_FALSE(co_await test.refuses(right));
     });
+  }
+}
+
+TEST(StoreClock, OrAHostsThatIsALittleWrongRefusesNothing) {
+  with_witnesses([](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    for (const Duration error : {1000ms, -1000ms, 20ms, -20ms}) {
+      for (const Errors errors :
+           {Errors{.store = error}, {.host = error}, {.store = -error, .host = error}}) {
+        co_await test.restart_with(errors);
+        co_await test.work();
+      }
+    }
+    EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
   });
+}
+
+TEST(StoreClock, AndAHostsThatAreALittleWrongAlikeRefuseOnlyUntilOneIsMended) {
+  for (const Errors mended : {Errors{.store = 1s}, {.host = 1s}}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin({.store = 1s, .host = 1s});
+      EXPECT_TRUE(co_await test.refuses(co_await test.work()));
+      test.step_to(mended);
+      co_await test.work(70s);
+      EXPECT_TRUE(unplaced_times(co_await test.state()).empty());
+    });
+  }
 }
 
 TEST(StoreClock, TwoPausesOfEveryMachineLeaveTheTimesBetween) {
