@@ -7,8 +7,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | On | Entries |
 | --- | --- |
 | Primaries and hosts | [never-roll-forward](never-roll-forward.md), [which-disk](which-disk.md), [hooks](hooks.md), [proving-the-primary](proving-the-primary.md), [comparison](comparison.md), [doubt](doubt.md), [rollback](rollback.md), [splitter-pipeline](splitter-pipeline.md), [splitter-copies-and-gaps](splitter-copies-and-gaps.md), [replacing-a-splitter](replacing-a-splitter.md), [nbd-front-end](nbd-front-end.md), [kernel-device](kernel-device.md) |
-| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
-| etcd and upgrades | [etcd-barrier](etcd-barrier.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md) |
+| Logs and time | [hash-chain](hash-chain.md), [etcds-note](etcds-note.md), [position-jumps](position-jumps.md), [clock-readings](clock-readings.md), [confirmed-labels](confirmed-labels.md), [failover-storm](failover-storm.md), [log-recovery](log-recovery.md), [journal-layout](journal-layout.md), [placement](placement.md), [slowing-hosts](slowing-hosts.md), [failover-time](failover-time.md), [failover-under-load](failover-under-load.md), [many-gaps-and-wrong-clocks](many-gaps-and-wrong-clocks.md) |
+| etcd and upgrades | [etcd-barrier](etcd-barrier.md), [etcd-stalest-stays-out](etcd-stalest-stays-out.md), [upgrade-without-a-stop](upgrade-without-a-stop.md), [stored-layouts](stored-layouts.md), [store-and-etcd-clients](store-and-etcd-clients.md) |
 | The bucket | [whose-bucket](whose-bucket.md), [roll-call](roll-call.md), [which-bucket-is-ours](which-bucket-is-ours.md), [finding-the-catalogue](finding-the-catalogue.md), [commits](commits.md), [timelines](timelines.md), [object-lock](object-lock.md), [pacing-the-uplink](pacing-the-uplink.md), [shipper-reads](shipper-reads.md), [shipping-through-failovers](shipping-through-failovers.md) |
 | Collection | [condemning](condemning.md), [the-ledger](the-ledger.md), [healing](healing.md), [half-dead-packs](half-dead-packs.md), [dead-bases](dead-bases.md), [background-reads](background-reads.md) |
 | Reduction | [reduction](reduction.md), [folds](folds.md), [disk-cache](disk-cache.md), [index](index.md), [strips](strips.md) |
@@ -24,8 +24,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 8 | 0 | 88 |
-| [Wrong answers](#wrong-answers) | 1 | 5 | 5 | 93 |
+| [Lost data](#lost-data) | 0 | 5 | 0 | 91 |
+| [Wrong answers](#wrong-answers) | 0 | 5 | 5 | 94 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
 | [The rest](#the-rest) | 0 | 2 | 2 | 57 |
@@ -34,11 +34,8 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [advice-after-an-older-crash-wipes-writes](bugs/advice-after-an-older-crash-wipes-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
-| [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [thinning-keeps-a-spoiled-point-and-drops-whole-ones](bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
@@ -48,6 +45,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [adopt-as-of-destroys-plain-bucket](bugs/adopt-as-of-destroys-plain-bucket.md) | Fixed |
 | [adopt-as-of-takes-older-history](bugs/adopt-as-of-takes-older-history.md) | Fixed |
 | [adopt-drops-group-whose-catalogues-are-away](bugs/adopt-drops-group-whose-catalogues-are-away.md) | Fixed |
+| [advice-after-an-older-crash-wipes-writes](bugs/advice-after-an-older-crash-wipes-writes.md) | Fixed |
 | [alarm-pin-expires-while-off](bugs/alarm-pin-expires-while-off.md) | Fixed |
 | [alarm-pins-a-moment-that-has-expired](bugs/alarm-pins-a-moment-that-has-expired.md) | Fixed |
 | [attach-of-a-past-moment-takes-the-live-device](bugs/attach-of-a-past-moment-takes-the-live-device.md) | Fixed |
@@ -83,6 +81,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [interrupted-unpin-undoes-an-operators-pin](bugs/interrupted-unpin-undoes-an-operators-pin.md) | Fixed |
 | [io-error-is-taken-for-loss](bugs/io-error-is-taken-for-loss.md) | Fixed |
 | [late-adopt-as-of-hides-new-history](bugs/late-adopt-as-of-hides-new-history.md) | Fixed |
+| [late-etcd-member-loses-saved-writes](bugs/late-etcd-member-loses-saved-writes.md) | Fixed |
 | [long-fill-goes-on-over-a-target-that-lost-writes](bugs/long-fill-goes-on-over-a-target-that-lost-writes.md) | Fixed |
 | [longer-keep-all-drops-thinned-points](bugs/longer-keep-all-drops-thinned-points.md) | Fixed |
 | [lost-state-directory-drops-saved-writes](bugs/lost-state-directory-drops-saved-writes.md) | Fixed |
@@ -92,6 +91,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [move-in-a-gap-group-voids-the-groups-history](bugs/move-in-a-gap-group-voids-the-groups-history.md) | Fixed |
 | [new-cluster-collects-an-unlabelled-bucket](bugs/new-cluster-collects-an-unlabelled-bucket.md) | Fixed |
 | [node-left-on-the-old-release-erases-bookmarks](bugs/node-left-on-the-old-release-erases-bookmarks.md) | Fixed |
+| [node-reverted-with-its-memory-overwrites-packs](bugs/node-reverted-with-its-memory-overwrites-packs.md) | Fixed |
 | [old-nodes-join-a-cluster-that-never-listed-them](bugs/old-nodes-join-a-cluster-that-never-listed-them.md) | Fixed |
 | [one-etcd-disk-lost-in-a-restart-loses-etcd](bugs/one-etcd-disk-lost-in-a-restart-loses-etcd.md) | Fixed |
 | [one-node-ships-to-the-old-bucket](bugs/one-node-ships-to-the-old-bucket.md) | Fixed |
@@ -135,10 +135,9 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Open](../docs/known-issues.md#wrong-answers) |
 | [clocks-wrong-across-a-restart-mislabel-history](bugs/clocks-wrong-across-a-restart-mislabel-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
-| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [one-nodes-jump-moves-the-clusters-time](bugs/one-nodes-jump-moves-the-clusters-time.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
+| [overwritten-lost-write-leaves-a-hole](bugs/overwritten-lost-write-leaves-a-hole.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [paused-machine-mislabels-history](bugs/paused-machine-mislabels-history.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [recopy-hides-an-outside-write](bugs/recopy-hides-an-outside-write.md) | [Fixed in part](../docs/known-issues.md#wrong-answers) |
 | [group-without-catalogues-passes-check](bugs/group-without-catalogues-passes-check.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
@@ -190,6 +189,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [mount-shows-a-dead-file-system-under-lvm](bugs/mount-shows-a-dead-file-system-under-lvm.md) | Fixed |
 | [mount-shows-a-file-system-from-before-the-partitions](bugs/mount-shows-a-file-system-from-before-the-partitions.md) | Fixed |
 | [native-aio-write-goes-unseen](bugs/native-aio-write-goes-unseen.md) | Fixed |
+| [node-without-etcd-calls-a-remade-group-deleted](bugs/node-without-etcd-calls-a-remade-group-deleted.md) | Fixed |
 | [one-primary-on-btrfs-blinds-the-splitter](bugs/one-primary-on-btrfs-blinds-the-splitter.md) | Fixed |
 | [one-slow-clock-of-two-mislabels-history](bugs/one-slow-clock-of-two-mislabels-history.md) | Fixed |
 | [outside-write-in-a-cut-and-a-clock-correction](bugs/outside-write-in-a-cut-and-a-clock-correction.md) | Fixed |
@@ -379,6 +379,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [fill-refuses-its-copy-after-a-trim](bugs/fill-refuses-its-copy-after-a-trim.md) | Fixed |
 | [full-journals-are-blamed-on-nodes](bugs/full-journals-are-blamed-on-nodes.md) | Fixed |
 | [gc-fails-when-a-paused-node-overtakes-it](bugs/gc-fails-when-a-paused-node-overtakes-it.md) | Fixed |
+| [gc-skips-a-pack-in-hand](bugs/gc-skips-a-pack-in-hand.md) | Fixed |
 | [hung-new-volume-shows-protected](bugs/hung-new-volume-shows-protected.md) | Fixed |
 | [idle-node-died-in-silence](bugs/idle-node-died-in-silence.md) | Fixed |
 | [late-record-makes-a-right-host-side-with-the-store](bugs/late-record-makes-a-right-host-side-with-the-store.md) | Fixed |
@@ -420,4 +421,3 @@ Each file here tells of one design decision or one bug: what was tried, what was
 | [status-blames-etcd-for-one-nodes-link](bugs/status-blames-etcd-for-one-nodes-link.md) | Fixed |
 | [untrue-words-in-the-manual](bugs/untrue-words-in-the-manual.md) | Fixed |
 | [upgrade-copies-every-volume-inside-a-gap](bugs/upgrade-copies-every-volume-inside-a-gap.md) | Fixed |
-| [gc-skips-a-pack-in-hand](bugs/gc-skips-a-pack-in-hand.md) | Fixed |

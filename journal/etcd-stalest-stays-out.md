@@ -51,3 +51,7 @@ Two disks that forget the same commit while its last holder is away, and an oper
 | Five members: one restarts while another is frozen or unreachable | It joins as a new one if it missed an election | It always does |
 | Entries in etcd's log, and syncs of a journal's disk, for each idle node | One of each a second | None |
 | Lines in `node/etcd` | 1319 | 1160 |
+
+## A second model's check
+
+The rule closes the row for one old disk, and its price is only time. An operator's wrong word is not beyond every design, since the notes caught most. So the manual lists it as by design, with the wait.

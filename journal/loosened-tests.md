@@ -197,9 +197,42 @@ A model that had written none of them read every change to an existing test, jud
 
 ## Two changes after a whole run of CI
 
-Nobody else has read these.
+The next section has a second model's verdicts.
 
 | Test | Change | Why |
 | --- | --- | --- |
 | The promise checker's `crash host` | It no longer puts the primaries back by up to a second. The state directory's unsynced files still go back | That took answered writes from a disk, which a power cut now cannot. The product kept the disk and opened a gap, as it does for a disk that lies, and the judge called both wrong. `revert host's disks` still has that fault. No fault of the checker now tears the writes in flight; `test_durable_primary.py` and the simulator do |
 | Two tests of a restore onto a primary after a kill | They wait 3 s between the last write and the kill | On a busy machine the splitter skips its tally, and a flush no longer forces one. The start then took the write for one in flight, and history followed the restored bytes with no gap. That is lawful, but **0.3.0 noticed it for a flushed write, and nothing tests that window now** |
+
+## A reading of the changes that closed the last rows
+
+A model that had written none of them read every change to an existing test, judge or harness from `f5c3c319` to `c53d0efe`, and the two above. It ran none of them. Of the Spin models it read only the list of runs.
+
+| Weaker, and may hide a fault | Verdict | The mend |
+| --- | --- | --- |
+| The simulator excuses refused times in any fault that holds records up, and for 2 s after | It was widened when 8 of 150 seeds failed. They failed rightly: a right time is refused for good with no wrong clock, which is now [an open row](../docs/known-issues.md#wrong-answers). The excuse is also wider than that. It asks neither that a leader was lost, nor whose, and covers any stored verdict. The check of the lag excuses any refusal over clocks in those spells | Excuse only a stretch at the end of that group's epoch, and keep the old demand as a `KnownIssue` |
+| The simulator gives a host up if a gap in a recheck withheld a point | It was added when seed 2785 failed. The bytes must still be exact, but a bookmark on honest disks is refused until an operator acts. And it gives the whole host up before the last state is judged, so a stretch that was withheld for no reason can go unseen | Judge the withheld stretches first |
+| The promise checker's `crash host` leaves the primaries alone | The old fault was wrong, since it took answered writes. But nothing replaced it, so this checker would pass a splitter that answers before its primary has synced. Other tests would not | Tear the ranges of the writes that got no answer |
+| Its `revert host's disks` always gives `--supersede`, with a time in 2100 | It cannot see a revert that passes without consent, nor a refusal that names a time which does not work. One system test does, without faults | Start without it, and give the time that a refusal names |
+
+| Weaker, with no fault in sight | Verdict |
+| --- | --- |
+| `DiskCacheTest.WhatIsInUseStays...` bounds the sum of its rounds | Its limit was changed after it failed. One round may now miss 10% of the table, not 2%, but all together 10%, not 32%. An eviction of the table still fails it |
+| The successor of `KnownIssue.OldJournalOpensAFalseGapAfterAdopt` has another input | The old input still fails, but it had hashes, which no earlier release wrote. The new one is truer, and has a control. It restarts every copy, so a failover beside a live host is no longer tried with such records |
+| The successor of `KnownIssue.NodeRevertedWithItsMemoryCutsTheLogShort` allows a gap | The writes must come back, and no moment without them may be exact. So that fault is detected, and not survived, as the fault model now says |
+| `Proof.WhatLiesBetweenATracelessWriteAndACrashIsSuspect` wants an earlier point suspect | It follows the new rule. `Lineage` asks that a proven disk marks nothing, but not that a full copy spares the points before the last comparison |
+| `varve-lab start` does not count the member that it starts | It returns sooner, and the tests wait for what they need |
+
+| A documented step changed | Verdict |
+| --- | --- |
+| Two members of three need the operator's word, and `EtcdRule` waits where it resumed | Stricter for safety, and the same data must be there afterwards. A promise is gone: a power cut that kills one machine needed no operator. The tests of notes went with the notes. The paused half of the new test passes on the old programs too |
+| Four tests of `Proof` give `--supersede` | Their assertions are the same, and `Lineage` asks for the refusal |
+
+| As strict, or stricter | Verdict |
+| --- | --- |
+| The two restores onto a primary after a kill no longer wait 3 s | The wait did hide a fault, and [that is mended](never-roll-forward.md#the-tally-is-never-skipped) |
+| A paused leader costs no time; the leap is looked at first; the console names the bookmark's position; a pause excuses only its leader's groups | The four mends that the last reading asked for. The second showed a fault, which is now a `KnownIssue` |
+| `forget_shipped_writes` and `forget_released_records` replace a restart | They put a pack beyond healing, as it did. No assertion changed |
+| `Bookmarks.ALongList...` measures two commits apart; `ABatchWaitsForADisk...` announces its batches; `lose_power_during` counts writes; `Rollback.DoesNotBegin...` asks for `last_rollback`; `etcd_status` connects | The same limits and meaning |
+| An upgrade's killed splitter is not reloaded again; the hooked store's date has whole seconds | Stricter |
+| The cases of `recopy-hides-an-outside-write` and `switch-to-gap-does-not-free-hosts` | Each shows what is left, and its old situation must now pass |

@@ -149,3 +149,8 @@ Gone are `foreign_bytes`, `own_count`, `own_pages`, `journal_reader`, `journal_t
 
 `tests/unit/splitter/crash_test.cc`, `tests/system/test_durable_primary.py`, which cuts an ext4's power, and `models/primary.pml`. The simulator now requires every acknowledged write on the primary after any crash, and no edit during a start unless a rollback is owed.
 It lost its excuses for unflushed writes, dropped writes and writes that were rolled over. It gained two allowances: an unacknowledged write may show in part, and a start that could not read the primary may open a gap (seed 210).
+
+## A second model's check
+
+[The last 100 ms of answers](#the-tally-is-never-skipped) are no limit of every design, since a third sync would know them. But the rule allows just this: those writes are not known to be acknowledged, and earlier moments keep them.
+So the manual lists it as by design.

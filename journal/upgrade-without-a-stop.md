@@ -75,3 +75,7 @@ The longest wait of any write, with three nodes and two hosts as processes on on
 Twelve nodes and 100 hosts in 51 groups, one of them under pgbench, were upgraded once on that machine, at a load average above 100. None of the load's 10,707 writes failed, and the longest waited 6.6 s. No gap opened, every restore was exact, and PostgreSQL recovered from a bookmark after the switch. The waits of pgbench itself were not timed. We have no figure from an idle machine.
 
 A replacement that has to wait for the cluster still holds a `gap` group: [that bug](bugs/stall-during-a-replacement-holds-a-gap-group.md) is untouched.
+
+## A second model's check
+
+A node that restarts before its reload is no limit, and stays an open row: the package could keep the old program, or reload it. A host that is always slow is listed as by design. Its bound is in programs that are already released, and it only delays the switch.

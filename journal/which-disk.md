@@ -99,3 +99,8 @@ Lines of `.h` and `.cc` files.
 | `recheck` and `verify`, which held the comparison before a copy | 574 | 496 |
 | New: the printed command, parsing `--from`, and a node's answer about a point | 0 | 170 |
 | In all | 1,199 | 977 |
+
+## A second model's check
+
+[The recent clone](#what-is-left) is not accepted as a limit, and stays an open row. The histories are the same only under today's write path: one more round trip would let the log know of every acknowledged write.
+And where it does know, serving a disk that lacks the write is a choice, made so that a disk that lied needs no operator.

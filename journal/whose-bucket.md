@@ -96,3 +96,8 @@ It costs a confirmation and one GET, once in a group's life. A cluster that lose
 What is left is a store that is given the bucket's content again. In one history, a new cluster's node uploads the label and the stamps, and the store keeps them. In the other, the store loses its disk, and all four are delivered to it again.
 Both buckets then hold every object that etcd knows to be stored, so every request gets the same answer, and a design that ever ships, ships into both. With history it takes one of its objects as well, which is then the real bucket after it has lost the rest.
 Either way, the store later destroys what it acknowledged and served back.
+
+## A second model's check
+
+The limit is accepted for a cluster without history: that bucket has all that was ever stored. With history it is not, and stays an open row. `is_proven` passes two stamps and one object, without the label.
+No lawful history leaves such a bucket, and an emptied one is refused anyway. Forgiving only one of the four proofs, and asking for several objects that are drawn at random, would refuse it and still outlast any one loss.

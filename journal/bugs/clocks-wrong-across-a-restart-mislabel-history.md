@@ -83,3 +83,8 @@ An error E that is smaller than the store's round trip. Take nodes that are off 
 Every reading is the same, and in the second history one wrong clock must cost no time.
 
 The proof takes a few seconds from when a leader first hears a host. Times are served meanwhile, and stay so if that leader is lost first. That holds for errors of any size, and is no limit of all designs.
+
+## A second model's check
+
+An error under the store's round trip is accepted as a limit. The store then cannot take a side, and nodes and hosts are one word against another. That counts all hosts as one clock, which is right if they share a time server.
+The first seconds are an open row, with no test. So are nodes that are fast by less than a write's latency, for which no argument is made.

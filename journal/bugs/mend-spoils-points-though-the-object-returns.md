@@ -78,3 +78,8 @@ Our first form looked only in the groups that the damage spoils, and the real re
 
 What is left is a checkpoint that had left `keep_all` before it was linked. That thinning cut the closed span's last segments from its page, and the collection swept them, with the data that only they named.
 Two histories that differ only in those writes then leave the same bucket, so no design can restore the point in both. `check` still names it.
+
+## A second model's check
+
+The limit is accepted where an earlier release did the thinning, since the bytes are gone. It is not accepted where this one does. A collection links only while that damage is on record in etcd.
+By reading, if the record is missing, as in a new etcd, and no check runs within `keep_all`, it sweeps what linking needed. Linking each timeline once before its first thinning would prevent that, and the table rejects it only for its cost. That stays an open row.

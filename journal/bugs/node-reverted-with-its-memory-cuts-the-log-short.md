@@ -157,3 +157,8 @@ One that crashed before its state directory knew cannot, and leaves the write on
 
 Writes behind a lost vouch or attachment are not put back, though a journal has them. Their moments are not called exact, and the primary has them. This was found by reading, has no test, and is no limit:
 a record that takes such a one's number and hash, and says nothing, would close it.
+
+## A second model's check
+
+The limit is accepted. Every witness of the write has gone back or is silent, and what remains is a host's death. A design could only put a warning on every such death, which tells nothing apart.
+The last section stays an open row. So does its want of a test: the moments are not called exact, but a saved write that a journal has is not restored.

@@ -66,3 +66,10 @@ The old site's clocks ran ahead after its last shipment, by more than all the ti
 In one history that is so. In the other the adopted log goes on through some epochs on other nodes, with a recovery among them, comes back to this node, and then etcd goes back. In both, this node has a stream with a higher count,
 later positions and later times, and earlier releases wrote neither an era nor a parent into it. Once its journal has been compacted, not even the order on its disk differs. The second has lost saved writes, so both must get the gap.
 That costs a full copy and the moments until it ends, and never gives wrong bytes.
+
+## A second model's check
+
+The limit is accepted for clocks that ran ahead, once that journal has been compacted. Two parts are not, and stay an open row:
+
+- A last record that cannot be read. `Copies::later_until` then takes the stream for a successor, though its other records have times too, and one from before the adoption would refute that.
+- A journal that has not been compacted. By the argument itself its order can differ, and nothing looks at it.

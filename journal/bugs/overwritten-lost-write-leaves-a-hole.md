@@ -36,3 +36,8 @@ Only taking no write until the whole primary is compared avoids the first, and t
 ## Tests
 
 `Blackout.ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared`, which also requires no gap from honest disks through a second power cut, and `Blackout.MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen`.
+
+## A second model's check
+
+What is left is not accepted as a limit, and stays an open row. The two histories do leave the same bytes, but only because B was taken before the comparison. The first option survives both, at the price of time alone.
+The moment is never called exact. Its warning should say that earlier writes may be missing, and not only later ones.

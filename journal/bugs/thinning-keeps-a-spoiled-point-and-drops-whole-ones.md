@@ -94,3 +94,8 @@ in the first the period must be thinned. So a design that is always right downlo
 and an estate whose new data takes over half its link cannot do that for two tiers at any price.
 
 Where to stop below that is a choice, and not a limit. A look stops at 5% of the link (`kShareOfLastLook`), since downloads are paid for. A group that needs less is covered whole, and a busier one from its lowest addresses up.
+
+## A second model's check
+
+Rot after the look is accepted as a limit: the point was whole when the others went. What the look does not reach is not, and stays an open row with no test.
+That holds past the link's capacity too. A design that cannot read a period back can leave it unthinned, which costs space and loses nothing.
