@@ -13,6 +13,7 @@ from pathlib import Path
 
 MAGIC = 0x6A736677736872
 DISCARD = 4
+SECTOR = 512
 
 Write = tuple[int, memoryview]
 
@@ -34,6 +35,14 @@ def logged_writes(path: Path) -> Iterator[Write]:
         at += sector + size
         if size:
             yield start * sector, log[at - size : at]
+
+
+def save_log(writes: list[Write], path: Path) -> None:
+    with path.open("wb") as log:
+        log.write(struct.pack("<QQQI", MAGIC, 1, len(writes), SECTOR).ljust(SECTOR, b"\0"))
+        for offset, data in writes:
+            log.write(struct.pack("<3Q", offset // SECTOR, len(data) // SECTOR, 0).ljust(SECTOR, b"\0"))
+            log.write(data)
 
 
 def extents(path: Path) -> Iterator[Write]:
