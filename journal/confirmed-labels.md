@@ -11,7 +11,7 @@ And since a leader knew only of its last round, each pause cost a second of righ
 | --- | --- |
 | Refuse from the lost leader's last round | Each failover and power cut would cost its last second, which is the one that users want |
 | **The copy's answer has its clock, and the commit waits if that does not fit** | Built. It had been rejected since it says nothing of the writes in flight. But it shrinks the doubt from a second to those |
-| **The successor refuses from such a write's label to its arrival, if that was late** | Built |
+| The successor refuses from such a write's label to its arrival, if that was late | Built in `c53d0efe`, and [taken out](#what-judging-the-writes-in-flight-cost) |
 | Map those times to the arrival | The old leader may have served one, which would then name another position |
 | Let the host's clock lift that refusal | Its time service may have mended it meanwhile, and does so soonest after a pause |
 | Ask another node before each label | It would leave no wrong label and need no refusal. It adds a round trip between nodes to every write. Not built |
@@ -20,11 +20,11 @@ And since a leader knew only of its last round, each pause cost a second of righ
 A copy whose wall clock is wrong costs one round, and is then expected to be that wrong. The last answer that fitted also dates a pause, so a leader that labelled nothing since refuses nothing.
 That takes a copy which was not paused with it. Otherwise the refusal reaches back to the last round, as before.
 
-## What it costs in right times
+## What judging the writes in flight cost
 
-A record that was slow and one that was labelled early arrive alike. So if a leader is lost while a write is held up, the times of that delay are refused though no clock was wrong, and `-15m` does not count back across them.
-The first version allowed 3 ms and a round trip, and 8 of 150 seeds, with 3,799 faults, refused a stretch of 17 ms to 1.4 s. A loaded copy is often later than that, so it now also allows twice the longest delay of recent
-committed records, up to 200 ms. A pause that is shorter than this allowance goes unseen in the writes in flight.
+A record that was slow and one that was labelled early arrive alike. So if a leader was lost while a write was held up, the times of that delay were refused for good, though no clock was wrong, and `-15m` did not count back across them.
+Allowing 3 ms and a round trip, 8 of 150 seeds, with 3,799 faults, refused a stretch of 17 ms to 1.4 s. Allowing twice the usual delay cannot help a partition or a stall, and the simulator needed a new excuse.
+It also left the blackout open. An ordinary failover must refuse no time, so the rule and the excuse went.
 
 ## Small errors of most nodes
 
@@ -44,4 +44,4 @@ A search takes at most 3 s. Hosts that stay wrong cost one in 10 minutes.
 
 ## Size and cost
 
-The family had 821 lines, and has 1065. A write's frame and a copy's answer each gain one field. Each frame costs two readings of the wall clock on a copy, and each answer one on the host. None of this was timed.
+The family had 821 lines, and has 991. A write's frame and a copy's answer each gain one field. Each frame costs two readings of the wall clock on a copy, and each answer one on the host. None of this was timed.

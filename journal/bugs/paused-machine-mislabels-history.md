@@ -48,12 +48,12 @@ The tests assert true labels where the host's clock is right. The row is not clo
 If the host was paused with the leader, or its clock stepped back just then, its frame looked like a slow one. A write was labelled too early, and that stayed unrefused if the leader died within the second.
 In the simulator's seed 8934 a node and the host stood still for 302 ms. The node took the log over, labelled writes, and lost power 0.87 s after it woke.
 
-Now [a copy's clock confirms each label](../confirmed-labels.md) before it is committed. Tested by `Log.ALeaderThatIsPausedWithItsHostAndDiesMislabelsNothing` and `Log.ASuccessorRefusesTheLabelsThatAPausedLeaderLeftUnconfirmed`.
+Now [a copy's clock confirms each label](../confirmed-labels.md) before it is committed. Tested by `Log.ALeaderThatIsPausedWithItsHostAndDiesMislabelsNothing`.
 
 ## What is left
 
-The leader wakes with its host and labels a write, and every copy restarts before that is answered. The journals have the write, but not when they got it, so it keeps its early label. It was never acknowledged by that leader.
-`KnownIssue.BlackoutAsAPausedLeaderWakesMislabelsAnUnansweredWrite` shows it.
+The leader wakes with its host and labels a write, and dies or is deposed before a copy has answered it. To its successor that is a write which was slow, so it keeps its early label. It was never acknowledged by that leader.
+`KnownIssue.LeaderThatIsLostAsItWakesWithItsHostMislabelsAnUnansweredWrite` shows it.
 
 Two histories leave the same disks. In one, the write is sent at L, labelled L and acknowledged, and the power fails 1 ms later. In the other, it is sent at L + P and labelled L, and the power fails then. A time between must have
 the write in the first and lack it in the second. So a design that stores a write before another machine's clock has confirmed it must either serve a wrong time here, or refuse the times of every power cut.

@@ -18,13 +18,11 @@ bool is_inside(const std::vector<Outage>& outages, Timestamp time) {
   return std::ranges::any_of(outages, [&](const Outage& outage) { return outage.contains(time); });
 }
 
-// Whether the clocks were too few to place these times. `tails` has those that a new leader may have refused.
-bool may_refuse(const Estate& estate, const std::string& group, Window times, const Windows& tails) {
+// Whether the clocks were too few to place these times.
+bool may_refuse(const Estate& estate, const std::string& group, Window times) {
   Windows spells = estate.excuses.too_few_clocks;
   if (estate.excuses.standstills.contains(group))
     std::ranges::copy(estate.excuses.standstills.at(group), std::back_inserter(spells));
-  for (const Window& held : estate.excuses.held_records)
-    std::ranges::copy(intersect(tails, {held}), std::back_inserter(spells));
   std::ranges::sort(spells, {}, &Window::from);
   for (const Window& spell : spells) {
     if (spell.from <= times.from && times.to <= spell.to) return true;
@@ -153,7 +151,7 @@ Task<> Auditor::check_reported_lag() {
   const Timestamp began = world_.true_time();
   const auto error = co_await restore(target, true);
   if (error && is_the_stores_fault(began, *error)) co_return;
-  const bool is_mistimed = may_refuse(estate_, group_.name, target.window, {Window{}}) && error &&
+  const bool is_mistimed = may_refuse(estate_, group_.name, target.window) && error &&
                            std::string_view(error->what()).starts_with("the nodes' clocks stepped");
   require(!error || error->code() == ErrorCode::kUnavailable ||
               (error->code() == ErrorCode::kNotRetained && (may_have_expired(target) || is_mistimed)) ||
@@ -269,12 +267,10 @@ Task<> Auditor::restore_or_excuse(Target target, bool from_store, bool is_damage
 }
 
 void Auditor::check_outages() const {
-  Windows tails;
-  for (const Outage& times : final_.mistimed) tails.push_back({times.from, times.to.value()});
   for (const Outage& times : unplaced_times(final_)) {
     const Window lost{std::max(times.from, final_.first_point.value_or(times.from)),
                       times.to.value_or(Timestamp::max())};
-    require(lost.to <= lost.from || may_refuse(estate_, group_.name, lost, tails),
+    require(lost.to <= lost.from || may_refuse(estate_, group_.name, lost),
             "{} refuses the times {}, though most clocks were right", group_.name, describe({lost}));
   }
   estate_.tally.gaps += final_.gaps.size();

@@ -85,8 +85,6 @@ struct Excuses {
   // refused.
   Windows too_few_clocks;
   std::map<std::string, Windows> standstills;  // And, by group, those around a pause of its leader's machine.
-  Windows
-      held_records;  // And, in these, from a write's label until a copy had it, if its leader was lost then.
   Duration longest_standstill{};  // A record that no host sent may be labelled this much too early.
 
   bool etcd_upset = false;

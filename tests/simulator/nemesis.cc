@@ -89,14 +89,7 @@ Task<> Nemesis::inflict(Fault fault) {
                               &Nemesis::reset_connections};
   const auto count = static_cast<int>(std::ranges::count(on_network, fault));
   network_faults_ += count;
-  const std::array on_nodes{&Nemesis::kill_node, &Nemesis::cut_power,   &Nemesis::black_out,
-                            &Nemesis::pause,     &Nemesis::stand_still, &Nemesis::slow_processors};
-  Windows& held = estate_.excuses.held_records;
-  const size_t index = held.size();
-  const bool holds_records = count > 0 || std::ranges::count(on_nodes, fault) > 0;
-  if (holds_records) held.push_back({world_.true_time() - 100ms});  // A record may be on its way.
   co_await (this->*fault)();
-  if (holds_records) held[index].to = world_.true_time() + kClocksAreReadWithin;
   network_faults_ -= count;
 }
 

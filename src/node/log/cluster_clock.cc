@@ -157,20 +157,6 @@ Task<> ClusterClock::confirm(GroupState log) {
   if (unplaced_times(log) != unplaced) throw Error(ErrorCode::kUnavailable, "the clocks changed meanwhile");
 }
 
-void ClusterClock::judge_tail(GroupState& log, std::span<const Record> tail, const NodeName& leader,
-                              Arrival arrival) const {
-  if (!log.clock_readings.empty() && log.clock_readings.back().life == reading_.life) return;
-  auto writes =
-      tail | std::views::filter([&](const Record& record) {
-        return record.changes_content() && tail.back().position - record.position <= tail.back().uncommitted;
-      });
-  if (writes.empty()) return;
-  const auto delay_until = [&](Instant at) { return offset_ - offset_of(tail.back().time, at); };
-  const Duration way = peers_.contains(leader) ? peers_.at(leader).round_trip : 0s;
-  if (delay_until(arrival.earliest) > kTimeTolerance + margin_ + way)
-    refuse_times(log, {writes.front().time - 1ns, writes.back().time + delay_until(arrival.latest)});
-}
-
 Task<> ClusterClock::run() {
   while (true) {
     const uint64_t alarms = alarms_;

@@ -11,15 +11,6 @@
 
 namespace varve {
 
-// When a record set out for a copy, on this node's monotonic clock: by the time it arrived, and no longer
-// before than the way usually takes.
-struct Arrival {
-  Instant earliest = now();
-  Instant latest = now();
-
-  void lower_to(Instant from, Instant to) { *this = {std::min(earliest, from), std::min(latest, to)}; }
-};
-
 class ClusterClock {
  public:
   ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store = nullptr);
@@ -44,11 +35,6 @@ class ClusterClock {
 
   // Throws kUnavailable unless the checked clock refuses just the times that `log` does.
   Task<> confirm(GroupState log);
-
-  // `log` ends with `tail`, which `leader` may not have lived to confirm. If that arrived later than it is
-  // labelled, its way was slow or its labels are early, so the times between are refused.
-  void judge_tail(GroupState& log, std::span<const Record> tail, const NodeName& leader,
-                  Arrival arrival) const;
 
   // Whether `log` lacks the present reading.
   bool has_news_for(const GroupState& log) const;

@@ -104,7 +104,6 @@ void Copies::extend(const AppendFrame& head, Live& live, std::span<const Record>
   intake_.add_stored(bytes);
   live.rate = head.rate;
   live.heard = now();
-  live.delay.note(records.back(), head.committed);
 }
 
 void Copies::follow(StreamId stream, std::function<void(LogMark)> on_synced) {
@@ -145,8 +144,6 @@ Task<SealReply> Copies::handle(SealRequest request) {
     const auto tail = live->second.tail.all();
     reply.has_gone_back = live->second.has_gone_back;
     if (!reply.has_gone_back) reply.live = {live->second.committed, {tail.begin(), tail.end()}};
-    reply.quiet_for = now() - live->second.heard;
-    reply.usual_delay = live->second.delay.longest();
   }
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;

@@ -5,7 +5,6 @@
 
 #include "node/log/peer_messages.h"
 #include "node/log/resequencer.h"
-#include "node/log/usual_delay.h"
 #include "protocol/frames.h"
 
 namespace varve {
@@ -86,7 +85,6 @@ class Copies {
     bool has_gone_back = false;
     double rate = 0;
     Instant heard;
-    UsualDelay delay;
     Instant trimmed;
     uint64_t room = 0;  // Kept for its next large record.
     Instant room_until;

@@ -98,7 +98,6 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   const Timestamp cluster_time = clock.time();
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
-  if (end.arrival) clock.judge_tail(state, end.tail.records, placement.leader(), *end.arrival);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time);

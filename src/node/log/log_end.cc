@@ -107,7 +107,6 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     LogEnd end{std::move(*live), is_outdated, is_outdated ? Doubt::kStrong : Doubt::kNone, 0, is_outdated};
     end.served_until = known.note.value.time;
     if (!is_outdated) count_witnesses(end, sealed, released.position, known.note.value.last.position);
-    end.arrival = sealed.arrival_of(end.tail.end().position);
     if (leader == answers.end() || !leader->second.live) end.rests_on = known.note;
     co_return end;
   }

@@ -35,8 +35,6 @@ struct LogEnd {
 
   // What the end was compared with, if the epoch's leader may yet note more.
   std::optional<Versioned<LogNote>> rests_on;
-
-  std::optional<Arrival> arrival;  // Of the tail's last record, if a copy was live.
 };
 
 // What splitters have told this process, by host and volume. Only a volume's own host is believed.

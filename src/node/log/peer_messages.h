@@ -48,8 +48,6 @@ struct SealReply {
   uint64_t journal = 0;
   Timestamp later_until;       // If the log ends before this time, the placement has forgotten a later epoch.
   bool has_gone_back = false;  // To a snapshot with its memory.
-  Duration quiet_for{};        // Since the last record of `live` arrived.
-  Duration usual_delay{};
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.

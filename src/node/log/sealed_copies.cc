@@ -37,11 +37,7 @@ Task<> SealedCopies::seal(Position committed, const std::optional<LogTail>& own)
     asking.spawn([&, node]() -> Task<> {
       try {
         const SealRequest request{stream_, open_.first, has_hashes_};
-        const Instant asked = now();
         SealReply answer = co_await context_.ask(node, request, kSealTimeout, Lane::kControl);
-        if (answer.live)
-          arrivals_[answer.live->end().position].lower_to(asked - answer.quiet_for - 2 * answer.usual_delay,
-                                                          now() - answer.quiet_for);
         if (answer.live && own && node == context_.self) answer.live = own;
         if (answer.live && answer.live->end().position < committed) count_as_gone_back(answer);
         if (answer.live && !deadline) deadline = now() + kCopyIsSluggish;
@@ -57,10 +53,6 @@ Task<> SealedCopies::seal(Position committed, const std::optional<LogTail>& own)
   while (deadline && now() < *deadline && std::ranges::any_of(awaited, is_up))
     co_await changed.wait_for(*deadline - now());
   asking.cancel();
-}
-
-Arrival SealedCopies::arrival_of(Position end) const {
-  return arrivals_.contains(end) ? arrivals_.at(end) : Arrival{};
 }
 
 // Only a leader makes records, so where two copies differ it is the leader's that were never committed.

@@ -21,9 +21,6 @@ class SealedCopies {
   // Those that hold another log than `note`'s, or than a follower's, count as wiped from now on.
   Task<> drop_other_logs(LogNote note);
 
-  // When the record at `end` first reached a live copy that ends with it. Now, if there is none.
-  Arrival arrival_of(Position end) const;
-
   const std::map<NodeName, SealReply>& answers() const { return answers_; }
   const LogSpan& open() const { return open_; }  // Without those that were dropped.
 
@@ -39,7 +36,6 @@ class SealedCopies {
   LogSpan open_;
   bool has_hashes_;
   std::map<NodeName, SealReply> answers_;
-  std::map<Position, Arrival> arrivals_;
 };
 
 }  // namespace varve

@@ -217,12 +217,9 @@ void add_reading(GroupState& log, ClockReading reading) {
   const std::vector<Outage> left = judge(readings);
   for (const Outage& stretch : verdict) {
     const Timestamp to = stretch.to.value_or(readings.back().time);
-    if (stretch.from < to && std::ranges::count(left, stretch) == 0) refuse_times(log, {stretch.from, to});
+    if (stretch.from < to && std::ranges::count(left, stretch) == 0)
+      insert_stretch(log.mistimed, {stretch.from, to});
   }
-}
-
-void refuse_times(GroupState& log, Outage times) {
-  insert_stretch(log.mistimed, times);
   while (log.mistimed.size() > kMaxMistimed)
     insert_stretch(log.mistimed, {log.mistimed[0].from, log.mistimed[1].to});
 }

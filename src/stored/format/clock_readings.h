@@ -24,9 +24,6 @@ std::vector<Outage> unplaced_times(const GroupState& log);
 // Appends `reading`, and drops those that no longer tell anything.
 void add_reading(GroupState& log, ClockReading reading);
 
-// For times that no later reading could place.
-void refuse_times(GroupState& log, Outage times);
-
 // One node labelled both, and its time ran evenly from the one to the other.
 bool runs_on(const ClockReading& earlier, const ClockReading& later);
 
