@@ -206,14 +206,13 @@ The next section has a second model's verdicts.
 
 ## A reading of the changes that closed the last rows
 
-A model that had written none of them read every change to an existing test, judge or harness from `f5c3c319` to `c53d0efe`, and the two above. It ran none of them. Of the Spin models it read only the list of runs.
+A model that had written none of them read every change to an existing test, judge or harness from `f5c3c319` to `67f1239d`, and the two above. It ran none of them. Of the Spin models it read only the list of runs.
 
 | Weaker, and may hide a fault | Verdict | The mend |
 | --- | --- | --- |
-| The simulator excuses refused times in any fault that holds records up, and for 2 s after | It was widened when 8 of 150 seeds failed. They failed rightly: a right time is refused for good with no wrong clock, which is now [an open row](../docs/known-issues.md#wrong-answers). The excuse is also wider than that. It asks neither that a leader was lost, nor whose, and covers any stored verdict. The check of the lag excuses any refusal over clocks in those spells | Excuse only a stretch at the end of that group's epoch, and keep the old demand as a `KnownIssue` |
 | The simulator gives a host up if a gap in a recheck withheld a point | It was added when seed 2785 failed. The bytes must still be exact, but a bookmark on honest disks is refused until an operator acts. And it gives the whole host up before the last state is judged, so a stretch that was withheld for no reason can go unseen | Judge the withheld stretches first |
 | The promise checker's `crash host` leaves the primaries alone | The old fault was wrong, since it took answered writes. But nothing replaced it, so this checker would pass a splitter that answers before its primary has synced. Other tests would not | Tear the ranges of the writes that got no answer |
-| Its `revert host's disks` always gives `--supersede`, with a time in 2100 | It cannot see a revert that passes without consent, nor a refusal that names a time which does not work. One system test does, without faults | Start without it, and give the time that a refusal names |
+| Its `revert host's disks` always gives `--supersede`, with a time in 2100 | It cannot see a revert that passes without consent, a wrong refusal where only the primary went back, or one that names a time which does not work. One system test sees the first and the last, without faults | Start without it, and give the time that a refusal names |
 
 | Weaker, with no fault in sight | Verdict |
 | --- | --- |
@@ -227,10 +226,12 @@ A model that had written none of them read every change to an existing test, jud
 | --- | --- |
 | Two members of three need the operator's word, and `EtcdRule` waits where it resumed | Stricter for safety, and the same data must be there afterwards. A promise is gone: a power cut that kills one machine needed no operator. The tests of notes went with the notes. The paused half of the new test passes on the old programs too |
 | Four tests of `Proof` give `--supersede` | Their assertions are the same, and `Lineage` asks for the refusal |
+| `Blackout.WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites` expects a refusal first | The log knows that another disk went on, so this one is stale. Its old assertion follows |
 
 | As strict, or stricter | Verdict |
 | --- | --- |
 | The two restores onto a primary after a kill no longer wait 3 s | The wait did hide a fault, and [that is mended](never-roll-forward.md#the-tally-is-never-skipped) |
+| The simulator excused refused times in any fault that holds records up, and no longer does | It had been widened when 8 of 150 seeds failed. They failed rightly: a right time was refused for good with no wrong clock. That rule went with its excuse, and its test is now a `KnownIssue` |
 | A paused leader costs no time; the leap is looked at first; the console names the bookmark's position; a pause excuses only its leader's groups | The four mends that the last reading asked for. The second showed a fault, which is now a `KnownIssue` |
 | `forget_shipped_writes` and `forget_released_records` replace a restart | They put a pack beyond healing, as it did. No assertion changed |
 | `Bookmarks.ALongList...` measures two commits apart; `ABatchWaitsForADisk...` announces its batches; `lose_power_during` counts writes; `Rollback.DoesNotBegin...` asks for `last_rollback`; `etcd_status` connects | The same limits and meaning |
