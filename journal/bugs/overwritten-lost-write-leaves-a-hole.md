@@ -41,3 +41,8 @@ Only taking no write until the whole primary is compared avoids the first, and t
 
 What is left is not accepted as a limit, and stays an open row. The two histories do leave the same bytes, but only because B was taken before the comparison. The first option survives both, at the price of time alone.
 The moment is never called exact. Its warning should say that earlier writes may be missing, and not only later ones.
+
+## The warning
+
+It now says that earlier writes may be missing though later ones are there, and `tests/system/test_doubt.py` asserts that.
+Every unproven stretch gets those words, also one that can lack only its last writes, since a stored stretch does not say why it is unproven.

@@ -421,8 +421,8 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(
         fmt::format("{}@{} is unproven: it has every write that the journals kept, but a host may have made "
-                    "more. The last "
-                    "proven moment before it is {}",
+                    "more. Earlier writes may be missing though later ones are there. The last proven moment "
+                    "before it is {}",
                     source.group(), format_time(time), format_time(stretch->from)));
   }
   if (source.lacks_note(time)) {

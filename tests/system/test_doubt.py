@@ -42,6 +42,7 @@ def test_later_moments_wait_for_the_host_or_for_an_operator(lab):
     token = lab.varve("token", "--role", "operator").stdout.strip()
     shown = json.loads(get(lab, "/api/v1/groups/g/point?at=latest", token)[1])
     assert shown["unproven"] and "is unproven" in shown["warnings"][0]
+    assert "Earlier writes may be missing" in shown["warnings"][0]
     headers = respond(lab, "/api/v1/groups/g/images/v?at=latest", token)[1]
     assert "-unproven.img" in headers["content-disposition"] and "is unproven" in headers["varve-warnings"]
     assert "is unproven" in lab.varve("drill", "g", "--", "true").stderr
