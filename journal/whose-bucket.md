@@ -101,3 +101,6 @@ Either way, the store later destroys what it acknowledged and served back.
 
 The limit is accepted for a cluster without history: that bucket has all that was ever stored. With history it is not, and stays an open row. `is_proven` passes two stamps and one object, without the label.
 No lawful history leaves such a bucket, and an emptied one is refused anyway. Forgiving only one of the four proofs, and asking for several objects that are drawn at random, would refuse it and still outlast any one loss.
+
+Forgiving only one of the four has a price. The label and one stamp both lie in `owners/`, so the loss of that folder would stop shipping, which today it does not.
+That stamp would first need a folder of its own. Asking for several objects does not depend on this. Neither is built.
