@@ -65,7 +65,11 @@ void add_lost_volumes(GroupState& state, const LogEnd& end, const Placement& pla
     if (const auto namesake = state.find_volume(attach.volume)) state.volumes.erase(*namesake);
     state.add_volume(id, attach, state.time);
     state.volumes.at(id).doubted_since = state.volumes.at(id).held_since = state.time;
-    if (end.believable == 0) state.lose_volume(id);
+    if (end.believable == 0) {
+      state.lose_volume(id);
+    } else if (end.doubt == Doubt::kNone) {
+      await_copies(state.volumes.at(id), state.time);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "stored/format/outages.h"
+#include "stored/format/write_chain.h"
 
 namespace varve {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kFetchTimeout = 10s;
 // proves the moments that putting them back would leave unproven. So it gets this long.
 constexpr Duration kSplittersTurn = 15s;
 constexpr Duration kLookEvery = 100ms;
+
+std::optional<Session> session_opened_by(const Record& record) {
+  if (record.kind != RecordKind::kAttach) return std::nullopt;
+  return decode<Attach>(record.payload).session;
+}
 
 // One copy's word on the end of one epoch.
 class Hearing {
@@ -68,12 +74,13 @@ class Hearing {
     if (found == leader_.head().volumes.end()) co_return;
     const VolumeState& volume = found->second;
     const bool is_routine = record.kind == RecordKind::kChecked || record.kind == RecordKind::kVouch;
-    // Write numbers can be compared only within the session that both logs have.
-    if (volume.session_began > copy_.noted || record.kind == RecordKind::kAttach) {
+    // Write numbers can be compared only from a session on that both logs have.
+    if (volume.session_began <= copy_.noted || session_opened_by(record) == volume.session)
+      comparable_.insert(record.volume);
+    if (volume.session_began > copy_.noted || record.kind == RecordKind::kAttach)
       unclear_.insert(record.volume);
-    } else if (record.write > volume.last_write && !is_routine) {
+    if (comparable_.contains(record.volume) && record.write > volume.last_write && !is_routine)
       first_missing_.try_emplace(record.volume, record.position);
-    }
   }
 
   bool is_splitters_turn() const {
@@ -92,36 +99,86 @@ class Hearing {
     for (auto& [id, volume] : state.volumes) {
       const bool is_clear = is_whole && !unclear_.contains(id);
       if (!volume.awaits_copies || (is_clear && !first_missing_.contains(id))) continue;
-      volume.awaits_copies = false;
       has_changed = true;
-      if (!is_clear) continue;
+      // It waits until they are all back, so that a failure meanwhile only repeats the hearing.
+      volume.awaits_copies = first_missing_.contains(id);
+      if (!volume.awaits_copies) continue;
       spdlog::warn("{}/{}: {} has writes that the log lacks, so they are put back", leader_.group().name,
                    volume.name, copy_.holder.node);
       if (first_missing_.at(id) <= committed_ && volume.phase == VolumePhase::kProtected)
         insert_stretch(state.gaps, {volume.doubted_since, state.time + 1ns});
       volume.rechecked_since =
           volume.rechecked_since.value_or(volume.doubted_since);  // No vouch proves these.
-      to_put_back_.try_emplace(id);
+      to_put_back_[id].session = volume.session_began <= copy_.noted ? volume.session : Session{};
     }
     return has_changed;
   }
 
-  // A splitter's word on its own state is stale by now, so a volume's records end before the first such.
+  // Each of a volume's records comes back if it is the next. An attachment comes with its first record.
   Task<> put_back(Record record) {
     const VolumeId id = record.volume;
-    const bool is_kept =
-        record.changes_content() || record.kind == RecordKind::kStep || record.kind == RecordKind::kChecked;
-    if (!is_kept || !to_put_back_.contains(id)) co_return;
-    std::vector<Record>& step = to_put_back_.at(id);
-    step.push_back(std::move(record));
-    if (next_to_append(step).empty()) co_return;
+    if (!to_put_back_.contains(id)) co_return;
+    Replay& replay = to_put_back_.at(id);
+    if (record.kind == RecordKind::kAttach) replay.attachments.push_back(record);
+    if (record.write == WriteId{}) co_return;
+    replay.step.push_back(std::move(record));
+    if (next_to_append(replay.step).empty()) co_return;
+    const std::vector<Record> step = std::exchange(replay.step, {});
+    const auto is_next = [&] {
+      const auto found = leader_.head().volumes.find(id);
+      return found != leader_.head().volumes.end() && found->second.awaits_copies &&
+             found->second.session == replay.session && step.front().write == found->second.last_write + 1;
+    };
     co_await leader_.wait_for_room(now() + Leader::kLongestWait);
-    const auto found = leader_.head().volumes.find(id);
-    if (found != leader_.head().volumes.end() && found->second.attached &&
-        found->second.session_began <= copy_.noted && step.front().write == found->second.last_write + 1)
-      admission_.put_back(step);
-    step.clear();
+    for (const Record& attachment : std::exchange(replay.attachments, {})) {
+      if (is_next()) attach_again(attachment);
+      replay.session = session_opened_by(attachment).value_or(Session{});
+    }
+    if (!is_next()) co_return;
+    if (step.front().kind != RecordKind::kVouch) co_return co_await append_in_doubt(step);
+    // A vouch is no longer true, so it only takes its place in the chain.
+    co_await leader_.amend([&](GroupState& state) {
+      if (!is_next()) return false;
+      admission_.ask_to_resend(id);
+      VolumeState& volume = state.volumes.at(id);
+      volume.last_write = step.front().write;
+      volume.write_hash = write_hash_after(volume.write_hash, step.front());
+      ++volume.idle_records;
+      return true;
+    });
   }
+
+  void attach_again(const Record& attachment) {
+    auto details = decode<Attach>(attachment.payload);
+    details.attachments = leader_.head().attachments;
+    Record record = make_record(RecordKind::kAttach, encode(details));
+    record.volume = attachment.volume;
+    leader_.append(std::move(record));
+  }
+
+  // A lapse or a clean stop ends a doubt only if it is the splitter's newest word.
+  Task<> append_in_doubt(const std::vector<Record>& step) {
+    const VolumeId id = step.front().volume;
+    admission_.ask_to_resend(id);
+    for (const Record& record : step) leader_.append(record, &record != &step.front());
+    if (leader_.head().volumes.at(id).awaits_copies) co_return;
+    co_await leader_.amend([&](GroupState& state) {
+      const auto found = state.volumes.find(id);
+      if (found == state.volumes.end() || found->second.last_write != step.back().write ||
+          found->second.doubt != Doubt::kNone)
+        return false;
+      found->second.doubt = Doubt::kSlight;
+      found->second.awaits_copies = true;
+      return true;
+    });
+  }
+
+  // How far a volume's records have been read.
+  struct Replay {
+    Session session;
+    std::vector<Record> attachments;
+    std::vector<Record> step;
+  };
 
   LogContext& context_;
   Leader& leader_;
@@ -132,7 +189,8 @@ class Hearing {
   Position committed_;  // As far as its own records show.
   std::map<VolumeId, Position> first_missing_;
   std::set<VolumeId> unclear_;
-  std::map<VolumeId, std::vector<Record>> to_put_back_;  // With the part of a step that has been read.
+  std::set<VolumeId> comparable_;
+  std::map<VolumeId, Replay> to_put_back_;
 };
 
 }  // namespace
@@ -158,7 +216,7 @@ Task<> hear_late_copies(LogContext& context, Leader& leader, WriteAdmission& adm
   co_await leader.amend([&](GroupState& state) {
     if (!is_proven()) return false;
     for (auto& [id, volume] : state.volumes) {
-      if (volume.awaits_copies) volume.end_doubt();
+      if (std::exchange(volume.awaits_copies, false) && !volume.rechecked_since) volume.end_doubt();
     }
     return true;
   });

@@ -96,10 +96,9 @@ void WriteAdmission::drop_waiting(const std::string& host, const std::string& vo
     refuse(found->second, Error(ErrorCode::kUnavailable, "a splitter is about to attach the volume"));
 }
 
-void WriteAdmission::put_back(std::span<const Record> step) {
-  if (const auto feed = feeds_.find(step.front().volume); feed != feeds_.end())
+void WriteAdmission::ask_to_resend(VolumeId volume) {
+  if (const auto feed = feeds_.find(volume); feed != feeds_.end())
     refuse(feed->second, Error(ErrorCode::kUnavailable, "the log has found more of the volume's records"));
-  for (const Record& record : step) leader_->append(record, &record != &step.front());
 }
 
 void WriteAdmission::admit_waiting() {

@@ -22,8 +22,8 @@ class WriteAdmission {
   // whatever the log takes from then on shows that one lives.
   void drop_waiting(const std::string& host, const std::string& volume);
 
-  // Appends a volume's next record, or its next step, from a journal. A live splitter sends the rest again.
-  void put_back(std::span<const Record> step);
+  // Call it before adding to a volume from a journal. A live splitter sends the rest again.
+  void ask_to_resend(VolumeId volume);
 
  private:
   struct Answer;

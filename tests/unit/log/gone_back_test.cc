@@ -20,6 +20,7 @@ struct GoneBack {
     co_await sleep_for(1s);
     const LogStatus status = co_await cluster.status();
     leader = status.leader;
+    shared = status.state;
     const std::string key = placement_key(status.group.id);
     stream = {status.group.id, (co_await load<Placement>(*cluster.kv, key)).value.open.epoch};
     reverted = status.copies.at(is_leader ? 0 : 1);
@@ -78,7 +79,8 @@ struct GoneBack {
   Task<> expect_unseen_in_log(Key Record::* key) {
     std::vector<Record> log = co_await cluster.read_all();
     for (const Record& record : unseen) {
-      const auto found = std::ranges::find(log, record.*key, key);
+      const auto found = std::ranges::find_if(
+          log, [&](const Record& each) { return each.volume == record.volume && each.*key == record.*key; });
       EXPECT_TRUE(found != log.end() && found->payload == record.payload) << "a saved write is lost";
     }
   }
@@ -94,6 +96,7 @@ struct GoneBack {
   NodeName leader;
   NodeName reverted;
   NodeName other;
+  GroupState shared;  // Where the copies part.
   std::vector<Record> unseen;
 };
 
@@ -389,6 +392,77 @@ TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
     const GroupState state = (co_await cluster.status()).state;
     EXPECT_TRUE(state.gaps.empty() && !is_exact(state, meanwhile));
   });
+}
+
+// The unseen records become those of the volume `id`. Returns the state that they led to.
+Task<GroupState> lose_and_expect_back(GoneBack& test, VolumeId id) {
+  LogCluster& cluster = test.cluster;
+  GroupState lost = test.shared;
+  for (Record& record : test.unseen) {
+    record.position = lost.position + 1;
+    record.time = lost.time + 1us;
+    record.volume = id;
+    if (record.kind != RecordKind::kAttach) record.write = lost.volumes.at(id).last_write + 1;
+    record.hash = record.hash_after(lost.hash);
+    lost.apply(record);
+  }
+  cluster.kill(test.other);
+  co_await (co_await Journal::open(cluster.machine(test.other).disk, 64 * kMiB))
+      ->append(test.stream, test.unseen);
+  cluster.heal();
+  co_await sleep_for(5s);
+  co_await cluster.start(test.other);
+  co_await sleep_for(5s);
+  std::erase_if(test.unseen, std::not_fn(&Record::changes_content));
+  co_await test.expect_unseen_in_log(&Record::write);
+  co_return lost;
+}
+
+TEST(GoneBack, AVolumeWhoseFirstAttachmentOnlyTheSilentCopyHasComesBack) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(false);
+    const std::string key = placement_key(test.stream.group);
+    Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+    const VolumeId id{2};
+    placement.announced[id] = {"w", "host", Session{77}, kMiB, ++placement.attachments};
+    co_await cluster.kv->commit({.changes = {{key, encode(placement)}}});
+    test.unseen.insert(test.unseen.begin(),
+                       make_record(RecordKind::kAttach, encode(placement.announced[id])));
+    test.unseen.push_back(make_record(RecordKind::kSynced));
+    co_await lose_and_expect_back(test, id);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_EQ(state.outage_at(state.time), nullptr);
+    EXPECT_FALSE(is_exact(state, state.time));
+  });
+}
+
+// The host has said more than writes in the lost stretch, and never returns.
+TEST(GoneBack, TheSilentCopysWritesComeBackWhateverLiesBetweenThem) {
+  using enum RecordKind;
+  const Record vouch = make_record(kVouch, encode(Vouch{}));
+  const Record attach = make_record(kAttach, encode(Attach{"v", "host", Session{77}}));
+  for (const auto& between : std::vector<std::vector<Record>>{{vouch},
+                                                              {attach, vouch},
+                                                              {make_record(kDetach), attach, vouch},
+                                                              {make_record(kLapse), make_record(kSynced)}}) {
+    SCOPED_TRACE(fmt::format("kind {}", static_cast<int>(between.front().kind)));
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.prepare(false);
+      const VolumeId id = test.unseen.front().volume;
+      test.unseen.insert(test.unseen.begin() + (kUnseen / 2), between.begin(), between.end());
+      const GroupState lost = co_await lose_and_expect_back(test, id);
+      const GroupState state = (co_await cluster.status()).state;
+      EXPECT_EQ(state.volumes.at(id).session, lost.volumes.at(id).session);
+      EXPECT_EQ(state.volumes.at(id).write_hash, lost.volumes.at(id).write_hash);
+      EXPECT_EQ(state.attachments, test.shared.attachments);
+      EXPECT_NE(state.volumes.at(id).doubt, Doubt::kNone) << "its splitter would not be asked to vouch";
+      const std::vector<Record> log = co_await cluster.read_all();
+      for (const Record& record : log)
+        EXPECT_TRUE(record.time <= test.shared.time || !is_exact(state, record.time));
+    });
+  }
 }
 
 // A third node stands in for the follower as it was when it took the seal. The follower itself knows of none.
