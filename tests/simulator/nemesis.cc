@@ -435,6 +435,25 @@ Task<> Nemesis::move_log() {
   co_await estate_.attempt(estate_.admin.call_leader(group.name, request, 3s));
 }
 
+// The hosts cannot tell the leader that they may now go alone, so they vouch in etcd.
+Task<> Nemesis::change_policy_behind_leader(std::string group, SetPolicyRequest request) {
+  const auto log = co_await estate_.attempt(estate_.admin.call_leader(group, LogStatusRequest{}, 3s));
+  if (!log) co_return;
+  const bool from_etcd = world_.chance(0.5);
+  spdlog::info("FAULT: no host can send to {} (cut off from etcd: {})", log->leader, from_etcd);
+  ++network_faults_;
+  for (const HostMachine& host : hosts_) estate_.network.cut(host.name(), log->leader);
+  if (from_etcd) estate_.excuses.etcd_upset = true;
+  if (from_etcd) estate_.kv.cut(log->leader);
+  co_await estate_.attempt(estate_.admin.call_any(request, 3s));
+  co_await sleep_for(request.policy.max_stall + world_.between(2s, 8s));
+  spdlog::info("FAULT ENDS: the network heals");
+  estate_.network.heal();
+  co_await sleep_for(spread(world_, 1ms, 3s));
+  estate_.kv.heal();
+  --network_faults_;
+}
+
 Task<> Nemesis::change_policy() {
   const std::string name = pick(world_, estate_.plan.groups).name;
   const auto inventory = co_await estate_.attempt(estate_.admin.call_any(InventoryRequest{name}, 3s));
@@ -449,6 +468,7 @@ Task<> Nemesis::change_policy() {
     policy.on_overload = to_gap ? OverloadPolicy::kGap : OverloadPolicy::kSlow;
     estate_.excuses.gap_groups.insert(name);
     spdlog::info("FAULT: {} is set to {}", name, to_gap ? "gap" : "slow");
+    if (to_gap && world_.chance(0.7)) co_return co_await change_policy_behind_leader(name, request);
   }
   co_await estate_.attempt(estate_.admin.call_any(request, 3s));
 }

@@ -1,6 +1,7 @@
 // The faults. Each begins, lasts a while and is undone, and many overlap.
 #pragma once
 
+#include "node/admin/messages.h"
 #include "simulator/meddler.h"
 
 namespace varve::sim {
@@ -43,6 +44,7 @@ class Nemesis {
   Task<> drain_node();
   Task<> move_log();
   Task<> change_policy();
+  Task<> change_policy_behind_leader(std::string group, SetPolicyRequest request);
   Task<> damage_index();
   Task<> change_metadata();
   Task<> meddle() { return meddler_.meddle(); }

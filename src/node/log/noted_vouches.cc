@@ -1,5 +1,7 @@
 #include "node/log/noted_vouches.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/log/log_notes.h"
 #include "stored/format/outages.h"
 
@@ -39,7 +41,9 @@ Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequ
     placement.vouches.push_back({request.volume, request.session, std::max(request.until, note.value.time)});
     KvTransaction change{.expect = {{key, revision}, {notes_key(placement.leader()), note.revision}},
                          .changes = {{key, encode(placement)}}};
-    if (co_await kv.commit(std::move(change))) co_return group.policy.max_stall;
+    if (!co_await kv.commit(std::move(change))) continue;
+    spdlog::info("{}: etcd has saved the vouch of {}, which may now go on alone", group.name, host);
+    co_return group.policy.max_stall;
   }
   throw Error(ErrorCode::kUnavailable, "the placement keeps changing");
 }
@@ -63,10 +67,14 @@ void add_vouches(GroupState& state, const Placement& placement, Position from) {
     if (vouch.taken_up_at && from >= *vouch.taken_up_at) continue;
     const auto found = state.volumes.find(vouch.volume);
     VolumeState* volume = found == state.volumes.end() ? nullptr : &found->second;
-    if (volume != nullptr && volume->attached && (is_new(vouch) || vouch.until < state.time))
+    const bool is_last_session = volume != nullptr && volume->session == vouch.session;
+    if (volume != nullptr && (volume->attached || is_last_session) &&
+        (is_new(vouch) || vouch.until < state.time)) {
       volume->vouched_until = std::min(volume->vouched_until.value_or(state.time), vouch.until);
+      volume->may_start_alone |= !volume->attached;
+    }
     // The session has ended in an epoch that did not ask whether it had gone alone.
-    if ((volume == nullptr || volume->session != vouch.session) && vouch.until + 1ns < state.time)
+    if (!is_last_session && vouch.until + 1ns < state.time)
       insert_stretch(state.gaps, {vouch.until, state.time});
   }
 }
