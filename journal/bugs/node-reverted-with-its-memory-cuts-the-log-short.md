@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [one narrow case](#still-open).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [what is not put back](#still-open).
 
 ## How it showed
 
@@ -134,7 +134,7 @@ A failover costs each volume one vouch and one save of its note, and no more com
 
 At first the silent copy was asked once a second, and `Doubt.ARollingRestartOrACleanStopCausesNone` still found the warning a second after a restart. It is now asked every 200 ms.
 
-Writes are put back only up to the volume's first lost record that is no write or routine check, such as a vouch or an attachment: replayed late, those would say what is no longer true. The rest are then only on the primary, and later moments keep their warning.
+At first writes were put back only up to the volume's first lost record that is no write or routine check, such as a vouch or an attachment: replayed late, those would say what is no longer true. That [has been mended](#every-record-comes-back).
 
 | Test in `GoneBack` | Planted bug that it catches |
 | --- | --- |
@@ -153,12 +153,27 @@ The same holds for copies that all go back to before their seal, and serve a hos
 Only one more witness of each write could tell, which is one more copy: `--copies 3`, or etcd on the write path. The argument then holds for that number. A splitter that knows of the write opens a gap from before it as soon as it is heard.
 One that crashed before its state directory knew cannot, and leaves the write on its primary for the next comparison to find.
 
+## Every record comes back
+
+Writes behind a lost vouch, lapse, clean stop or attachment were dropped, though a journal had them. The rule is now that **each of a volume's records comes back if it is the next, and none of them ends the doubt.**
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| A stale vouch | Replay it; a new kind of record that says nothing; a snapshot that takes its number and hash | The snapshot. A replay would call the moments between exact, and a new kind changes the stored format |
+| A lapse, the end of a copy, a clean stop | Void them too; replay them, and cast the doubt again | Replay. Without its lapse a half-made copy would restore |
+| An attachment | Give its writes to the old session; replay it | Replay, with its first record. The writes belong to that lineage, and its splitter may still run |
+
+Three more ways to drop such writes went with it. A volume whose first attachment was lost never waited for the silent copy. A copy with a damaged record gave none of those before it.
+And a volume stopped waiting before its writes were back, so a failed fetch dropped the rest. The last two were found by reading, and have no test.
+
+`GoneBack.TheSilentCopysWritesComeBackWhateverLiesBetweenThem` lost 10 writes of 20 under the old rule. `AVolumeWhoseFirstAttachmentOnlyTheSilentCopyHasComesBack` has the new volume. The code grew by about 70 lines, none on the write path.
+
 ## Still open
 
-Writes behind a lost vouch or attachment are not put back, though a journal has them. Their moments are not called exact, and the primary has them. This was found by reading, has no test, and is no limit:
-a record that takes such a one's number and hash, and says nothing, would close it.
+A silent copy is heard only for a volume that still waits for it. If a new splitter attaches first, it compares its primary, which has those writes. But the wait also ends when an operator gives the host up,
+or when a recovery from disks doubts the volume. The writes are then not put back, and their moments are not called exact. Nor are those behind a record that the copy cannot read. This was found by reading, and has no test.
 
 ## A second model's check
 
 The limit is accepted. Every witness of the write has gone back or is silent, and what remains is a host's death. A design could only put a warning on every such death, which tells nothing apart.
-The last section stays an open row. So does its want of a test: the moments are not called exact, but a saved write that a journal has is not restored.
+It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last section as it is now.

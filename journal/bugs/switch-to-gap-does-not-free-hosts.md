@@ -21,7 +21,15 @@ any node save the vouch in the placement. No note of that epoch counts from then
 | How does a live leader take it up? | A snapshot in its epoch; a new epoch with a new `Leader` | The second. Full journals take no snapshot, but have room for an epoch. And a reader that holds the older state is told to ask again |
 | Records between the vouch and that epoch | Ship them as they are; add the vouch to the catalogue | The second, or the store alone would call them exact for a while. If the session ended among them, they are a gap |
 
-It adds about 130 lines, and costs an epoch each time that a host is freed. `SwitchToGap.*` shows it. The Spin models do not have this rule.
+It adds about 130 lines, and costs an epoch each time that a host is freed. `SwitchToGap.*` shows it.
+
+## A second reading
+
+It found one way to a wrong exact moment. The host vouches in etcd, and then stops cleanly at a leader that has heard of neither the vouch nor the policy. The next epoch gave the vouch only to attached volumes, while the host's note let it start alone.
+A vouch now holds for as long as its session is the volume's last. `NotedVouches.ASplitterThatStopsInTheOldEpochIsStillAwaited` failed before that.
+
+`models/vouch.pml` has the rule (1.6 million states), and fails with each of seven planted bugs, this one among them. It leaves out a vouch that takes going alone back. Two more `NotedVouches` tests force a later note of the old epoch,
+and a catalogue that ends in it. The simulator now changes a policy to `gap` while no host reaches the leader.
 
 ## What is left
 
