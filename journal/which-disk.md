@@ -58,24 +58,37 @@ A clone has the state directory, the lineage, and the same inodes and UUIDs. The
 
 A refusal costs a revert one option, from an operator who is at work on that host anyway. A wrong guess cost a clone's victim its present. The revert still stands: no start writes the primary.
 
-Dropping the UUID was not enough. Reading found three more ways in, which a clone with a new UUID had too:
+Dropping the UUID was not enough. Reading found two more ways in, which a clone with a new UUID had too:
 
 | The clone passed if | Now |
 | --- | --- |
 | The log had lost its end, and with it the session that showed the note to be old | The write that the log knows to be noted is compared in any case, and an attachment no longer clears it |
 | The original wrote between the clone's verdict and its attachment | Every first attachment names the last record that it saw. The model fails without that |
-| The original had reported writes as acknowledged, but not yet as noted | A note that trails them counts only if the disk is found as it was left, which includes a page of the last of them. So a disk that lies about syncs, or is repaired after a power cut amid writes, can need `--supersede` too |
 
-The tests are `Lineage.AnOldCloneIsRefusedThoughItsOriginalIsSilent`, `Lineage.ACloneIsRefusedThoughItsOriginalHadNotedNothingMore`, `Lineage.ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog` and `Blackout.WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites`.
+The tests are `Lineage.AnOldCloneIsRefusedThoughItsOriginalIsSilent`, `Lineage.ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog` and `Blackout.WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites`.
+
+### Two refusals that were wrong
+
+A note is behind only if the log has heard that a copy of it durably held more: a later session, or a later write. No power cut can leave that, so a power cut never needs an operator. The first version broke this twice.
+
+| Refused | Why | Now |
+| --- | --- | --- |
+| A disk that had lied about a sync, after a power cut amid writes | To catch a very recent clone, a note that trailed the acknowledged writes counted only if a sampled page matched. Every busy host's note trails them, so a sample was deciding a refusal | That check is gone. The sample opens a gap, and the moment before is pinned |
+| A running host, after all nodes had gone back with their memory | A deposed leader described a log that lacked the volume. The splitter set its count of writes back for that log, its attachment failed, and the true log then found the count behind. The simulator found it | The count goes back only once the attachment holds. Keeping the old count in memory would not have outlasted a crash in between |
 
 ### What is left
 
-A clone that lacks only the last 0.3 s or so before its original fell silent can still pass. Take two histories. In both, the log saves a write, and hears nothing more.
-In one, the host loses power before the write reaches its primary, and boots. In the other, the host is cloned at that same instant, makes the write, acknowledges it and falls silent, and the clone boots.
-The disk, the state directory and the log are the same, byte for byte, and the first must be served with no operator. Another round trip before the acknowledgement would close it, as would writing the log's tail to the primary, which 0.3.0 did and which overwrote others' data.
-Both belong to how a crash is followed, not to which disk is known. The write stays in the moments before the clone's start.
+A clone passes if its original is silent, began no later session, and had reported no later write as noted. That report takes about 0.3 s, and longer while the state directory's syncs are slow or fail.
 
-Between a write's report as acknowledged and as noted, only one page of the last write is checked. A clone from that interval which has that page passes too. The comparison after its start then finds the rest, opens a gap, and pins the moment before.
+| The clone lacks | It looks like | What happens | Test, in `Lineage` |
+| --- | --- | --- | --- |
+| Only writes that the log does not know as acknowledged | A power cut before they reached the primary | It is served, with no gap and no warning. `latest` lacks them, and the moments before its start have them | `ACloneThatLacksOnlyAWriteNotKnownAsAcknowledgedIsFollowedAsAfterACrash` |
+| Writes that the log knows as acknowledged, but not as noted | A power cut on a disk that lied about a sync | It is served inside a gap. The moment before is pinned, and has them | `ACloneThatLacksOnlyAnUnnotedWriteOpensAGapAndPinsTheMomentBefore` |
+
+In each row the disk, the state directory and the log are the same in both histories, and the power cut must be served with no operator. The original is refused when it returns.
+Another round trip before each acknowledgement would turn the first row into the second. In the second, the start reads only one page of the last write. If that matches, the gap waits for the comparison after the start.
+
+The price is on the other side: a state directory that loses what it had synced looks like one that went back to a snapshot. Its disk must then equal `latest`, or have `--supersede`.
 
 ## Cost
 

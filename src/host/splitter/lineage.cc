@@ -39,11 +39,9 @@ uint64_t Lineage::claim_sum() const {
   return point ? checksum(Bytes(*point)) | 1 : 0;
 }
 
-// Devices without names change places in a reboot, and a note that trails the last writes may be a clone's.
-// Such a disk is known only while it is found as it was left.
+// Devices change places in a reboot, so one without a name is known only while it is found as it was left.
 bool Lineage::may_be_a_twin() const {
-  return !is_vetted_ && replica_.was_changed_while_away &&
-         (note_.primary == kNamelessDevice || trails_last_writes_);
+  return !is_vetted_ && note_.primary == kNamelessDevice && replica_.was_changed_while_away;
 }
 
 bool Lineage::is_in_question() const {
@@ -69,8 +67,6 @@ bool Lineage::is_known(const VolumeView& view) const {
 Task<> Lineage::claim(const VolumeView& view, bool is_served, Duration patience) {
   refuse_half_a_rollback(view);
   is_vetted_ = is_vetted_ || is_served;
-  trails_last_writes_ =
-      view.state.unacknowledged.reported.write > note_.acknowledged && !replica_.is_last_splitter_dead(view);
   const bool is_present = is_known(view);
   // The log has shown it to be in question, so it may not be served alone if the comparison has to wait.
   if (!is_present && !is_served && std::exchange(note_.max_stall, std::nullopt))

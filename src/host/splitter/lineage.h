@@ -43,7 +43,6 @@ class Lineage {
   ContentCheck content_;
   bool is_vetted_ = false;  // This process serves the disk, or has accepted it without the note's word.
   bool holds_a_point_ = false;
-  bool trails_last_writes_ = false;  // The note, as after a power cut, or on a clone from just before them.
 };
 
 }  // namespace varve::splitter

@@ -46,9 +46,18 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   // A session that the note knows may be that of a host of which this one is a clone.
   if (!returns && view.state.attached && current != next_session_ && !replica_.is_last_splitter_dead(view))
     co_await refuse_to_fence_a_live_splitter(view.state.last_write, patience);
+  const uint64_t lineage = note_.lineage;
   if (!returns || !is_served || view.state.clean_at > attached_at_)
     co_await lineage_.claim(view, is_served, patience);
+  const bool is_same_volume =
+      note_.lineage == lineage && note_.group == view.group.id && (returns || view.retired_at == Timestamp{});
+  const WriteId counted = note_.acknowledged;
   co_await judge(view, knows_last_write);
+  // A deposed leader may have described the volume, and the true log would find a lower count behind. So the
+  // count goes back only once the attachment holds.
+  const WriteId recounted = note_.acknowledged;
+  const bool goes_back = is_same_volume && recounted < counted;
+  if (goes_back) note_.acknowledged = counted;
   if (next_session_ == Session{}) draw_session(current);
   co_await replica_.ledger.save();
 
@@ -63,6 +72,7 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
                               .last_seen = note_.clean.in_log};
   replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
+  if (goes_back) note_.acknowledged = std::max(recounted, std::min(counted, view.state.noted));
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write);
   replica_.hear_time(view.time);

@@ -388,9 +388,6 @@ TEST(Divergence, ADiskThatLiedAboutItsSyncsIsFoundAtTheStart) {
     host.state.fail_syncs(false);
     host.state.put_back(state);
     host.primary->put_back(durable);
-    EXPECT_EQ(co_await failure_of(host.start()), ErrorCode::kUsage);  // A clone would look the same.
-    host.kill();
-    host.options.supersedes_until = co_await Estate::moment();
     co_await expect_divergence(story, saved);
   });
 }

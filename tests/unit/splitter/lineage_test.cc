@@ -404,8 +404,9 @@ TEST(Lineage, AnOldCloneIsRefusedThoughItsOriginalIsSilent) {
   }
 }
 
-// The log has heard that the write was acknowledged, but not that any state directory knows of it.
-TEST(Lineage, ACloneIsRefusedThoughItsOriginalHadNotedNothingMore) {
+// The log has heard that the write was acknowledged, but not that any state directory knows of it. A
+// power cut on a disk that lied about a sync leaves the same.
+TEST(Lineage, ACloneThatLacksOnlyAnUnnotedWriteOpensAGapAndPinsTheMomentBefore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost original(estate);
     co_await original.protect();
@@ -415,7 +416,36 @@ TEST(Lineage, ACloneIsRefusedThoughItsOriginalHadNotedNothingMore) {
     co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
     co_await sleep_for(1s);
     original.kill();
-    co_await expect_refused(estate, clone, original);
+    co_await clone.protect();
+    co_await clone.expect_mirrored();
+    const GroupState state = co_await estate.state();
+    EXPECT_THAT(state.gaps, testing::SizeIs(1));
+    const Timestamp pinned = state.volumes.begin()->second.divergences.at(0).moment_before;
+    EXPECT_TRUE(co_await estate.restore(pinned) == original.primary->content());
+    co_await clone.stop();
+    original.state.fail_syncs(false);
+    co_await expect_refused(estate, original, clone);
+  });
+}
+
+// A power cut before the write had reached the primary leaves the same.
+TEST(Lineage, ACloneThatLacksOnlyAWriteNotKnownAsAcknowledgedIsFollowedAsAfterACrash) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await original.protect();
+    co_await sleep_for(1s);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+    original.kill();
+    const Timestamp before = co_await Estate::moment();
+    co_await clone.protect();
+    co_await clone.expect_mirrored();
+    EXPECT_FALSE(clone.primary->content() == original.primary->content());
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+    EXPECT_TRUE(co_await estate.restore(before) == original.primary->content());
+    co_await clone.stop();
+    co_await expect_refused(estate, original, clone);
   });
 }
 
