@@ -38,6 +38,11 @@ bool is_rechecking(const GroupState& state) {
                              [](const auto& entry) { return entry.second.rechecked_since.has_value(); });
 }
 
+bool has_open_dispute(const GroupState& state) {
+  const std::vector<Outage> unplaced = unplaced_times(state);
+  return !unplaced.empty() && !unplaced.back().to;
+}
+
 Windows when_it_was_so(const Application& volume, const Images& images) {
   const auto found = images.find(volume.plan.name);
   const bool is_there = found != images.end();
@@ -329,7 +334,9 @@ Task<> Auditor::audit_cluster() {
       const auto later =
           co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
       final_ = status->state;
-      if (later && later->state.gaps == final_.gaps && !is_rechecking(later->state)) break;
+      // A dispute ends only with a round after the faults. One that outlasts the wait is judged as endless.
+      const bool may_end = !estate_.plan.wild_clocks && has_open_dispute(final_) && now() < deadline;
+      if (later && later->state.gaps == final_.gaps && !is_rechecking(later->state) && !may_end) break;
     }
     require(now() < deadline, "with no fault left, {} is not {}", group_.name,
             !status            ? "led"
