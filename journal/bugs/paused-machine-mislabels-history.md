@@ -52,9 +52,16 @@ Now [a copy's clock confirms each label](../confirmed-labels.md) before it is co
 
 ## What is left
 
-The leader wakes with its host and labels a write, and dies or is deposed before a copy has answered it. To its successor that is a write which was slow, so it keeps its early label. It was never acknowledged by that leader.
-`KnownIssue.LeaderThatIsLostAsItWakesWithItsHostMislabelsAnUnansweredWrite` shows it.
+The leader wakes with its host and labels a write, and dies or is deposed before a copy has answered it. The other copies [hold it unstored](../confirmed-labels.md#a-copy-holds-a-late-record), so a failover drops it (`Log.ALeaderThatIsLostAsItWakesWithItsHostMislabelsNothing`).
+It keeps its early label if the leader's own copy answers the seal, or if the pause was under twice the last write's latency. It was never acknowledged by that leader.
+`KnownIssue.BlackoutAsALeaderWakesWithItsHostMislabelsAWriteInItsOwnJournal` shows the first.
 
 Two histories leave the same disks. In one, the write is sent at L, labelled L and acknowledged, and the power fails 1 ms later. In the other, it is sent at L + P and labelled L, and the power fails then. A time between must have
 the write in the first and lack it in the second. So a design that stores a write before another machine's clock has confirmed it must either serve a wrong time here, or refuse the times of every power cut.
 That is no limit of all designs: [two others](../confirmed-labels.md#options) would close it, at a price on the write path.
+
+| Way to close it | The promise that it breaks |
+| --- | --- |
+| The leader stores only after a copy's receipt | A prompt write pays no extra message or wait |
+| Refuse the times after a record that only the leader has | A power cut refuses no time |
+| Drop a record that only the leader has | An acknowledged write survives the other copy's going back to a snapshot, which leaves the same disks |

@@ -44,6 +44,11 @@ struct AppendFrame {
   Epoch epoch;
   Position committed;
   double rate = 0;  // The log's, in bytes a second. A moved log then counts on its new nodes at once.
+
+  // A record that is later than this by the copy's clock may be labelled too early. The copy holds it
+  // unstored until it is confirmed.
+  Duration allowance = Duration::max();
+  Position confirmed;
 };
 
 // From a copy.
@@ -53,6 +58,7 @@ struct SyncedFrame {
   double group_limit = 0;
   uint64_t hash = 0;    // Of its record at `through`.
   Timestamp wall_time;  // The copy's, when it answers.
+  Position held;        // The last record that it holds unstored, if any.
 };
 
 // It ends the channel.

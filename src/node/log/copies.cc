@@ -70,20 +70,27 @@ void Copies::receive(WireLink& link, const WireFrame& frame, std::span<Record> r
   Live& live = open_epoch(head);
   live.leader.update(link, frame);
   verify(records);
-  if (live.arriving.add(records, live.end()) || records.empty()) answer(live);
+  const bool is_asked = live.arriving.add(records, live.end()) || records.empty();
+  const Timestamp wall_time = runtime().wall_time();
+  const auto ready = live.arriving.ready();
+  const auto late = std::ranges::find_if(ready, [&](const Record& record) {
+    return record.position > head.confirmed && wall_time - record.time > head.allowance;
+  });
+  const auto fitting = static_cast<size_t>(late - ready.begin());
   try {
     if (live.arriving.bytes() > kMaxBytesAhead)
       throw Error(ErrorCode::kUnavailable, "earlier records have not arrived");
-    if (!follow_from({live.end(), live.hash_at(live.end())}, live.arriving.ready())) {
+    if (!follow_from({live.end(), live.hash_at(live.end())}, ready)) {
       live.sealed = true;
       throw Error(ErrorCode::kExists, "this node has another record {}", live.end());
     }
-    extend(head, live, live.arriving.ready());
+    extend(head, live, ready.first(fitting));
   } catch (const Error& error) {
     live.arriving = {};
     return live.leader.refuse(error);  // Its newest channel may have sent some of those.
   }
-  while (!live.arriving.ready().empty()) live.arriving.take_ready();
+  for (size_t i = 0; i < fitting; ++i) live.arriving.take_ready();
+  if (is_asked || !live.arriving.ready().empty()) answer(live);
 }
 
 void Copies::append(const AppendFrame& head, std::span<const Record> records) {
@@ -121,8 +128,9 @@ void Copies::note_synced(StreamId stream, Position through) {
 
 void Copies::answer(const Live& live) {
   const Pressure own = pressure();
+  const auto held = live.arriving.ready();
   live.leader.answer(SyncedFrame{live.synced, own.fullness, own.group_limit, live.hash_at(live.synced),
-                                 runtime().wall_time()});
+                                 runtime().wall_time(), held.empty() ? Position{} : held.back().position});
 }
 
 void Copies::go_back(StreamId stream) {

@@ -1,6 +1,7 @@
 #include "node/log/replicator.h"
 
 #include "protocol/timeouts.h"
+#include "stored/format/clock_readings.h"
 
 namespace varve {
 namespace {
@@ -51,16 +52,35 @@ void Replicator::distrust_if_down(Copy& copy) {
 }
 
 Replicator::Copy::Copy(Replicator& of, NodeName on, uint64_t in_life, Position opened)
-    : owner(of), node(std::move(on)), life(in_life), sent(opened), synced(opened), told_committed(opened) {
+    : owner(of),
+      node(std::move(on)),
+      life(in_life),
+      sent(opened),
+      synced(opened),
+      told_committed(opened),
+      allowance(kTimeTolerance),
+      next_allowance(kTimeTolerance) {
   sluggish.set(0);
 }
 
 void Replicator::Copy::on_answer(const FrameBody& answer) {
-  const auto& [through, fullness, group_limit, hash, wall_time] = std::get<SyncedFrame>(answer);
-  if (through > synced && through <= owner.end())
-    owner.context_.clock.hear_copy(node, owner.between(synced, through).back().time, wall_time);
+  const auto& [through, fullness, group_limit, hash, wall_time, last_held] = std::get<SyncedFrame>(answer);
+  const Position received = std::max(through, last_held);
+  if (received > owner.end()) return owner.context_.copies.go_back(owner.stream_);
+  if (received > synced) owner.hear_clock(*this, received, wall_time);
+  held = std::max(held, last_held);
   owner.context_.peers.note_pressure(node, {fullness, group_limit});
   owner.note_synced(*this, {through, hash});
+  if (held != Position{} && !owner.context_.copies.has_gone_back(owner.stream_)) owner.advance();
+}
+
+// The next record may come a round trip later than this one was answered. So a copy that is far away or busy,
+// or whose clock is wrong, holds none while it stays so.
+void Replicator::hear_clock(Copy& copy, Position received, Timestamp wall_time) {
+  const Timestamp label = between(copy.synced, received).back().time;
+  context_.clock.hear_copy(copy.node, label, wall_time);
+  const Duration round_trip = std::max<Duration>(context_.clock.time() - label, 0s);
+  copy.next_allowance = wall_time - label + round_trip + kTimeTolerance;
 }
 
 void Replicator::append(Record record) {
@@ -81,9 +101,12 @@ void Replicator::feed(Copy& copy) {
       if (!copy.channel) copy.channel.emplace(context_.paths, context_.directory.callee(copy.node), copy);
       if (!copy.channel->is_open()) return;
     }
-    while (std::exchange(copy.needs_news, false) || (copy.sent < end() && copy.in_flight < kWindow)) {
+    // What it holds may be confirmed only with a reading that lies beyond the window.
+    const auto has_room = [&] { return copy.in_flight < kWindow || copy.held >= copy.sent; };
+    while (std::exchange(copy.needs_news, false) || (copy.sent < end() && has_room())) {
       const auto records = first_frame_of(between(copy.sent, end()));
-      const AppendFrame head{stream_.group, stream_.epoch, committed_, rate_.rate()};
+      const AppendFrame head{stream_.group, stream_.epoch,  committed_,
+                             rate_.rate(),  copy.allowance, copy.confirmed};
       copy.channel ? copy.channel->send(head, records) : context_.copies.append(head, records);
       copy.told_committed = committed_;
       copy.sent = copy.sent + records.size();
@@ -153,6 +176,12 @@ void Replicator::advance() {
   const auto [slowest, fastest] = std::ranges::minmax_element(copies_, {}, &Copy::synced);
   for (Copy& copy : copies_) {
     if (copy.synced < fastest->synced && !copy.behind_since) copy.behind_since = now();
+    if (!copy.channel || !is_confirmed_(std::max(copy.synced, copy.held))) continue;
+    copy.allowance = copy.next_allowance;
+    if (copy.held == Position{}) continue;
+    copy.confirmed = std::max(copy.confirmed, std::exchange(copy.held, {}));
+    copy.needs_news = true;
+    sending_.request();
   }
   const Position agreed = slowest->synced;
   if (agreed == committed_ || !is_confirmed_(agreed)) return;

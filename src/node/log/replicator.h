@@ -60,6 +60,10 @@ class Replicator {
     Position synced;
     size_t in_flight = 0;  // The bytes between those two.
     Position told_committed;
+    Position held;  // It waits to hear that the labels up to there are confirmed.
+    Position confirmed;
+    Duration allowance;                    // See AppendFrame.
+    Duration next_allowance;               // By its last answer, which may not be confirmed yet.
     bool needs_news = false;               // It gets a frame even if there is no record for it.
     std::optional<Instant> waiting_since;  // Without progress.
     std::optional<Instant> behind_since;   // The same, while another copy has synced more.
@@ -72,6 +76,7 @@ class Replicator {
   Position end() const { return committed_ + uncommitted_.size(); }
   std::span<const Record> between(Position after, Position through) const;
   void feed(Copy& copy);
+  void hear_clock(Copy& copy, Position received, Timestamp wall_time);
   void distrust_if_down(Copy& copy);
   void look_after(Copy& copy);
   void note_failure(Copy& copy, const Error& error);

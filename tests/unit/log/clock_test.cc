@@ -515,9 +515,14 @@ TEST(Log, AFailoverOrABlackoutUnderAWriteCostsNoTime) {
   }
 }
 
-TEST(KnownIssue, LeaderThatIsLostAsItWakesWithItsHostMislabelsAnUnansweredWrite) {
+TEST(Log, ALeaderThatIsLostAsItWakesWithItsHostMislabelsNothing) {
+  for (const Duration span : {40ms, 300ms})
+    with_spells([&](Spells& test) { return kill_under_a_write(test, span, false); }, 20);
+}
+
+TEST(KnownIssue, BlackoutAsALeaderWakesWithItsHostMislabelsAWriteInItsOwnJournal) {
   expect_known_issue("is labelled", [](bool is_paused) {
-    with_spells([&](Spells& test) { return kill_under_a_write(test, is_paused ? 40ms : 0ms, false); }, 20);
+    with_spells([&](Spells& test) { return kill_under_a_write(test, is_paused ? 40ms : 0ms, true); }, 20);
   });
 }
 
