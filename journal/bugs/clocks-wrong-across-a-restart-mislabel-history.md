@@ -88,3 +88,15 @@ The proof takes a few seconds from when a leader first hears a host. Times are s
 
 An error under the store's round trip is accepted as a limit. The store then cannot take a side, and nodes and hosts are one word against another. That counts all hosts as one clock, which is right if they share a time server.
 The first seconds are an open row, with no test. So are nodes that are fast by less than a write's latency, for which no argument is made.
+
+## Before the store's verdict
+
+This is open, in three parts.
+
+**The leader is lost first, and the wrong clocks are mended in that outage.** `KnownIssue.SpellOfEveryNodeThatEndsBeforeTheStoresVerdictIsServed` shows it. Take nodes that are 300 ms slow beside a right host, and right nodes beside a host that is 300 ms fast.
+Until the store's second has been seen to turn, both can leave the same records, and afterwards all clocks are right. The first must be refused for good. In the second, one wrong clock must cost no time.
+Only holding writes back until the store has spoken would keep both promises, and writes must not wait for the store.
+
+**The leader lives**, and serves a time before the verdict. That can be closed, and is not built. The reading needs a mark that the store has yet to speak, on which readers wait. Noting a dispute instead would not do: one that a lost leader leaves stands for good, so one wrong host would cost times.
+
+**The leader is lost first, and its successor proves the same lead.** With that mark, the refusal could reach back over the lost leader's term. Not built either.

@@ -1,6 +1,7 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
 #include "stored/format/clock_readings.h"
 #include "unit/ship/rig.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -24,12 +25,12 @@ class Witnesses {
     errors_ = errors;
   }
 
-  Task<> restart_with(Errors errors) {
+  Task<> restart_with(Errors errors, Duration idle = 5s) {
     for (const auto& [name, machine] : site_.machines) site_.kill(name);
     co_await sleep_for(30s);
     step_to(errors);
     for (const auto& [name, machine] : site_.machines) site_.start(name);
-    co_await sleep_for(5s);
+    co_await sleep_for(idle);
   }
 
   Task<> move_log() {
@@ -211,6 +212,22 @@ TEST(StoreClock, AndAHostsShowASmallErrorBetweenTwoRestarts) {
       for (const Timestamp right : {before, after}) EXPECT_FALSE(co_await test.refuses(right));
     });
   }
+}
+
+TEST(KnownIssue, SpellOfEveryNodeThatEndsBeforeTheStoresVerdictIsServed) {
+  expect_known_issue("a wrong time is served", [](bool is_short) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      co_await test.work();
+      co_await test.restart_with({.nodes = -300ms}, 0s);
+      co_await test.work(1s);
+      const Timestamp wrong = co_await test.work(0s) - 1100ms;  // Just before that write was sent.
+      if (!is_short) co_await test.work();
+      co_await test.restart_with({});
+      co_await test.work();
+      EXPECT_TRUE(co_await test.refuses(wrong)) << "a wrong time is served";
+    });
+  });
 }
 
 TEST(StoreClock, OrAHostsThatIsALittleWrongRefusesNothing) {
