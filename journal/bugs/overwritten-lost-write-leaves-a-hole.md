@@ -19,23 +19,27 @@ By reading, the released splitter could do the same with a flushed write. Now ev
 
 ## The rule
 
-**Until a recheck has compared a byte, nothing erases it unseen.** A write to such bytes waits for a read of them and one sync of the state directory, shared by its batch. The checksum is kept with a position at which history must have had those bytes, so it outlasts a second crash, and a second loss. A difference makes a gap from the doubt on, as any other does.
+**A recheck also compares what is overwritten before its turn. Only a finding takes a moment back.** A write to such bytes waits for a read of them and one sync of the state directory, shared by its batch. The checksum is kept with a position at which history must have had those bytes, so it outlasts a second crash, and a second loss. A difference makes a gap from the doubt on, as any other does.
 
-A copy erases the trace too, from history's side. So any gap that opens during a recheck withholds the moments since the doubt. They are not made a gap, since with honest disks they are right, and `give-up` has them back.
-Seed 2785 showed the price: a `gap` host went alone just after an honest power cut, and a bookmark then needed that word. The simulator now gives it, and still requires the exact bytes. Taking checksums before each copy too would spare it, but after a crash the splitter no longer knows which dirty bytes it has changed itself.
-That also serves wherever a checksum cannot be taken, kept or compared: the splitter just opens a gap.
+A copy erases the trace too, from history's side, and a checksum cannot always be taken, kept or compared. Those moments stay unproven, as all of a recheck's do.
+Taking checksums before each copy would find more, but after a crash the splitter no longer knows which dirty bytes it has changed itself.
+
+Commit 3599ecb9 went further, and was wrong. A failed checksum opened a gap, and any gap during a recheck withheld every moment since the doubt until `give-up`.
+We took a recheck for rare and short, and loosened the simulator when seed 2785 objected. But a killed host and one paused node start one, and it lasts as long as the store is down.
+In an outside check on honest disks one lasted three minutes, and stalls of 500 ms withheld all of them, with a bookmark that had been restorable. Seed 1048 lost its `latest` so.
+In seeds 713 and 1695 a bad sector opened a gap, and in 1040 retention did. To refuse right moments after common faults is worse than to warn of a wrong one after every disk has lied, so both rules are gone, and the simulator is as strict as before.
 
 The checksums are compared with history's bytes, up to a MiB in a request, since stored checksums have other bounds than writes do. A large volume under scattered writes therefore takes about a request for each, and its recheck ends later. None of this was timed, and none of it runs outside a recheck.
 
 ## What is left
 
-A restore that is made before the recheck has got there, or after the host or its state directory was lost meanwhile, still gives such a moment, as unproven.
+A restore that is made before the recheck has got there, or after the host or its state directory was lost meanwhile, or after the lost range was copied or overwritten with no checksum, still gives such a moment, as unproven.
 Take two histories. In one, write A is saved and every journal drops it. In the other, A is never made. In both the power fails, the host returns, B is saved, and the host is destroyed before A's range is read. The journals, etcd and the store are the same, and in the second history B must be restored.
 Only taking no write until the whole primary is compared avoids the first, and that stops every application after every honest power cut, for as long as the store is down too.
 
 ## Tests
 
-`Blackout.ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared`, which also requires no gap from honest disks through a second power cut, and `Blackout.MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen`.
+`Blackout.ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared`, which also requires no gap from honest disks through a second power cut, and `Blackout.HonestMomentsStayUnprovenPointsIfBytesAreCopiedOrOverwrittenUnseen`.
 
 ## A second model's check
 

@@ -296,31 +296,6 @@ void Auditor::check_outages() const {
   }
 }
 
-// A gap in a recheck withholds its unproven moments. An operator does what the refusal says, and they must
-// then restore as exactly as before. Returns whether there were any.
-Task<bool> Auditor::ask_for_rechecked_moments(GroupState state) {
-  if (estate_.excuses.stopped_nodes.size() < 2) co_return false;
-  const std::vector<Outage> unproven = state.unproven_stretches();
-  std::vector<Timestamp> points;
-  for (const auto& [name, label] : bookmark_labels_) points.push_back(label);
-  for (const Restored& one : restored_) {
-    if (one.is_unproven) points.push_back(one.label);
-  }
-  for (const auto& [host, stretches] : state.withheld) {
-    for (const Timestamp point : points) {
-      const Outage* stretch = find_outage(stretches, point);
-      if (stretch == nullptr || !is_inside(unproven, point) || !is_inside(state.gaps, stretch->to.value()) ||
-          may_lack_writes(at(point).window))
-        continue;
-      withheld_by_rechecks_.push_back(*stretch);
-      const GiveUpRequest request{.host = host};
-      co_await estate_.attempt(estate_.admin.call_leader(group_.name, request, 3s));
-      co_return true;
-    }
-  }
-  co_return false;
-}
-
 Task<> Auditor::audit_cluster() {
   if (is_meddled_with()) co_await wait_until_meddling_is_found();
   for (const Instant deadline = now() + kLongestRecovery;; co_await sleep_for(300ms)) {
@@ -329,7 +304,7 @@ Task<> Auditor::audit_cluster() {
     const bool is_well = status && status->state.is_protected() && !status->degraded &&
                          status->state.volumes.size() == volumes_.size();
     if (status && estate_.plan.absences) co_await verify_again(status->state);
-    if (is_well && !co_await ask_for_rechecked_moments(status->state) && co_await wait_until_shipped(20s)) {
+    if (is_well && co_await wait_until_shipped(20s)) {
       // A splitter that is still alone reports its gap only later.
       const auto later =
           co_await estate_.attempt(estate_.admin.call_leader(group_.name, LogStatusRequest{}, 5s));
@@ -426,7 +401,6 @@ void Auditor::require_no_later_point(const Restored& restored, const std::string
     // A catalogue that came too late for an adopter can be read until that has published its own.
     if (estate_.excuses.is_adopted && later.window.to >= shipped_) continue;
     require(may_lack_writes(later.window) || may_be_taken_back(other.label) ||
-                is_inside(withheld_by_rechecks_, other.label) ||
                 (estate_.plan.short_memory && later.window.from <= restored.ended - group_.policy.keep_all),
             "{} is held back to before {}, which was restored at {}", what, later.name,
             clock_text(other.began));

@@ -55,7 +55,6 @@ class Auditor {
   Task<> verify();
   Task<> verify_again(GroupState state);
   Task<> give_up_a_host();
-  Task<bool> ask_for_rechecked_moments(GroupState state);
   bool may_lack_writes(Window moment) const;
   bool is_the_stores_fault(Timestamp began, const Error& error) const;
   Task<> check_reported_lag();
@@ -82,7 +81,6 @@ class Auditor {
   std::map<std::string, Timestamp> bookmark_labels_;
   std::vector<Restored> restored_;
   Windows found_wrong_;  // When `verify` found a difference that a blackout had made.
-  std::vector<Outage> withheld_by_rechecks_;
   GroupState final_;
   std::set<size_t> given_up_;  // Hosts.
   bool has_shipped_a_point_ = false;

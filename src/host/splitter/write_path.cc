@@ -83,7 +83,7 @@ void WritePath::enqueue(Change change) {
 void WritePath::append(Change& change, std::span<const Change> earlier) {
   change.write = log_->append(change.edit.record);
   const Note& note = ledger_.note();
-  // In a gap history differs anyway, and the log withholds the moments that a lost write could have spoiled.
+  // In a gap history differs anyway.
   if (!note.recheck || ledger_.dirty().any() || !note.added_data.empty()) return baseline_.reset();
   if (!baseline_ || baseline_->generation != ledger_.generation() ||
       baseline_->changed.count() > earlier.size() + kMostChangedRanges ||
@@ -229,25 +229,17 @@ size_t WritePath::size_of_next_batch() const {
   return count;
 }
 
-// A write must not fail for want of its sums. A gap then takes their place, and must be saved as they would.
+// A write must not fail for want of its sums. The recheck's moments stay unproven with or without them.
 Task<> WritePath::sum_uncompared(size_t count) {
   std::vector<Overwritten::Sum> wanted;
   for (const Change& change : queue_.all().subspan(flying_, count))
     std::ranges::copy(change.uncompared, std::back_inserter(wanted));
   if (wanted.empty()) co_return;
   try {
-    co_await ledger_.overwritten().add(primary_, wanted);
-    co_return;
+    co_await ledger_.overwritten().add(primary_, std::move(wanted));
   } catch (const Error& error) {
-    spdlog::warn("a gap opens, since a write replaces bytes that have yet to be compared: {}", error.what());
+    spdlog::warn("a write replaces bytes that could not be compared with history: {}", error.what());
   }
-  upset_at_ = now();
-  for (const Overwritten::Sum& sum : wanted) ledger_.mark_dirty(sum.range);
-  if (log_ == nullptr) co_return co_await deliver(ledger_.save(), Promise<>());
-  const WriteId lapse = log_->append(make_record(RecordKind::kLapse));
-  for (const uint64_t period = period_;
-       log_ != nullptr && period == period_ && log_->progress().saved < lapse;)
-    co_await ready_.wait();
 }
 
 // Whatever the primary gets that is in no log, the state directory must know beforehand.

@@ -144,10 +144,6 @@ void lapse(GroupState& state, VolumeState& volume, Timestamp time, Lapse details
     open_outage(state.gaps, from);
     if (details.differs || volume.awaits_repair)
       add_divergence(volume.divergences, {state.before_outages(from + 1ns), time});
-    // The copy may erase the only trace of a lost write, and these moments may have later writes without it.
-    if (const Timestamp since = volume.rechecked_since.value_or(from);
-        since < std::min(from, volume.written_at))
-      insert_within(state.withheld[volume.host], since, from + 1ns, kMaxWithheldForHost);
     if (volume.given_up && volume.vouched_until) volume.vouched_until = time;
     if (volume.doubt != Doubt::kNone) leave_unproven(state, volume.doubted_since, from + 1ns);
   }

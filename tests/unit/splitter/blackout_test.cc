@@ -147,12 +147,12 @@ TEST(Blackout, ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared) {
   }
 }
 
-TEST(Blackout, MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen) {
-  for (int variant = 0; variant < 4; ++variant) {
-    const bool is_copied = variant % 2 == 1;
-    const bool is_lost = variant < 2;
+TEST(Blackout, HonestMomentsStayUnprovenPointsIfBytesAreCopiedOrOverwrittenUnseen) {
+  for (const bool is_copied : {false, true}) {
     at_site([&](Site& site) -> Task<> {
-      const Timestamp moment = co_await write_after_a_lost_write(site, is_lost);
+      const Timestamp moment = co_await write_after_a_lost_write(site, false);
+      const Bytes held = site.host.primary->content();
+      co_await site.write(kSecond);
       if (is_copied) {
         site.host.primary->failing_edits = true;
         EXPECT_TRUE(co_await failure_of(site.write({kFirst.offset + 6000, 100})));
@@ -162,14 +162,15 @@ TEST(Blackout, MomentsAreWithheldIfALostWriteMayBeCopiedOrOverwrittenUnseen) {
         co_await site.write(kFirst);
         site.host.state.fail_syncs(false);
       }
-      site.host.power_cut();
-      co_await site.host.start();
       co_await sleep_for(10s);
       site.estate.store.faults().down = false;
       co_await sleep_for(3min);
-      co_await site.expect_gap_at(moment);
-      // A lost write may be found all the same. Right moments must not be lost for good.
-      EXPECT_TRUE(is_lost || find_outage((co_await site.estate.state()).gaps, moment) == nullptr);
+      co_await site.host.expect_mirrored();
+      const GroupState state = co_await site.estate.state();
+      EXPECT_EQ(state.gaps.size(), is_copied ? 1 : 0);
+      EXPECT_THAT(state.withheld, IsEmpty());
+      EXPECT_NE(find_outage(state.unproven, moment), nullptr);
+      EXPECT_TRUE(co_await site.estate.restore(moment) == held);
     });
   }
 }
