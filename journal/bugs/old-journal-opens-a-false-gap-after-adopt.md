@@ -61,7 +61,7 @@ It replaces the known issue's test, whose fast clocks and hashes only stood in f
 
 ## The limit
 
-The old site's clocks ran ahead after its last shipment, by more than all the time from then to the upgrade. Or the old journal's last record cannot be read.
+The old site's clocks ran ahead after its last shipment, by more than all the time from then to the upgrade. Or none of the old stream's records that are tried can be read.
 
 In one history that is so. In the other the adopted log goes on through some epochs on other nodes, with a recovery among them, comes back to this node, and then etcd goes back. In both, this node has a stream with a higher count,
 later positions and later times, and earlier releases wrote neither an era nor a parent into it. Once its journal has been compacted, not even the order on its disk differs. The second has lost saved writes, so both must get the gap.
@@ -73,3 +73,5 @@ The limit is accepted for clocks that ran ahead, once that journal has been comp
 
 - A last record that cannot be read. `Copies::later_until` then takes the stream for a successor, though its other records have times too, and one from before the adoption would refute that.
 - A journal that has not been compacted. By the argument itself its order can differ, and nothing looks at it.
+
+The first is mended since: it steps back from the last record, twice as far each time, until one can be read. The test above now has that case.

@@ -171,13 +171,18 @@ Task<Timestamp> Copies::later_until(SealRequest request) {
         extent == journal_.streams().end() || is_only_opened(extent->second) ||
         extent->second.last <= request.opened)
       continue;
-    try {
-      const Record last = (co_await journal_.read(stream, extent->second.last, 1)).front();
-      if (last.hash != 0) co_return Timestamp::max();
-      if (!request.has_hashes) latest = std::max(latest, last.time);
-    } catch (const Error&) {
-      co_return Timestamp::max();
+    // Every record of a successor is later than the log, so any that can be read will do.
+    const StreamExtent held = extent->second;
+    std::vector<Record> read;
+    for (uint64_t back = 0; read.empty() && held.first + back <= held.last; back = (2 * back) + 1) {
+      try {
+        read = co_await journal_.read(stream, held.last - back, 1);
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an earlier one is tried.
+      }
     }
+    if (read.empty() || read.front().hash != 0) co_return Timestamp::max();
+    const Record& last = read.front();
+    if (!request.has_hashes) latest = std::max(latest, last.time);
   }
   co_return latest;
 }

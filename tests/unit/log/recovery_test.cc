@@ -376,7 +376,9 @@ TEST(Recovery, NorDoesItInALogThatAnEarlierReleaseAdopted) { fail_over_to_a_disk
 // The first failover after an upgrade meets records of an earlier release, in an epoch that counts higher and
 // whose positions have jumped further. They are from before the adoption, or from an epoch that etcd forgot.
 TEST(Recovery, RecordsWithoutHashesShowAForgottenEpochOnlyIfTheyCouldContinueTheLog) {
-  for (const bool is_successor : {false, true}) {
+  for (const auto& [is_successor, is_damaged] :
+       std::vector<std::pair<bool, bool>>{{false, false}, {true, false}, {false, true}, {true, true}}) {
+    SCOPED_TRACE(is_damaged ? "its last record is damaged" : "it is whole");
     SCOPED_TRACE(is_successor ? "a successor" : "from before the adoption");
     simulate([&](LogCluster& cluster) -> Task<> {
       co_await cluster.begin(3);
@@ -388,12 +390,20 @@ TEST(Recovery, RecordsWithoutHashesShowAForgottenEpochOnlyIfTheyCouldContinueThe
       for (const NodeName& node : last.copies) cluster.kill(node);
 
       std::vector<Record> old(2, make_record(RecordKind::kTick));
+      const std::string content = "the old stream's last record";
+      old.push_back(make_write(0, Bytes(content)));
       for (size_t i = 0; i < old.size(); ++i) {
         old[i].position = last.state.position + (uint64_t{1} << 32) + i;
         old[i].time = (is_successor ? last.state.time : before_adoption) + ((i + 1) * 1us);
       }
       const StreamId stream{shipped.group.id, {uint64_t{10} << 32}};
       co_await (co_await Journal::open(cluster.machine("n2").disk, 64 * kMiB))->append(stream, old);
+      sim::SimDisk& disk = cluster.machine("n2").disk;
+      co_await Journal::open(disk, 64 * kMiB);  // So that the damage does not pass for a torn write.
+      for (const auto& [name, file] : disk.take_copy()) {
+        const auto found = std::ranges::search(file.bytes, content);
+        if (is_damaged && !found.empty()) disk.flip_bit(name, found.begin() - file.bytes.begin());
+      }
       const std::string key = placement_key(stream.group);
       Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
       placement.opened = {};
