@@ -77,6 +77,9 @@ Task<> Nemesis::run() {
     ++estate_.tally.faults;
     faults.spawn(inflict(pick(world_, kinds)));
   }
+  if (const GroupInfo& group = pick(world_, plan.groups);
+      group.policy.on_overload == OverloadPolicy::kSlow && world_.chance(0.15))
+    co_await change_policy_of(group.name, false);
   co_await faults.join();
   if (plan.snapshots) co_await go_back_with_memory();
   if (plan.harm == Harm::kBeyond && !plan.wild_clocks && world_.chance(0.3)) co_await forget_last_moments();
@@ -456,11 +459,15 @@ Task<> Nemesis::change_policy_behind_leader(std::string group, SetPolicyRequest 
 
 Task<> Nemesis::change_policy() {
   const std::string name = pick(world_, estate_.plan.groups).name;
+  return change_policy_of(name, world_.chance(0.6));
+}
+
+Task<> Nemesis::change_policy_of(std::string name, bool changes_copies) {
   const auto inventory = co_await estate_.attempt(estate_.admin.call_any(InventoryRequest{name}, 3s));
   if (!inventory) co_return;
   SetPolicyRequest request{inventory->groups.at(0), inventory->groups.at(0).policy};
   GroupPolicy& policy = request.policy;
-  if (world_.chance(0.6)) {
+  if (changes_copies) {
     policy.copies = policy.copies == 2 ? 3 : 2;
     spdlog::info("FAULT: {} is set to {} copies", name, policy.copies);
   } else {

@@ -44,6 +44,7 @@ class Nemesis {
   Task<> drain_node();
   Task<> move_log();
   Task<> change_policy();
+  Task<> change_policy_of(std::string name, bool changes_copies);
   Task<> change_policy_behind_leader(std::string group, SetPolicyRequest request);
   Task<> damage_index();
   Task<> change_metadata();
