@@ -48,6 +48,8 @@ Image compressed_blocks(uint64_t seed, size_t size) {
 
 }  // namespace
 
+bool asks_to_supersede(std::string_view error) { return error.find("--supersede") != std::string_view::npos; }
+
 Task<> wait_until_served(splitter::Volume& volume) {
   while (volume.is_in_rollback()) co_await sleep_for(100ms);
 }
@@ -214,6 +216,10 @@ Task<> Application::run(splitter::Volume& volume, ClusterClient& cluster) {
       if (!stopping_) co_await estate_.trouble_ahead.wait_for(is_flooding ? 10ms : world_.between({}, pause));
     }
   } catch (const Error& error) {
+    if (asks_to_supersede(error.what())) {
+      note_refusal(error.what());
+      throw;
+    }
     require(false, "at {} the application on {}/{} got an error: {}", clock_text(world_.true_time()),
             group.name, plan.name, error.what());
   }

@@ -41,6 +41,8 @@ struct Meddling {
 
 Task<> wait_until_served(splitter::Volume& volume);
 
+bool asks_to_supersede(std::string_view error);
+
 class Application {
  public:
   Application(Estate& estate, const VolumePlan& of);

@@ -22,8 +22,9 @@ void HostMachine::enter(Phase phase) {
 }
 
 void HostMachine::note_failure(std::string_view volume, std::string_view why) {
-  if (why.find("--supersede") == std::string_view::npos) return;
+  if (!asks_to_supersede(why)) return;
   supersedes_ = true;
+  changed_.notify();
   for (const Application& application : applications) {
     if (volume == fmt::format("{}/{}", application.group.name, application.plan.name))
       application.note_refusal(why);
@@ -68,7 +69,11 @@ Task<> HostMachine::live() {
   co_await parallel_for(applications.size(), applications.size(),
                         [&](size_t index) { return applications[index].run(volume(index), cluster); });
   enter(Phase::kResting);
-  while (!terminated_) co_await changed_.wait();
+  while (!terminated_) {
+    // One that started alone hears only later that its disk is stale. Its operator then restarts it.
+    if (supersedes_) throw Error(ErrorCode::kFailed, "a volume that it served was refused");
+    co_await changed_.wait();
+  }
   for (const Application& application : applications)
     estate_.excuses.stopped_groups.insert(application.group.name);
   co_await splitter.stop();
