@@ -77,10 +77,11 @@ Task<> Nemesis::run() {
     ++estate_.tally.faults;
     faults.spawn(inflict(pick(world_, kinds)));
   }
-  if (const GroupInfo& group = pick(world_, plan.groups);
-      group.policy.on_overload == OverloadPolicy::kSlow && world_.chance(0.15))
-    co_await change_policy_of(group.name, false);
+  const GroupInfo& group = pick(world_, plan.groups);
   co_await faults.join();
+  // In the storm, another fault nearly always heals the network before a host has vouched in etcd.
+  if (group.policy.on_overload == OverloadPolicy::kSlow && world_.chance(0.2))
+    co_await change_policy_of(group.name, false);
   if (plan.snapshots) co_await go_back_with_memory();
   if (plan.harm == Harm::kBeyond && !plan.wild_clocks && world_.chance(0.3)) co_await forget_last_moments();
   estate_.store.faults().bytes_per_second = 400e6;
@@ -443,9 +444,16 @@ Task<> Nemesis::change_policy_behind_leader(std::string group, SetPolicyRequest 
   const auto log = co_await estate_.attempt(estate_.admin.call_leader(group, LogStatusRequest{}, 3s));
   if (!log) co_return;
   const bool from_etcd = world_.chance(0.5);
-  spdlog::info("FAULT: no host can send to {} (cut off from etcd: {})", log->leader, from_etcd);
+  const bool no_successor = world_.chance(0.7);
+  spdlog::info("FAULT: no host can send to {} (cut off from etcd: {}; nodes from each other: {})",
+               log->leader, from_etcd, no_successor);
   ++network_faults_;
   for (const HostMachine& host : hosts_) estate_.network.cut(host.name(), log->leader);
+  for (const NodeMachine& from : estate_.nodes) {
+    for (const NodeMachine& to : estate_.nodes) {
+      if (no_successor && &from != &to) estate_.network.cut(from.name(), to.name());
+    }
+  }
   if (from_etcd) estate_.excuses.etcd_upset = true;
   if (from_etcd) estate_.kv.cut(log->leader);
   co_await estate_.attempt(estate_.admin.call_any(request, 3s));
