@@ -102,7 +102,9 @@ def test_a_store_outage_has_a_deadline_and_an_emptied_bucket_is_told_apart(lab, 
     lab.wait("g", "shipped")
 
     bucket, began = bucket_of(lab), time.time()
-    proofs = [each for each in bucket.objects.all() if each.key.startswith(("owners/", "stamps/"))]
+    proofs = [
+        each for each in bucket.objects.all() if each.key.startswith("owners/") or "/stamp-" in each.key
+    ]
     labels = {each.key: each.get()["Body"].read() for each in proofs}
     bucket.objects.all().delete()
     surfaces.show("bucket-emptied", "not-shipping", began)

@@ -209,6 +209,8 @@ def test_a_download_is_of_the_moment_shown_though_its_bookmark_is_made_again(lab
 def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):
     host = lab.protect("g/v")
     lab.bookmark("g", "sound")
+    lab.varve("verify", "g")
+    lab.bookmark("g", "uncompared")
     host.stop()
     with lab.primary("g/v").open("r+b") as primary:
         primary.write(b"behind its back")
@@ -219,7 +221,8 @@ def test_no_detail_of_a_group_looks_better_than_it_is(lab, console):
     console.see("no-splitter stopped")
     host.start()
     console.see("protected running")
-    console.wait(lambda: re.search(r"swallowed .* UTC in a gap\nsound .* UTC\n", console.find("body").text))
+    rows = r"swallowed .* UTC in a gap\nuncompared .* UTC suspect\nsound .* UTC\n"
+    console.wait(lambda: re.search(rows, console.find("body").text))
 
     lab.wait("g", "shipped")
     lab.set_store(errors=1)
