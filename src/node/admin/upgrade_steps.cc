@@ -41,8 +41,10 @@ Task<Logs> load_logs(Kv& kv, std::set<NodeName> absent = {}) {
     const Placement placement = (co_await load<Placement>(kv, placement_key(group.id))).value;
     const GroupState state = (co_await load<GroupState>(kv, released_key(group.id))).value;
     for (const Holder& holder : placement.open.holders) logs.holders.insert(holder.node);
-    const bool is_stranded = std::ranges::all_of(
-        placement.open.holders, [&](const Holder& holder) { return absent.contains(holder.node); });
+    const bool is_stranded = !placement.open.holders.empty() &&
+                             std::ranges::all_of(placement.open.holders, [&](const Holder& holder) {
+                               return absent.contains(holder.node);
+                             });
     const auto add_running = [&](const std::string& host, const std::string& volume) {
       logs.running[host].insert(group.name + "/" + volume);
       if (is_stranded) logs.stranded.insert(host);
