@@ -58,6 +58,11 @@ Hollowing and rebuilding upload a new version and delete the old. They looked fo
 A late listing can only delay the deletion. The wait holds neither a slot nor memory, and a rebuild stores the packs of one level side by side, so `gc` and `check` pay the store's delay about once, not for each pack.
 That is nothing where listings are consistent, and 30 s with the lab's default. Each replaced pack costs one LIST in place of two GETs.
 
+Two system tests then took about two minutes, and we suspected the two minutes after which a listing is given up. That was wrong: no wait ran out. Each `gc` that hollowed took 33 s, which is one delay, and the test has two.
+One that meets a routine hollowing pays again. But a `check` took 127 s for four damaged packs, 32 s apart: each was a rebuild of its own, and waited before the next began. Meanwhile the journals could write over what the next needed.
+Now the wait runs beside the next rebuild, and the record of damage is cleared once it ends. That test fell from 133 s to 40 s. Putting all deletions at the end was simpler, but would leave a pack unreadable for longer on a store that lists at once.
+Levels still wait for each other, since a collection may delete a base's old version as soon as its new one is stored.
+
 ## Which catalogue is newest
 
 A version without its copy shows that a later one was lost. That had an exception, for a commit under way: the version before still has its copy. [A copy that was put back](bugs/returned-copy-hides-a-lost-catalogue.md) made use of it.

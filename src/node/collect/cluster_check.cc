@@ -141,9 +141,17 @@ class ClusterCheck {
       }
       co_await save(object, damage);
     }
+    std::set<PackId> cured;
     for (auto& [pack, damage] : checker_.damaged_packs()) {
       spdlog::error("{}", damage.what);
-      if (co_await cure(pack, damage, known)) continue;
+      if (co_await cure(pack, damage, known)) cured.insert(pack);
+    }
+    co_await replacements_.wait();
+    for (const PackId pack : cured) {
+      if (replacements_.has_begun(pack)) co_await clear_damage(parts_.kv, pack);
+    }
+    for (auto& [pack, damage] : checker_.damaged_packs()) {
+      if (cured.contains(pack)) continue;
       for (SpoiledPoints& spoiled : damage.spoils) {
         // An end that was found earlier holds, unless what was lost then hid more that needs this pack.
         if (known.contains(pack) && !after_repair_) take_end(known.at(pack), spoiled);
@@ -194,7 +202,7 @@ class ClusterCheck {
     }
     damage.spoils.clear();
     has_uncovered_more_ = true;
-    co_await clear_damage(parts_.kv, id);
+    if (!replacements_.has_begun(id)) co_await clear_damage(parts_.kv, id);
     co_return true;
   }
 
@@ -217,7 +225,8 @@ class ClusterCheck {
       for (const auto& [object, damage] : known) {
         if (damage.is_checked) long_lost.add(object);
       }
-      const ObjectSet stored = co_await rebuild_from_journals(parts_, pack, std::move(long_lost));
+      const ObjectSet stored =
+          co_await rebuild_from_journals(parts_, pack, std::move(long_lost), replacements_);
       rebuilt_ += stored;
     }
     co_return rebuilt_.contains(pack);
@@ -234,6 +243,7 @@ class ClusterCheck {
   std::vector<Damage> damaged_catalogues_;
   size_t rebuilds_ = 0;
   ObjectSet rebuilt_;
+  Replacements replacements_{parts_.bucket};
   bool has_uncovered_more_ = false;
   bool was_overtaken_ = false;
   std::vector<PinId> pins_;

@@ -36,9 +36,10 @@ bool copies_from_holes(const SalvagedPack& pack, const FrameEntry& entry, const 
 
 class Rebuild {
  public:
-  Rebuild(const Collector::Parts& parts, const ObjectSet& long_lost)
+  Rebuild(const Collector::Parts& parts, const ObjectSet& long_lost, Replacements& replacements)
       : parts_(parts),
         long_lost_(long_lost),
+        replacements_(replacements),
         frames_(parts.bucket, parts.options.read_memory, Urgency::kBackground) {}
 
   Task<ObjectSet> run(PackId lost) {
@@ -53,10 +54,11 @@ class Rebuild {
     uint64_t bytes = 0;
   };
 
-  // Returns whether it has stored them all. Each waits for a listing, so those of one level go side by side.
+  // Returns whether it has stored them all. A level waits until the old versions below it are gone.
   Task<bool> store_ready() {
     for (const auto& level : std::exchange(ready_, {})) {
       const std::vector<Ready>& packs = level.second;
+      if (stored_.size() > 0) co_await replacements_.wait();
       bool has_all = true;
       co_await parallel_for(packs.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
         if (co_await store(packs[index].pack, packs[index].object)) {
@@ -79,6 +81,10 @@ class Rebuild {
 
   // Makes the pack, after all that copy from its holes. Returns whether the journals have what that takes.
   Task<bool> plan(PackId id) {
+    if (replacements_.has_begun(id)) {
+      co_await replacements_.wait();  // Only its old version copies from others.
+      co_return true;
+    }
     if (!planned_.add(id)) {
       has_cycle_ = has_cycle_ || !levels_.contains(id);
       co_return true;
@@ -195,14 +201,13 @@ class Rebuild {
       co_return true;
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
     }
-    if (!co_await delete_replaced(parts_.bucket, pack, 0, 1))
-      throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version",
-                  pack_key(pack));
+    replacements_.begin(pack);
     co_return true;
   }
 
   const Collector::Parts& parts_;
   const ObjectSet& long_lost_;
+  Replacements& replacements_;
   FrameSource frames_;
   ObjectSet planned_;
   std::map<PackId, size_t> levels_;  // Of those that are made. Each is above all that lean on its holes.
@@ -215,9 +220,21 @@ class Rebuild {
 
 }  // namespace
 
-Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost) {
+void Replacements::begin(PackId pack) { tasks_.spawn(deliver(replace(pack), outcomes_[pack])); }
+
+Task<> Replacements::wait() {
+  for (const auto& [pack, outcome] : outcomes_) co_await outcome.get();
+}
+
+Task<> Replacements::replace(PackId pack) {
+  if (!co_await delete_replaced(bucket_, pack, 0, 1))
+    throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version", pack_key(pack));
+}
+
+Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost,
+                                      Replacements& replacements) {
   try {
-    Rebuild rebuild(parts, long_lost);
+    Rebuild rebuild(parts, long_lost, replacements);
     co_return co_await rebuild.run(pack);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;

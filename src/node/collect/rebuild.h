@@ -4,12 +4,35 @@
 // that are stored again too, as the hosts wrote them. No point is spoiled.
 #pragma once
 
+#include "base/runtime/scope.h"
 #include "node/collect/collector.h"
 
 namespace varve {
 
+// Deletes the old versions of packs that were stored again. Each waits for a listing, which may be late, so
+// the next rebuild goes on meanwhile.
+class Replacements {
+ public:
+  explicit Replacements(Bucket bucket) : bucket_(bucket) {}
+
+  void begin(PackId pack);
+  bool has_begun(PackId pack) const { return outcomes_.contains(pack); }
+
+  // For all that have begun. Throws if an old version had to stay.
+  Task<> wait();
+
+ private:
+  Task<> replace(PackId pack);
+
+  Bucket bucket_;
+  std::map<PackId, Promise<>> outcomes_;
+  Scope tasks_;
+};
+
 // Returns the packs that it has stored. It stores only those that it can prove to serve every point.
 // `long_lost` are timeline objects that an earlier check has found lost, and that are not waited for.
-Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost);
+// The old version of `pack` itself may still be there: see `replacements`.
+Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost,
+                                      Replacements& replacements);
 
 }  // namespace varve

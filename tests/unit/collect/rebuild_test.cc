@@ -82,6 +82,28 @@ TEST(Rebuild, ManyPacksMayCopyFromTheTextOfALostOne) { rebuild_pack_whose_text_m
 // The slow store makes those packs take over half an hour.
 TEST(Rebuild, TakesAsLongAsThosePacksNeed) { rebuild_pack_whose_text_many_copy(true, true); }
 
+// A rebuild that waited for the one before would give the journals time to write over what it needs.
+TEST(Rebuild, PacksThatDoNotCopyFromEachOtherWaitForALateListingTogether) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    Objects packs;
+    std::vector<KnownPoint> points;
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      co_await site.write("g", 0, noise(100 * kKiB, seed));
+      points.push_back(co_await site.point("g"));
+      packs.merge(co_await added_by(site.ship("g"), store, "packs/"));
+    }
+    for (const auto& [key, content] : packs) store.damage(key, 100);
+    store.faults().list_delay = 90s;
+    const Instant began = now();
+    const CheckReport report = co_await site.check();
+    EXPECT_LT(now() - began, 2 * store.faults().list_delay);
+    EXPECT_EQ(report.damage.size(), packs.size());
+    for (const auto& [key, content] : packs) EXPECT_FALSE(store.objects().contains(key));
+    for (const KnownPoint& point : points) co_await site.expect_exact(point);
+  });
+}
+
 TEST(Rebuild, NeverDeletesAVersionThatTheStoreOnlyWithholds) {
   for (const bool was_rebuilt_before : {false, true}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
