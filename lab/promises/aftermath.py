@@ -118,16 +118,11 @@ class Aftermath:
     def black_out(self) -> int:
         """All but the primaries forget the last writes. Returns a time after the loss."""
         hosts = self.victims.hosts
-        states = [host.log.with_suffix("") for host in hosts.values()]
         with self.lab.load(*hosts.values(), rate="2MB/s", seed=self.rng.randrange(1 << 30)) as load:
-            for host, state in zip(hosts.values(), states):
-                host.pause()
-                disks.copy_over(state, state.with_suffix(".synced"))
-                host.resume()
-            with contextmanager(forget)(self.victims, dying=[*hosts], unseen_by=self.victims.etcd):
+            with contextmanager(forget)(
+                self.victims, dying=[*hosts], unseen_by=self.victims.etcd, states=True
+            ):
                 load.kill()
-                for state in states:
-                    disks.copy_over(state.with_suffix(".synced"), state)
                 return time.time_ns()
 
     def judge_blackout(self, lost: Point) -> None:

@@ -112,15 +112,24 @@ def _lose_state(v: Victims) -> Iterator[str]:
             mistakes.require_no_gap_at(v, Point.at(group, stopped), f"{host} started without its state")
 
 
-def forget(v: Victims, *, dying: list[str], unseen_by: list[str]) -> Iterator[str]:
-    """Every node's disk forgets its last moments. `dying` die too, and `unseen_by` were down already."""
+def forget(v: Victims, *, dying: list[str], unseen_by: list[str], states: bool = False) -> Iterator[str]:
+    """Every node's disk forgets its last moments. `dying` die too, and `unseen_by` were down already.
+
+    With `states`, the dying hosts' state directories go back to the same instant. One that is older than the
+    journals would look like a clone's, and be refused.
+    """
     _settle(v)
-    folders = [v.lab.data_dir(node) for node in v.nodes]
+    hosts = [v.hosts[name] for name in dying if states]
+    folders = [host.log.with_suffix("") for host in hosts] + [v.lab.data_dir(node) for node in v.nodes]
     v.kill(*unseen_by)
     v.lab.pause(*v.nodes)
+    for host in hosts:
+        host.pause()
     for folder in folders:
         disks.copy_over(folder, v.lab.dir / f"synced-{folder.name}")
     v.lab.resume(*v.nodes)
+    for host in hosts:
+        host.resume()
     time.sleep(v.rng.uniform(0.3, 2))
     v.kill(*v.nodes, *dying)
     for folder in folders:
