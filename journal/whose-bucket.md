@@ -108,4 +108,23 @@ The limit is accepted for a cluster without history: that bucket has all that wa
 No lawful history leaves such a bucket, and an emptied one is refused anyway. Forgiving only one of the four proofs, and asking for several objects that are drawn at random, would refuse it and still outlast any one loss.
 
 Forgiving only one of the four has a price. The label and one stamp both lie in `owners/`, so the loss of that folder would stop shipping, which today it does not.
-That stamp would first need a folder of its own. Asking for several objects does not depend on this. Neither is built.
+That stamp would first need a folder of its own. Asking for several objects does not depend on this.
+
+## Several objects, drawn at random
+
+A bucket that lacks its label or a stamp must now have over half of 16 objects, or of all if etcd names fewer (`shows_most_history`). They are drawn from every group's pages, the layers and segments of its open span, and the packs of its last commit.
+
+| Option | |
+| --- | --- |
+| All that are drawn | A segment that was lost last week would make the loss of `owners/` stop shipping |
+| Any two | A commit's pack and segment are uploaded together, so they are repeated together |
+| Excuse each missing object that is condemned | After `adopt` every older object is, so one would pass again. A timeline's root names only what is needed, so only packs are left out for that |
+| **Over half** | Built |
+
+A refused bucket is asked again and again, so a lucky draw comes in the end. What counts is the least that can pass: nine objects, or over half of a smaller history.
+It costs up to 16 GETs side by side, and only while a proof is missing. A deleted group's objects no longer count.
+
+`EmptyBucket.DoesNotPassForOursWithTwoStampsAndAnObjectOfItsHistory` failed before. `IsNotSuspectedHoweverOftenOneFolderOfProofsIsLost` still passes.
+
+Two buckets still pass. One has two stamps and that many objects. The other has the label, all three stamps and one object, since a new group's own look (`find_witness`) still asks for one.
+Asking for over half there would stop every new group once `packs/` or `timelines/` is lost.

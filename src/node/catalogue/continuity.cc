@@ -13,6 +13,27 @@ namespace {
 constexpr size_t kObjectsAtOnce = 64;
 constexpr size_t kLatestCommits = 16;
 constexpr Duration kPeerPatience = 3s;
+constexpr size_t kDrawnObjects = 16;
+
+// A timeline's root names only what is needed. A last commit's objects may have been freed since.
+Task<KeysById> load_needed_objects(Kv& kv) {
+  const auto records = co_await load_all<CatalogueRecord>(kv, catalogue_key(""));
+  Condemned condemned(kv);
+  co_await condemned.refresh();
+  KeysById keys;
+  for (const CatalogueRecord& record : records) {
+    if (record.catalogue.deleted) continue;
+    const auto add = [&](ObjectId id) { keys[id] = timeline_key(id); };
+    const Timeline& timeline = record.catalogue.timeline;
+    for (const PageRef& page : timeline.pages) add(page.id);
+    for (const LayerRef& layer : timeline.open.base.layers) add(layer.root.object);
+    for (const SegmentRef& segment : timeline.open.segments) add(segment.id);
+    for (const PackId pack : record.objects.packs) {
+      if (!condemned.objects().contains(pack)) keys[pack] = pack_key(pack);
+    }
+  }
+  co_return keys;
+}
 
 }  // namespace
 
@@ -96,6 +117,19 @@ Task<Witness> find_witness(Kv& kv, Bucket bucket) {
     if (!witness.is_lacking) witness.is_lacking = !(co_await find_lost(kv, bucket, record)).empty();
   }
   co_return witness;
+}
+
+Task<bool> shows_most_history(Kv& kv, Bucket bucket) {
+  std::vector<std::string> keys;
+  for (auto& [id, key] : co_await load_needed_objects(kv)) keys.push_back(std::move(key));
+  const size_t drawn = std::min(keys.size(), kDrawnObjects);
+  for (size_t index = 0; index < drawn; ++index)
+    std::swap(keys[index], keys[index + (runtime().random() % (keys.size() - index))]);
+  size_t found = 0;
+  co_await parallel_for(drawn, kDrawnObjects, [&](size_t index) -> Task<> {
+    if (co_await has_object(bucket, keys[index])) ++found;
+  });
+  co_return 2 * found > drawn;
 }
 
 Task<OtherNodes::Votes> OtherNodes::compare(std::string key, bool is_present) const {

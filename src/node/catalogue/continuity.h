@@ -30,6 +30,10 @@ struct Witness {
 };
 Task<Witness> find_witness(Kv& kv, Bucket bucket);
 
+// Draws some of the packs and timeline objects that etcd names, and returns whether the bucket has over half
+// of them. With no history, that is false.
+Task<bool> shows_most_history(Kv& kv, Bucket bucket);
+
 // To any node, about the bucket that its own settings lead to.
 struct HasObjectRequest {
   static constexpr std::string_view kMethod = "catalogue.has_object";

@@ -59,11 +59,11 @@ Task<bool> may_stamp(Kv& kv, const Bucket& bucket, const Owner& owner) {
   co_return stored.highest == 0 && !owner.has_had_bucket() && !co_await holds_history(bucket);
 }
 
-// An empty bucket may get any upload a second time, so one that lacks a proof must show some history as well.
+// An empty bucket may get any upload a second time, so one that lacks a proof must show its history as well.
 Task<bool> is_proven(Kv& kv, const Bucket& bucket, bool has_label,
                      const std::vector<size_t>& missing_stamps) {
   if (has_label && missing_stamps.empty()) co_return true;
-  co_return proves_bucket(missing_stamps) && !(co_await find_witness(kv, bucket)).key.empty();
+  co_return proves_bucket(missing_stamps) && co_await shows_most_history(kv, bucket);
 }
 
 // What one look at the bucket has found.

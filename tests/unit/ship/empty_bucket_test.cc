@@ -265,6 +265,27 @@ TEST(EmptyBucket, DoesNotPassForOursWithAnyOfItsLabelAndStamps) {
   }
 }
 
+// Two stamps are delivered once more, with each pack or timeline object in turn.
+TEST(EmptyBucket, DoesNotPassForOursWithTwoStampsAndAnObjectOfItsHistory) {
+  for (size_t index = 0, objects = 1; index < objects; ++index) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("earlier");
+      co_await site.fill("earlier", 2);
+      Objects disk = std::exchange(store.objects(), {});
+      std::vector<std::string> history;
+      for (const auto& [key, content] : disk) {
+        if (key.starts_with("stamps/") || key.starts_with("owners/stamp-")) store.objects()[key] = content;
+        if (key.starts_with("packs/") || key.starts_with("timelines/")) history.push_back(key);
+      }
+      objects = history.size();
+      SCOPED_TRACE(history.at(index));
+      store.objects().insert(*disk.find(history.at(index)));
+      co_await site.create("g");
+      co_await expect_first_write_to_wait(site, store, std::move(disk));
+    });
+  }
+}
+
 TEST(EmptyBucket, ThatHasLostAStampBeforeAnythingWasShippedCanBeAdopted) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const auto etcd = site.kv.attach("test");
