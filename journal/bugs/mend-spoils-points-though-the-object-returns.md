@@ -83,3 +83,24 @@ Two histories that differ only in those writes then leave the same bucket, so no
 
 The limit is accepted where an earlier release did the thinning, since the bytes are gone. It is not accepted where this one does. A collection links only while that damage is on record in etcd.
 By reading, if the record is missing, as in a new etcd, and no check runs within `keep_all`, it sweeps what linking needed. Linking each timeline once before its first thinning would prevent that, and the table rejects it only for its cost. That stays an open row.
+
+## The fifth: link before the first thinning
+
+**A timeline is thinned only once it has been searched in this era.** The records of damage no longer play a part.
+
+| Where to note the search | |
+| --- | --- |
+| Nowhere, or in memory | Each collection, or each node after each start, would read a layer for every span of three days |
+| In the timeline's root | It would outlast `adopt`, but takes a new stored field and a commit for every group |
+| **One value in etcd: the era and the groups** | Built (`collection/linked`). Losing it only repeats the search |
+
+A lost page ends the search, and that used to look like finding nothing. Leaving the group off the list is not enough: thinning would go on, and the page's return would come too late.
+So the group waits until the page is back or given up. The search then begins after that page, which is safe because a reader never takes a later checkpoint for an earlier one.
+
+Our first form let a dry run skip the search, and the wait then had no end. The dry run thinned the lost page away and showed no loss, and `gc --accept-loss` gives up only what a dry run shows.
+
+The cost is one read of etcd in each collection, and the top layer of each span within `keep_all`, once. That was not timed. A group that this release created is searched too, at its first collection.
+
+Three tests in `tests/unit/collect/old_checkpoints_test.cc` adopt a bucket with such a checkpoint, and failed before:
+`OldCheckpoint.IsLinkedBeforeItIsThinnedThoughNoDamageIsOnRecord`, `IsNotThinnedWhileALostPageHidesIt` and `HoldsUpThinningOnlyUntilTheLostPageIsGivenUp`.
+What is left is the accepted limit, a checkpoint that an earlier release has thinned.

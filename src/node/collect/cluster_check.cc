@@ -210,7 +210,8 @@ class ClusterCheck {
   Task<bool> link(Damage& damage) {
     bool has_linked = false;
     for (const Catalogue& catalogue : catalogues_) {
-      if (co_await link_old_checkpoints(parts_, cluster_, catalogue.group.name)) has_linked = true;
+      if (co_await link_old_checkpoints(parts_, cluster_, catalogue.group.name) == Linking::kFoundSome)
+        has_linked = true;
     }
     if (!has_linked) co_return false;
     damage.cure = "They were found again in the history before, so no point is spoiled.";

@@ -37,13 +37,6 @@ Needs::Settings settings_of_needs(const Collection::Settings& settings) {
           settings.kind != kDryRun};
 }
 
-// Once their objects are back, a check no longer says whose they are.
-bool may_have_lost_ranges(const std::map<PackId, Damage>& damage, const std::string& group) {
-  if (!damage.contains(kLostPack)) return false;
-  const std::vector<SpoiledPoints>& spoils = damage.at(kLostPack).spoils;
-  return spoils.empty() || std::ranges::count(spoils, group, &SpoiledPoints::group) > 0;
-}
-
 Task<Thinned> ask_to_thin(ClusterClient& cluster, std::string group, ThinRequest request) {
   Thinned reply = co_await cluster.call_leader(group, std::move(request), kThinPatience);
   if (!reply.trouble.empty()) throw Error(ErrorCode::kFailed, "{}", reply.trouble);
@@ -99,7 +92,7 @@ Task<Roots> Collection::first_roots(uint32_t era) {
   if (settings_.kind != kWithoutUploads) {
     report_.deleted_groups =
         co_await bury_deleted_groups(parts_.kv, parts_.bucket, era, settings_.kind == kDryRun);
-    if (settings_.kind != kListing) thinned = co_await thin();
+    if (settings_.kind != kListing) thinned = co_await thin(era);
   }
   doing_ = "marking";
   co_await ask_open_objects();
@@ -384,16 +377,32 @@ Task<Retention> Collection::look_at_plan(const GroupInfo& group, size_t groups) 
   co_return std::move(planned.plan);
 }
 
+// Thinning drops the history that a checkpoint without a fallback needs, unless it has been linked.
+// A dry run stops at a lost page too, since `gc --accept-loss` gives up only what a dry run shows.
+Task<> Collection::link_before_thinning(const GroupInfo& group) {
+  ObjectSet given_up = co_await load_given_up(parts_.kv);
+  given_up += settings_.accepted_losses;
+  const Linking linking = co_await link_old_checkpoints(parts_, cluster_, group.name, std::move(given_up),
+                                                        settings_.kind == kDryRun);
+  if (linking == Linking::kPageIsLost)
+    throw Error(
+        ErrorCode::kDamaged,
+        "a page of its timeline is lost: put that object back, or give it up with `varve gc --accept-loss`");
+}
+
 // A group that cannot be thinned now only keeps more than it must.
-Task<std::map<GroupId, Timeline>> Collection::thin() {
+Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
   // A tier keeps one point of each period, which cannot be chosen while it is not known what a loss spoils.
   bool awaits_check = false;
   const auto known = co_await load_damage(parts_.kv);
   for (const auto& [object, damage] : known) awaits_check = awaits_check || !damage.is_checked;
   const auto groups = co_await load_all<GroupInfo>(parts_.kv, group_key(""));
+  const std::set<GroupId> linked_before = co_await load_linked_groups(parts_.kv, era);
+  std::set<GroupId> linked;
   std::map<GroupId, Timeline> thinned;
   co_await parallel_for(groups.size(), kGroupsAtOnce, [&](size_t index) -> Task<> {
     const GroupInfo& group = groups[index];
+    if (linked_before.contains(group.id)) linked.insert(group.id);
     try {
       if (awaits_check && !group.policy.keep.empty())
         throw Error(
@@ -401,8 +410,10 @@ Task<std::map<GroupId, Timeline>> Collection::thin() {
             "an object is damaged or missing, and `varve check` has yet to find which points that spoils");
       co_await cluster_.locate(group.name, kLeaderPatience);
       ThinRequest request{.dry_run = settings_.kind == kDryRun};
-      if (!request.dry_run && may_have_lost_ranges(known, group.name))
-        co_await link_old_checkpoints(parts_, cluster_, group.name);
+      if (!linked.contains(group.id)) {
+        co_await link_before_thinning(group);
+        linked.insert(group.id);
+      }
       if (!request.dry_run && !group.policy.keep.empty())
         request.at_least = co_await look_at_plan(group, groups.size());
       thinned[group.id] = (co_await ask_to_thin(cluster_, group.name, std::move(request))).timeline.value();
@@ -412,6 +423,8 @@ Task<std::map<GroupId, Timeline>> Collection::thin() {
             fmt::format("retention was not applied to {}: {}", group.name, error.what()));
     }
   });
+  if (settings_.kind != kDryRun && linked != linked_before)
+    co_await save_linked_groups(parts_.kv, era, std::move(linked));
   co_return thinned;
 }
 

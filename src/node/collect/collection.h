@@ -43,7 +43,8 @@ class Collection {
 
   Task<Roots> first_roots(uint32_t era);
   Task<Roots> current_roots();
-  Task<std::map<GroupId, Timeline>> thin();
+  Task<std::map<GroupId, Timeline>> thin(uint32_t era);
+  Task<> link_before_thinning(const GroupInfo& group);
   Task<Retention> look_at_plan(const GroupInfo& group, size_t groups);
   Task<> ask_open_objects();
   Task<> examine();

@@ -49,4 +49,8 @@ Task<std::optional<ObjectSet>> load_hold(Kv& kv, ObjectSet unread) {
   co_return unread.size() == 0 ? std::optional(ObjectSet(hold.held)) : std::nullopt;
 }
 
+Task<ObjectSet> load_given_up(Kv& kv) {
+  co_return ObjectSet((co_await load<Hold>(kv, std::string(kHoldKey))).value.given_up);
+}
+
 }  // namespace varve

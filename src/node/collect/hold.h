@@ -28,4 +28,7 @@ Task<ObjectSet> renew_hold(Kv& kv, HoldRequest request);
 // lost.
 Task<std::optional<ObjectSet>> load_hold(Kv& kv, ObjectSet unread);
 
+// The lost objects that an operator has given up, as of the last collection.
+Task<ObjectSet> load_given_up(Kv& kv);
+
 }  // namespace varve
