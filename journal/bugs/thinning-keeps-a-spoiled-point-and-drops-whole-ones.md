@@ -99,3 +99,16 @@ Where to stop below that is a choice, and not a limit. A look stops at 5% of the
 
 Rot after the look is accepted as a limit: the point was whole when the others went. What the look does not reach is not, and stays an open row with no test.
 That holds past the link's capacity too. A design that cannot read a period back can leave it unthinned, which costs space and loses nothing.
+
+## Why a period does not simply wait
+
+These follow from the rates, and none was built or measured.
+
+| Option | |
+| --- | --- |
+| Wait, and go on with the look at the next collection | It closes the bug for a burst. But a group that steadily overwrites r times its allowance is thinned by 1/r hours in each hour, so the store grows for ever. With 320 groups on 400 MB/s, the allowance is 62 KB/s |
+| Share the allowance by need | The same, once the estate overwrites 5% of its link |
+| Leave the period whole until its tier ends | That is bounded, but with the defaults a busy group keeps every write for 30 days in place of 3 |
+| No allowance | It downloads all new data about once for each tier, or more, and a collection's goal is 5% of the link. An estate that fills its link still falls behind for ever |
+
+Each trades the bug for space or downloads that the policy did not ask for, so the row stays open. `KnownIssue.ThinningKeepsASpoiledPointAndDropsWholeOnes` shows it: the same rot is survived on a fast link, and not on a slow one.

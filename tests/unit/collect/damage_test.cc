@@ -3,6 +3,7 @@
 #include "node/collect/versions.h"
 #include "stored/catalogue/layout.h"
 #include "unit/collect/packs.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -79,7 +80,7 @@ TEST(Damage, APackThatAListingLacksIsFoundBeforeThinningDropsThePeriodsWholePoin
     const Bucket bucket{*direct, site.key};
     const Retention kept = co_await load_retention(bucket, (co_await find_catalogue(bucket, "g")).timeline);
     EXPECT_GT(kept.all_since, begun + kPeriod);
-    const auto whole = std::ranges::lower_bound(kept.points, point.time);
+    const auto whole = std::ranges::upper_bound(kept.points, begun);
     EXPECT_TRUE(whole != kept.points.end() && *whole < begun + kPeriod);
     if (whole == kept.points.end()) co_return;
     point.time = *whole;
@@ -170,6 +171,38 @@ TEST(Damage, APeriodKeepsAWholePointThoughAPackHasRottedUnseen) {
         EXPECT_FALSE(spoiled.contains(point.time)) << "nobody would be told of it";
     });
   }
+}
+
+// The look's share of a slow link is spent before it comes to the rotten pack.
+TEST(KnownIssue, ThinningKeepsASpoiledPointAndDropsWholeOnes) {
+  expect_known_issue("the period has no whole point", [](bool is_link_slow) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      constexpr Duration kPeriod = 2min;
+      const GroupPolicy policy{.keep_all = 5min, .keep = {{kPeriod, 24h}}};
+      co_await site.create("g", policy);
+      const auto rotten = co_await added_by(site.fill("g", 1), store, "packs/");
+      co_await site.collect();
+      if (is_link_slow) site.uplink = 100;
+      co_await site.forget_released_records();
+      co_await sleep_for(2 * kPeriod - runtime().wall_time().time_since_epoch() % kPeriod + 1s);
+      const Timestamp begun = runtime().wall_time() - 1s;
+      KnownPoint point = co_await site.fill("g", 2);
+      co_await sleep_for(kPeriod);
+      co_await site.write("g", 0, noise(kKiB, 3));  // The moment of the last write is kept in any case.
+      co_await sleep_for(6min);
+      co_await site.ship("g");
+      for (const auto& [key, content] : rotten) store.damage(key, 100);
+      co_await failure_of(site.collect());
+
+      const auto direct = store.attach();
+      const Bucket bucket{*direct, site.key};
+      const Retention kept = co_await load_retention(bucket, (co_await find_catalogue(bucket, "g")).timeline);
+      const auto whole = std::ranges::upper_bound(kept.points, begun);
+      if (whole != kept.points.end() && *whole < begun + kPeriod) point.time = *whole;
+      EXPECT_TRUE(kept.keeps(point.time)) << "the period has no whole point";
+      if (kept.keeps(point.time)) co_await site.expect_exact(point);
+    });
+  });
 }
 
 TEST(Damage, APackThatAListingShowsCutShortIsPutOnRecord) {

@@ -172,6 +172,7 @@ class Site {
   Interceptor hook;
   uint64_t rebuild_memory = 512 * kMiB;    // Of each node, from its next start.
   std::function<Timestamp()> store_clock;  // The same.
+  uint64_t uplink = 0;                     // The same. Only collections go by it.
   sim::SimNetwork network;
   sim::SimKv kv;
   std::map<std::string, Machine> machines;
@@ -199,7 +200,8 @@ class Site {
          .journal_size = journal_size_,
          .index_memory = kMiB,
          .ship = {.cache_size = 8 * kMiB, .effort = 3, .span_segments = 3, .block_entries = 16},
-         .collect = {.automatic = collects_by_itself_,
+         .collect = {.uplink = uplink,
+                     .automatic = collects_by_itself_,
                      .mark_memory = kMiB,
                      .read_memory = 8 * kMiB,
                      .rebuild_memory = rebuild_memory},
