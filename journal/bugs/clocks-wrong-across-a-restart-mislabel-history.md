@@ -91,12 +91,28 @@ The first seconds are an open row, with no test. So are nodes that are fast by l
 
 ## Before the store's verdict
 
-This is open, in three parts.
+This had three parts. The first is left, and the other two are mended.
 
 **The leader is lost first, and the wrong clocks are mended in that outage.** `KnownIssue.SpellOfEveryNodeThatEndsBeforeTheStoresVerdictIsServed` shows it. Take nodes that are 300 ms slow beside a right host, and right nodes beside a host that is 300 ms fast.
 Until the store's second has been seen to turn, both can leave the same records, and afterwards all clocks are right. The first must be refused for good. In the second, one wrong clock must cost no time.
 Only holding writes back until the store has spoken would keep both promises, and writes must not wait for the store.
 
-**The leader lives**, and serves a time before the verdict. That can be closed, and is not built. The reading needs a mark that the store has yet to speak, on which readers wait. Noting a dispute instead would not do: one that a lost leader leaves stands for good, so one wrong host would cost times.
+**The leader lives**, and served a time before the verdict. Now its answer to a reader says after which time the store has yet to speak, and a reader that names a later time asks again until it has.
 
-**The leader is lost first, and its successor proves the same lead.** With that mark, the refusal could reach back over the lost leader's term. Not built either.
+| Option | Verdict |
+| --- | --- |
+| Note a dispute at once | One that a lost leader leaves stands for good, so one wrong host would cost times |
+| A mark in the stored reading | The same for a reader of the store alone, where nobody may ever clear it |
+| The leader holds its answer back | Bookmarks and `latest` would wait too, and after 3 s a reader of a shipped time goes on without a leader |
+| A flag in the answer | A host whose clock keeps stepping would keep it set |
+| **A time in the answer: the end of the last search** | Built. Nothing is stored |
+
+A host used to count only after it had been heard for 900 ms. Now it counts at once if its bounds prove a lead. A lead of 3 s or more used to wait for whatever date came next, and now the store is asked.
+Tested by `StoreClock.IsHeardBeforeATimeThatTheHostsDisputeIsServed`. The `IsNotAwaited` and `Clears` tests have right clocks, an outage of the store, and a wrong host.
+
+**The leader is lost first, and its successor proves the same lead.** The refusal now reaches back over earlier leaders whose readings show that lead of the hosts, or no host. Tested by `StoreClock.RefusesTheTermOfALeaderThatWasLostBeforeItsVerdict`.
+
+The guess that stored readings already showed the lead was half wrong. A change of under 375 ms was not noted, and a reading within 500 ms of the one before was dropped. Now a search first notes its lead, and such a reading stays while it is among the last four.
+A small lead in an old reading may be no more than a slow frame, and an error of 5 ms must not cost months. So under 500 ms the refusal takes in at most 10 minutes of one earlier reading.
+
+Still served before the verdict, with no test: to a reader without a leader, and by a leader whose hosts have yet to show the lead. For fast nodes that takes a host's second frame.

@@ -21,6 +21,7 @@ constexpr Duration kWaitForVouch = 3s;
 constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for running splitters to reconnect.
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
 constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
+constexpr Duration kWaitForVerdict = 30s;   // Two searches of the store's clock, and the pauses before them.
 
 constexpr std::string_view kPositionLabel = "position:";
 
@@ -215,10 +216,15 @@ Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time,
 }
 
 // Bookmarks, positions, `latest` and an alert's last clean moment name records, so no clock affects them.
+bool needs_clock(const Point& point, Timestamp time, const GroupState& state) {
+  return std::holds_alternative<Duration>(point) ||
+         (std::holds_alternative<Timestamp>(point) && time <= state.time);
+}
+
 std::optional<Error> clock_refusal(std::string_view group, const Point& point, Timestamp time,
                                    const GroupState& state) {
   const bool counts_back = std::holds_alternative<Duration>(point);
-  if (!counts_back && (!std::holds_alternative<Timestamp>(point) || time > state.time)) return std::nullopt;
+  if (!needs_clock(point, time, state)) return std::nullopt;
   const std::vector<Outage> unplaced = unplaced_times(state);
   const Outage* stretch = find_outage(unplaced, time);
   // Counting back across a step would count time that never passed, or leave out time that did.
@@ -238,8 +244,30 @@ std::optional<Error> clock_refusal(std::string_view group, const Point& point, T
       stretch->to ? " and before " + format_time(*stretch->to) : "", group);
 }
 
+// The newest state, once it refuses `point` or no verdict on its time is awaited. A while ago depends on the
+// present's too.
+Task<GroupState> wait_until_judged(Source& source, Point point, Timestamp time, GroupState state) {
+  const bool counts_back = std::holds_alternative<Duration>(point);
+  const Timestamp last = counts_back ? state.time : time;
+  const Instant deadline = now() + kWaitForVerdict;
+  while (needs_clock(point, time, state) && source.is_unjudged(last) &&
+         !clock_refusal(source.group(), point, time, state)) {
+    if (now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the hosts' clocks differ from the nodes', and {} has no verdict on them yet. Try again, "
+                  "or name a bookmark, a position or latest",
+                  source.group());
+    }
+    co_await sleep_for(100ms);
+    co_await source.ask_leader_for_gaps(kWaitForLeader);
+    state = source.newest_state();
+  }
+  co_return state;
+}
+
 Task<> check_clock(Source& source, const Catalogue& catalogue, Point point, Timestamp time,
                    GroupState state) {
+  state = co_await wait_until_judged(source, point, time, std::move(state));
   const std::optional<Error> refusal = clock_refusal(source.group(), point, time, state);
   if (!refusal) co_return;
   const Retention kept = co_await load_retention(source.archive().bucket, catalogue.timeline);
@@ -396,9 +424,9 @@ Task<Timestamp> time_ago(Source& source, Duration ago) {
   co_return state.time - ago;
 }
 
-void check_counted_back(const Source& source, Timestamp time) {
-  if (const auto refusal = clock_refusal(source.group(), Duration(), time, source.newest_state()))
-    throw Error(*refusal);
+Task<> check_counted_back(Source& source, Timestamp time) {
+  const GroupState state = co_await wait_until_judged(source, Duration(), time, source.newest_state());
+  if (const auto refusal = clock_refusal(source.group(), Duration(), time, state)) throw Error(*refusal);
 }
 
 Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {

@@ -50,7 +50,7 @@ Task<Timestamp> time_ago(Source& source, Duration ago);
 
 // For a resolved `time` that came from that, perhaps of another group. Throws kNotRetained if this group's
 // clock has stepped since.
-void check_counted_back(const Source& source, Timestamp time);
+Task<> check_counted_back(Source& source, Timestamp time);
 
 // What the user must know of the `time` that `point` was resolved to.
 struct Caveats {

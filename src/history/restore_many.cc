@@ -188,7 +188,7 @@ class ManyRestore {
     }
     const Timestamp time = co_await resolve_point(source, std::move(point));
     const bool was_checked = job.earlier && job.earlier->group == group && job.earlier->time == time;
-    if (counts_back && !was_checked) check_counted_back(source, time);
+    if (counts_back && !was_checked) co_await check_counted_back(source, time);
     co_return time;
   }
 

@@ -171,6 +171,7 @@ void Source::note(const NewRefusals& refusals) {
 void Source::note(LogStatus& status) {
   has_heard_leader_ = true;
   if (!only_.empty()) status.state.judge_only(only_);
+  unjudged_after_ = status.unjudged_after;
   if (!live_ || live_->position <= status.state.position) live_ = status.state;
 }
 

@@ -68,6 +68,9 @@ class Source {
     return has_missed_note_ && moment > std::max(noted_until_, catalogue_->state.time);
   }
 
+  // By the leader's last answer, the store's clock has yet to say whether that time is right.
+  bool is_unjudged(Timestamp time) const { return unjudged_after_ && time > *unjudged_after_; }
+
   // The moment that `latest` last stood for through the cluster, even if it was no point.
   Timestamp present() const { return present_; }
   void set_present(Timestamp time) { present_ = time; }
@@ -98,6 +101,7 @@ class Source {
   std::vector<std::string> only_;  // Empty for all.
   bool outlasts_gaps_ = false;
   std::optional<GroupState> live_;
+  std::optional<Timestamp> unjudged_after_;
   bool has_heard_leader_ = false;
   bool has_missed_leader_ = false;
   bool has_missed_note_ = false;

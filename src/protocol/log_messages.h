@@ -45,6 +45,7 @@ struct LogStatus {
   uint64_t backlog_bytes = 0;
   std::optional<double> write_limit;  // Bytes a second, while its hosts are being slowed.
   bool is_noted = false;  // If asked `to_read`: no recovery can end the log before `state` without a gap.
+  std::optional<Timestamp> unjudged_after;  // Later times await the store's clock, and may yet be refused.
 };
 
 // Commits a tick first, which proves that the leader is current and puts `state.time` after the call began.

@@ -81,6 +81,32 @@ size_t count_near(const auto& round, Duration offset, Duration distance) {
       round, [&](const auto& peer) { return abs(peer.second.offset - offset) <= distance; });
 }
 
+// Whether two readings of the hosts' clocks are too close for `lead` to have arisen between them.
+bool shows_alike(Duration one, Duration other, Duration lead) { return abs(one - other) < abs(lead) / 2; }
+
+// Earlier leaders may have been lost before the store had spoken. Returns since when those just before
+// `proof`'s saw the hosts as it does, or did not hear them.
+Timestamp shared_since(std::span<const ClockReading> readings, const ClockReading& proof, Duration lead) {
+  Timestamp since = proof.after;
+  const ClockReading* later = &proof;
+  for (const ClockReading& reading : readings | std::views::reverse) {
+    if (reading.life == later->life && !runs_on(reading, *later)) break;
+    if (reading.outside.hosts &&
+        !shows_alike(*reading.outside.hosts, proof.outside.hosts.value_or(lead), lead))
+      break;
+    if (reading.life != proof.life) {
+      // The judge ends a lost leader's dispute by the next reading's `after`.
+      if (later == &proof && (reading.least != 0s || reading.most != 0s)) break;
+      // A reading does not follow small changes, so an old one may be no more than a slow frame.
+      if (abs(lead) < kHostResolution && later->after - reading.time > kSearchLasts)
+        return std::min(since, later->after - kSearchLasts);
+      since = std::min(since, reading.after);
+    }
+    later = &reading;
+  }
+  return since;
+}
+
 }  // namespace
 
 ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store)
@@ -151,10 +177,13 @@ bool ClusterClock::rules_out(LeadBounds bounds, Duration lead) const {
 
 Task<> ClusterClock::confirm(GroupState log) {
   if (!is_checked()) co_await with_timeout(1s, "reading another node's clock", wait_until_checked());
-  if (!has_news_for(log)) co_return;
-  const std::vector<Outage> unplaced = unplaced_times(log);
+  if (has_news_for(log) && unplaced_with_news(log) != unplaced_times(log))
+    throw Error(ErrorCode::kUnavailable, "the clocks changed meanwhile");
+}
+
+std::vector<Outage> ClusterClock::unplaced_with_news(GroupState log) const {
   add_reading(log, read_for(log, std::max(time(), log.time + 1ns)));
-  if (unplaced_times(log) != unplaced) throw Error(ErrorCode::kUnavailable, "the clocks changed meanwhile");
+  return unplaced_times(log);
 }
 
 Task<> ClusterClock::run() {
@@ -384,28 +413,68 @@ Task<std::optional<bool>> ClusterClock::does_store_back(LeadBounds hosts) {
   co_return has_failed ? std::nullopt : std::optional(outside_rival_ != 0s);
 }
 
+Duration ClusterClock::proven_lead(LeadBounds hosts) const {
+  const Duration lead = rules_out(hosts, 0s) ? std::clamp<Duration>(0s, hosts.least, hosts.most) : 0s;
+  const bool is_rival =
+      !rules_out(hosts, outside_rival_) || abs(lead - outside_rival_) < abs(outside_rival_) / 4;
+  return is_rival ? outside_rival_ : lead;
+}
+
+bool ClusterClock::was_sought(Duration lead) const {
+  return search_ && event_at_ < search_->began &&
+         abs(lead - search_->lead) <= kTimeTolerance + abs(search_->lead) / 4;
+}
+
+// A search speaks for all times before its end, so a host whose clock keeps stepping holds none for long.
+std::optional<Timestamp> ClusterClock::unjudged_after(const GroupState& log) {
+  if (has_news_for(log)) {
+    const std::vector<Outage> refused = unplaced_times(log);
+    for (const Outage& stretch : unplaced_with_news(log)) {
+      if (!stretch.to && std::ranges::count(refused, stretch) == 0) return stretch.from;
+    }
+  }
+  const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
+  const Duration lead = hosts ? proven_lead(*hosts) : 0s;
+  if (store_ == nullptr || lead == 0s || was_sought(lead)) return std::nullopt;
+  const std::optional<StoreDate> date = store_->last_date();
+  if (search_ && search_->has_failed && (!date || date->at <= search_->ended)) return std::nullopt;
+  if (!search_ || event_at_ >= search_->began) return Timestamp{};
+  return time() - (now() - search_->ended);
+}
+
 // If the hosts prove a lead and the store shows the same, they dispute the nodes' time, until one of them
 // rules that lead out.
 Task<> ClusterClock::follow_outside() {
-  Duration sought{};
-  Instant sought_at = now() - kSearchLasts;
   while (true) {
-    co_await compared_.wait();
+    // Readers wait for this, also where rounds are rare or no other node answers.
+    co_await compared_.wait_for(2 * kLeastPause);
     const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
     if (!hosts) continue;
-    Duration lead = rules_out(*hosts, 0s) ? std::clamp<Duration>(0s, hosts->least, hosts->most) : 0s;
-    if (!rules_out(*hosts, outside_rival_) || abs(lead - outside_rival_) < abs(outside_rival_) / 4)
-      lead = outside_rival_;
+    Duration lead = proven_lead(*hosts);
     if (lead == 0s) {
       rival_after_ = time() - kSlowestOutsideNews;
+      if (search_ && outside_rival_ != 0s) search_->lead = {};
     } else {
-      const bool is_new = event_at_ >= sought_at || abs(lead - sought) > kTimeTolerance + abs(sought) / 4;
+      const bool is_new = !was_sought(lead);
       const Duration pause = is_new ? kBetweenOutsideNews : outside_rival_ != 0s ? kDateLasts : kSearchLasts;
-      if (abs(lead) >= kPlainLead || now() - sought_at < pause) continue;
-      sought_at = now();
+      if (search_ && now() - search_->began < pause) continue;
+      // If this node is lost before the verdict, its successor must find the lead in the log.
+      if (auto& noted = reading_.outside.hosts; noted && !shows_alike(*noted, hosts->least, lead)) {
+        noted = hosts->least;
+        reading_.after = time() - kSlowestOutsideNews;
+        ++reading_.version;
+        compared_.notify();
+      }
+      const Instant began = now();
       const std::optional<bool> is_backed = co_await does_store_back(*hosts);
-      sought = is_backed ? lead : 0s;
-      if (!is_backed || event_at_ > sought_at) continue;
+      search_ = Search{is_backed ? lead : 0s, began, now(), !is_backed};
+      if (!is_backed || event_at_ > began) continue;
+      if (abs(lead) >= kPlainLead) {
+        outside_noted_at_ = now() - kBetweenOutsideNews;
+        note_outside();
+        compared_.notify();
+        continue;
+      }
       if (!*is_backed) {
         lead = {};
         rival_after_ = time() - kSlowestOutsideNews;
@@ -457,6 +526,7 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
   if (outside_rival_ > 0s) reading.most = std::max(reading.most, outside_rival_);
   if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {
     reading.after = log.time;
+    if (outside_rival_ != 0s) reading.after = shared_since(log.clock_readings, reading, outside_rival_);
     return reading;
   }
   const ClockReading& last = log.clock_readings.back();
@@ -469,6 +539,7 @@ ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const
       if (runs_on(earlier, reading))
         reading.after = std::min(reading.after, std::max(earlier.after, rival_after_));
     }
+    reading.after = shared_since(log.clock_readings, reading, outside_rival_);
   }
   return reading;
 }

@@ -36,6 +36,10 @@ class ClusterClock {
   // Throws kUnavailable unless the checked clock refuses just the times that `log` does.
   Task<> confirm(GroupState log);
 
+  // Later times of `log` must not be served yet: the hosts show a lead on which the store has yet to speak,
+  // or `log` lacks the verdict. A store that does not answer is not waited for.
+  std::optional<Timestamp> unjudged_after(const GroupState& log);
+
   // Whether `log` lacks the present reading.
   bool has_news_for(const GroupState& log) const;
 
@@ -66,6 +70,14 @@ class ClusterClock {
     Timestamp answered;
   };
 
+  // The last time that the store was asked about a lead of the hosts.
+  struct Search {
+    Duration lead{};  // Zero if its answer no longer counts.
+    Instant began;
+    Instant ended;
+    bool has_failed = false;
+  };
+
   Task<> run();
   void raise_alarm();
   Task<> watch();
@@ -74,6 +86,9 @@ class ClusterClock {
   Task<> compare(Round round, size_t listed);
   Task<std::optional<LeadBounds>> ask_store();
   Task<> follow_outside();
+  Duration proven_lead(LeadBounds hosts) const;
+  bool was_sought(Duration lead) const;
+  std::vector<Outage> unplaced_with_news(GroupState log) const;
   Task<std::optional<bool>> does_store_back(LeadBounds hosts);
   bool rules_out(LeadBounds bounds, Duration lead) const;
   OutsideLeads read_outside();
@@ -113,6 +128,7 @@ class ClusterClock {
   Duration outside_rival_{};    // A lead that both the store and the hosts have shown,
   uint64_t rival_version_ = 0;  // the reading that first had it,
   Timestamp rival_after_;       // and when it may have begun.
+  std::optional<Search> search_;
   Signal alarmed_;
   Signal compared_;
   Scope tasks_;

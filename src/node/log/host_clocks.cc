@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "stored/format/clock_readings.h"
+
 namespace varve {
 namespace {
 
@@ -55,9 +57,13 @@ std::optional<LeadBounds> HostClocks::lead(Duration own, Instant since) {
   std::vector<Duration> leads;
   std::vector<Duration> limits;
   for (const auto& [name, clock] : hosts_) {
-    if (clock.heard <= std::max(since, clock.first_heard) + kLeastHeardFor) continue;
-    leads.push_back(std::max(clock.greatest, clock.before) - own);
-    limits.push_back(std::max(leads.back(), std::min(clock.limit, clock.limit_before) - own));
+    const Duration least = std::max(clock.greatest, clock.before) - own;
+    const Duration most = std::min(clock.limit, clock.limit_before) - own;
+    const bool is_proven =
+        clock.heard > since && (least > kTimeTolerance || (least <= most && most < -kTimeTolerance));
+    if (!is_proven && clock.heard <= std::max(since, clock.first_heard) + kLeastHeardFor) continue;
+    leads.push_back(least);
+    limits.push_back(std::max(least, most));
   }
   if (leads.empty()) return std::nullopt;
   return LeadBounds{median_of(std::move(leads)), median_of(std::move(limits))};

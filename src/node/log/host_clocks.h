@@ -24,7 +24,8 @@ class HostClocks {
   // new. Its true offset is from `offset` to `limit`.
   Duration hear(const std::string& host, Duration offset, Duration limit, Duration own);
 
-  // The median, less `own`, of those that have been heard for a while since `since`.
+  // The median, less `own`, of those that have been heard since `since`: for a while, unless they
+  // prove a lead.
   std::optional<LeadBounds> lead(Duration own, Instant since);
 
   void forget() { hosts_.clear(); }

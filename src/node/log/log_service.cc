@@ -299,11 +299,12 @@ class RunningLogService : public LogService {
     co_return NodeNeed::kNothing;
   }
 
-  Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) const {
+  Task<LogStatus> status(Identity /*caller*/, LogStatusRequest request) {
     const Supervisor::Led led = supervisor_.find(request.group);
     if (!request.quick) co_await led.leader->tick();
     if (request.confirmed) co_await led.leader->confirm_leading();
     LogStatus status = led.leader->status();
+    status.unjudged_after = context_.clock.unjudged_after(status.state);
     if (request.only)
       std::erase_if(status.state.volumes, [&](const auto& one) { return one.first != *request.only; });
     if (request.to_read) status.is_noted = co_await try_to_note(*led.leader, status.state.time);

@@ -13,6 +13,9 @@ using Readings = std::span<const ClockReading>;
 constexpr size_t kMaxReadings = 32;
 constexpr size_t kMaxMistimed = 100;
 
+// Only so many of the newest are kept for a small lead of the hosts, since each slow frame shows one.
+constexpr size_t kMostAwaiting = 4;
+
 bool is_near(Duration one, Duration other, Duration distance) {
   return abs(one - other) <= abs(distance) / 3;
 }
@@ -23,6 +26,10 @@ int votes_for(const OutsideLeads& outside, Duration lead, Duration other) {
     return seen && abs(lead - other) > resolution && is_near(*seen, lead, lead - other) ? 1 : 0;
   };
   return shows(outside.store, kStoreResolution) + shows(outside.hosts, kHostResolution);
+}
+
+bool are_both_against(const OutsideLeads& outside) {
+  return outside.hosts && votes_for(outside, *outside.hosts, 0s) == 2;
 }
 
 bool is_disputed(const ClockReading& reading) {
@@ -45,7 +52,8 @@ bool is_unchanged(std::optional<Duration> before, std::optional<Duration> after,
 }
 
 // An outside clock that comes over to a log which ran evenly was wrong itself. Across a change of leader, the
-// other outside clock shows that it ran evenly.
+// other outside clock shows that it ran evenly. A store that backs the hosts speaks for the time before it
+// was heard, too.
 OutsideLeads outside_at(Readings readings, size_t index) {
   OutsideLeads leads = readings[index].outside;
   for (size_t i = index + 1; i < readings.size(); ++i) {
@@ -56,6 +64,7 @@ OutsideLeads outside_at(Readings readings, size_t index) {
                              : is_unchanged(before.outside.store, store, kStoreResolution) ||
                                    is_unchanged(before.outside.hosts, hosts, kHostResolution);
     if (!is_even) break;
+    if (!leads.store && are_both_against({store, leads.hosts})) leads.store = store;
     if (store && abs(*store) < kStoreResolution) leads.store = store;
     if (hosts && abs(*hosts) < kHostResolution) leads.hosts = hosts;
   }
@@ -87,7 +96,7 @@ bool is_left_in_dispute(Readings readings, size_t index) {
 // decide. A tie goes to a later rival that has any support, since clocks are more often mended than broken.
 bool is_outvoted(Readings readings, std::span<const Duration> stepped, size_t index) {
   const OutsideLeads outside = outside_at(readings, index);
-  if (outside.hosts && votes_for(outside, *outside.hosts, 0s) == 2) return true;
+  if (are_both_against(outside)) return true;
   for (size_t other = 0; other < readings.size(); ++other) {
     const Duration lead = stepped[other] - stepped[index];
     const int against = votes_for(outside, lead, 0s);
@@ -140,16 +149,26 @@ bool are_alike(const OutsideLeads& one, const OutsideLeads& other) {
          (one.hosts == other.hosts || is_unchanged(one.hosts, other.hosts, kHostResolution));
 }
 
+// The hosts show a new lead, and nothing has ended it, so the store may yet back it.
+bool begins_lead(const OutsideLeads& before, const OutsideLeads& outside, const OutsideLeads& after) {
+  if (!before.hosts || !outside.hosts) return false;
+  const Duration change = *outside.hosts - *before.hosts;
+  return abs(*outside.hosts) > kTimeTolerance && abs(change) > kTimeTolerance &&
+         (!after.hosts || is_near(*after.hosts, *outside.hosts, change));
+}
+
 // Drops the oldest reading that no verdict needs. The newest may yet be needed, and so may each that shows a
 // step or other outside clocks than the one before, unless room must be made.
 bool drop_one(std::vector<ClockReading>& readings) {
   const std::vector<Outage> verdict = judge(readings);
   for (size_t i = 1; i + 1 < readings.size(); ++i) {
     const auto& [before, reading, after] = std::tie(readings[i - 1], readings[i], readings[i + 1]);
-    const bool is_heard = reading.outside.hosts.has_value();
+    const bool is_news =
+        (reading.outside.hosts && !are_alike(before.outside, reading.outside)) ||
+        (i + kMostAwaiting >= readings.size() && begins_lead(before.outside, reading.outside, after.outside));
     if (is_disputed(before) || step_between(before, reading) != 0s ||
         step_between(reading, after) != step_between(before, after) ||
-        (is_heard && !are_alike(before.outside, reading.outside) && readings.size() <= kMaxReadings))
+        (is_news && readings.size() <= kMaxReadings))
       continue;
     std::vector<ClockReading> rest = readings;
     rest.erase(rest.begin() + static_cast<ptrdiff_t>(i));

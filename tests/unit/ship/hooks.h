@@ -108,11 +108,11 @@ class HookedStore : public ObjectStore, Hooked {
     return around("list " + prefix, store_->list(prefix));
   }
   std::optional<StoreDate> last_date() const override {
-    if (!clock) return std::nullopt;
+    if (!clock || clock() == Timestamp{}) return std::nullopt;
     return StoreDate{std::chrono::floor<std::chrono::seconds>(clock()) + 500ms, now()};
   }
 
-  std::function<Timestamp()> clock;
+  std::function<Timestamp()> clock;        // Zero while the store gives no date.
   static inline bool sees_probes = false;  // The hook also gets "probe KEY", for a look at whether it exists.
 
  private:

@@ -14,9 +14,13 @@ struct Errors {
 
 class Witnesses {
  public:
-  Witnesses(Site& site, sim::World& world) : site_(site), world_(world) {
-    site.store_clock = [this] { return world_.true_time() + errors_.store; };
+  Witnesses(Site& site, sim::SimStore& store, sim::World& world) : site_(site), store_(store), world_(world) {
+    site.store_clock = [this] {
+      return store_.faults().down ? Timestamp{} : world_.true_time() + errors_.store;
+    };
   }
+
+  void set_store_down(bool is_down) { store_.faults().down = is_down; }
 
   void step_to(Errors errors) {
     for (auto& [name, machine] : site_.machines)
@@ -85,8 +89,41 @@ class Witnesses {
   Task<GroupState> state() {
     co_return (co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience)).state;
   }
+  Task<bool> holds_readers() {
+    co_return (co_await site_.admin.call_leader("g", LogStatusRequest{}, kPatience))
+        .unjudged_after.has_value();
+  }
   Task<bool> refuses(Timestamp time) {
     co_return find_outage(unplaced_times(co_await state()), time) != nullptr;
+  }
+
+  struct Answer {
+    bool is_served = true;
+    bool has_waited = false;
+  };
+
+  // What a reader gets through the cluster.
+  Task<Answer> ask_for(Point point) {
+    const auto direct = store_.attach("reader");
+    Archive archive({*direct, site_.key}, 8 * kMiB);
+    Source source(archive, "g", &site_.admin);
+    const Instant began = now();
+    Answer answer;
+    try {
+      co_await resolve_point(source, point);
+    } catch (const Error& error) {
+      EXPECT_TRUE(std::string_view(error.what()).starts_with("the nodes' clocks")) << error.what();
+      answer.is_served = false;
+    }
+    answer.has_waited = now() - began > 300ms;
+    co_return answer;
+  }
+
+  // The nodes restart, and two writes show the host's clock from both sides. Returns the log's time then.
+  Task<Timestamp> restart_and_write(Errors errors) {
+    co_await restart_with(errors, 0s);
+    for (int i = 0; i < 2; ++i) co_await site_.write("g", 0, noise(100, runtime().random()));
+    co_return (co_await state()).time;
   }
 
   // The nodes start with these clocks, and the group is made under them.
@@ -97,13 +134,14 @@ class Witnesses {
 
  private:
   Site& site_;
+  sim::SimStore& store_;
   sim::World& world_;
   Errors errors_;
 };
 
 void with_witnesses(const std::function<Task<>(Witnesses&)>& body) {
-  simulate([&](Site& site, sim::SimStore&, sim::World& world) -> Task<> {
-    Witnesses test(site, world);
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    Witnesses test(site, store, world);
     co_await body(test);
     for (const auto& [name, machine] : site.machines) site.kill(name);
   });
@@ -214,14 +252,118 @@ TEST(StoreClock, AndAHostsShowASmallErrorBetweenTwoRestarts) {
   }
 }
 
+TEST(StoreClock, IsHeardBeforeATimeThatTheHostsDisputeIsServed) {
+  for (const Duration error : {-300ms, 300ms, -1900ms, 15000ms, -15000ms}) {
+    for (const bool counts_back : {false, true}) {
+      SCOPED_TRACE(to_seconds(error));
+      with_witnesses([&](Witnesses& test) -> Task<> {
+        co_await test.begin();
+        co_await test.work();
+        const Timestamp time = co_await test.restart_and_write({.nodes = error});
+        EXPECT_FALSE((co_await test.ask_for(counts_back ? Point(Duration(1us)) : Point(time))).is_served);
+      });
+    }
+  }
+}
+
+TEST(StoreClock, ClearsATimeThatOnlyAWrongHostDisputes) {
+  for (const Duration error : {-300ms, 300ms, 15000ms}) {
+    with_witnesses([&](Witnesses& test) -> Task<> {
+      co_await test.begin();
+      const Timestamp time = co_await test.restart_and_write({.host = error});
+      EXPECT_FALSE((co_await test.ask_for(Latest{})).has_waited);
+      EXPECT_TRUE((co_await test.ask_for(time)).is_served);
+      for (int i = 0; i < 20; ++i) {
+        const auto answer = co_await test.ask_for(co_await test.work(1s));
+        EXPECT_TRUE(answer.is_served && !answer.has_waited);
+      }
+    });
+  }
+}
+
+TEST(StoreClock, ClearsEachTimeBesideAHostWhoseClockKeepsStepping) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    Duration error = 300ms;
+    Scope host;
+    host.spawn(repeat("stepping", 1ms, [&]() -> Task<> {
+      test.step_to({.host = error += error / 3});
+      co_await test.work(1s);
+    }));
+    co_await sleep_for(5s);
+    EXPECT_TRUE((co_await test.ask_for(Duration(1ms))).is_served);
+  });
+}
+
+TEST(StoreClock, IsNotAwaitedWithRightClocks) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    const Timestamp time = co_await test.restart_and_write({});
+    EXPECT_FALSE(co_await test.holds_readers());
+    const auto answer = co_await test.ask_for(time);
+    EXPECT_TRUE(answer.is_served && !answer.has_waited);
+  });
+}
+
+TEST(StoreClock, IsNotAwaitedInAnOutageButIsAfterIt) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    co_await test.restart_and_write({.nodes = -300ms});
+    test.set_store_down(true);
+    co_await test.work(5s);
+    for (int i = 0; i < 30; ++i) {
+      EXPECT_FALSE(co_await test.holds_readers());
+      co_await test.work(1s);
+    }
+    test.set_store_down(false);
+    EXPECT_FALSE((co_await test.ask_for(Duration(1ms))).is_served);
+  });
+}
+
+TEST(StoreClock, RefusesTheTermOfALeaderThatWasLostBeforeItsVerdict) {
+  for (const Duration error : {-50ms, -300ms, 300ms, 1900ms, 15000ms, -15000ms}) {
+    for (const Duration term : {0s, 3s, 40s}) {
+      SCOPED_TRACE(fmt::format("{} s for {} s", to_seconds(error), to_seconds(term)));
+      with_witnesses([&](Witnesses& test) -> Task<> {
+        co_await test.begin();
+        const Timestamp before = co_await test.work();
+        const Timestamp wrong = co_await test.restart_and_write({.nodes = error});
+        test.set_store_down(true);
+        co_await test.work(term);
+        test.set_store_down(false);
+        co_await test.restart_with({.nodes = error});
+        co_await test.work();
+        EXPECT_TRUE(co_await test.refuses(wrong));
+        co_await test.restart_with({});
+        const Timestamp after = co_await test.work();
+        EXPECT_TRUE(co_await test.refuses(wrong));
+        for (const Timestamp right : {before, before + 18s, after})
+          EXPECT_FALSE(co_await test.refuses(right));
+      });
+    }
+  }
+}
+
+TEST(StoreClock, SpeaksForAnEarlierLeaderThatHeardOnlyTheHosts) {
+  for (const Duration store : {0s, 15s}) {
+    GroupState log;
+    uint64_t life = 0;
+    for (const OutsideLeads outside : {OutsideLeads{0s, 0s}, {.hosts = 15s}, {store, 15s}}) {
+      const Timestamp time{std::chrono::hours(++life)};
+      add_reading(log, {.after = time - 1s, .time = time, .clock = time, .life = life, .outside = outside});
+    }
+    EXPECT_EQ(find_outage(unplaced_times(log), Timestamp(150min)) != nullptr, store != 0s);
+    EXPECT_EQ(find_outage(unplaced_times(log), Timestamp(90min)), nullptr);
+  }
+}
+
 TEST(KnownIssue, SpellOfEveryNodeThatEndsBeforeTheStoresVerdictIsServed) {
   expect_known_issue("a wrong time is served", [](bool is_short) {
     with_witnesses([&](Witnesses& test) -> Task<> {
       co_await test.begin();
       co_await test.work();
-      co_await test.restart_with({.nodes = -300ms}, 0s);
-      co_await test.work(1s);
-      const Timestamp wrong = co_await test.work(0s) - 1100ms;  // Just before that write was sent.
+      co_await test.restart_and_write({.nodes = -300ms});
+      const Timestamp wrong = co_await test.work(0s) - 100ms;  // Before the last write was sent.
       if (!is_short) co_await test.work();
       co_await test.restart_with({});
       co_await test.work();
