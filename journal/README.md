@@ -24,7 +24,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Kind | Open | Fixed in part | Fixed but for a limit | Fixed |
 | --- | --- | --- | --- | --- |
-| [Lost data](#lost-data) | 0 | 5 | 0 | 91 |
+| [Lost data](#lost-data) | 0 | 4 | 1 | 91 |
 | [Wrong answers](#wrong-answers) | 0 | 5 | 5 | 94 |
 | [Access](#access) | 0 | 6 | 0 | 23 |
 | [Hangs and outages](#hangs-and-outages) | 5 | 6 | 1 | 65 |
@@ -34,7 +34,7 @@ Each file here tells of one design decision or one bug: what was tried, what was
 
 | Bug | State |
 | --- | --- |
-| [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
+| [mend-spoils-points-though-the-object-returns](bugs/mend-spoils-points-though-the-object-returns.md) | [Fixed but for a limit](../docs/limits.md#what-no-design-could-mend) |
 | [node-reverted-with-its-memory-cuts-the-log-short](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [old-journal-opens-a-false-gap-after-adopt](bugs/old-journal-opens-a-false-gap-after-adopt.md) | [Fixed in part](../docs/known-issues.md#lost-data) |
 | [roster-makes-an-empty-bucket-pass-for-ours](bugs/roster-makes-an-empty-bucket-pass-for-ours.md) | [Fixed in part](../docs/known-issues.md#lost-data) |

@@ -237,3 +237,16 @@ A model that had written none of them read every change to an existing test, jud
 | `Bookmarks.ALongList...` measures two commits apart; `ABatchWaitsForADisk...` announces its batches; `lose_power_during` counts writes; `Rollback.DoesNotBegin...` asks for `last_rollback`; `etcd_status` connects | The same limits and meaning |
 | An upgrade's killed splitter is not reloaded again; the hooked store's date has whole seconds | Stricter |
 | The cases of `recopy-hides-an-outside-write` and `switch-to-gap-does-not-free-hosts` | Each shows what is left, and its old situation must now pass |
+
+## After the withholding was taken back
+
+A model that had written none of these read them. The simulator's `give-up` before judging is gone with the rule that needed it: that rule made an independent check refuse a bookmark which it had restored.
+
+| Change | Verdict |
+| --- | --- |
+| The promise checker's last blackout copies state directories at the same instant as the journals | The old fault is now another one, which is refused as a clone. The judge is the same. State directories that lose seconds of synced writes are left to `Lineage` |
+| A simulated application may fail with a refusal that names `--supersede` | Looser, but the refusal must still be of a host that was meddled with |
+| The audit waits for an open dispute to end | As strict: one that outlasts the wait still fails |
+| `Damage.APackThatAListingLacks...` takes the period's first kept point | As strict: it must lie in the period, and restore exactly |
+| The test of an emptied bucket puts back all three stamps | The documented step changed |
+| The console's test has a point that no comparison covered | Stricter |
