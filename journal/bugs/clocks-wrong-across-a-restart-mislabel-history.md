@@ -116,3 +116,10 @@ The guess that stored readings already showed the lead was half wrong. A change 
 A small lead in an old reading may be no more than a slow frame, and an error of 5 ms must not cost months. So under 500 ms the refusal takes in at most 10 minutes of one earlier reading.
 
 Still served before the verdict, with no test: to a reader without a leader, and by a leader whose hosts have yet to show the lead. For fast nodes that takes a host's second frame.
+
+## A second model's check of the first part
+
+It is accepted as a limit where the hosts restart in that outage too. Nothing then remembers which clock was mended, and the outages' lengths hide the rest.
+
+It is not accepted for a host that runs on, as in the known-issue test. The two histories leave the same records, but not the same host. In one its wall clock has run evenly against its raw monotonic clock, and in the other it has lost 300 ms.
+Only a pause of that host by just its error would hide that. A host that reported its clock's corrections would let the successor refuse the one and serve the other. That is not built, so this case stays open.

@@ -65,3 +65,12 @@ That is no limit of all designs: [two others](../confirmed-labels.md#options) wo
 | The leader stores only after a copy's receipt | A prompt write pays no extra message or wait |
 | Refuse the times after a record that only the leader has | A power cut refuses no time |
 | Drop a record that only the leader has | An acknowledged write survives the other copy's going back to a snapshot, which leaves the same disks |
+
+## A second model's check of that table
+
+It is not accepted as a limit, and the row stays open.
+
+- The first line names a cost, and no promise of the manual. The cost was never measured, and [the options](../confirmed-labels.md#options) reason that a prompt write would wait no longer.
+- The second line holds, but only for a power cut that finds a record on the leader's disk alone, and only for times from that record on. It is not every power cut: since copies hold late records, the two histories above leave different disks, as the acknowledged write is on a copy too.
+- The third line holds.
+- No line covers a pause of under twice the last write's latency. That follows from the allowance, which was chosen for throughput.
