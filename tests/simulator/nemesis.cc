@@ -334,6 +334,11 @@ Task<> Nemesis::jump_clock() {
 Task<> Nemesis::excuse_groups_led_by(const Machine& machine, Window times) {
   std::set<std::string> led;
   for (; world_.true_time() < times.to; co_await sleep_for(1ms)) {
+    // A node that is this slow may read no clock in time, and finds out only once it has its speed back.
+    if (step_times_[&machine] > 1ms) {
+      times.to = std::max(times.to, world_.true_time() + 1s + 10 * estate_.plan.latency);
+      for (const std::string& group : led) estate_.excuses.standstills[group].back().to = times.to;
+    }
     for (const GroupInfo& group : estate_.plan.groups) {
       const auto& entries = estate_.kv.snapshot().entries;
       const auto info = entries.find(group_key(group.name));
@@ -377,6 +382,7 @@ Task<> Nemesis::stand_still() {
   machine.process.resume();
   machine.claimed = false;
   co_await leave_clock_wrong(machine, -span, has_host ? &host : nullptr);
+  co_await watching.join();
 }
 
 Task<> Nemesis::leave_clock_wrong(Machine& machine, Duration error, Machine* with) {

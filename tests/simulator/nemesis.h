@@ -84,6 +84,7 @@ class Nemesis {
   size_t removed_ = 0;                    // Nodes that are not admitted again yet.
   const Machine* wrong_clock_ = nullptr;  // Until the others have had time to notice that it is mended.
   int network_faults_ = 0;
+  std::map<const Machine*, Duration> step_times_;
   size_t broken_ = 0;  // Processes whose journal may have failed, and that are not restarted yet.
   World& world_;
   std::deque<HostMachine>& hosts_;

@@ -15,10 +15,10 @@ Task<> Nemesis::slow_processors() {
   const Duration step = spread(world_, 100us, 20ms);
   const std::string who = nodes.size() == 1 ? nodes.front()->name() : "every node";
   spdlog::info("FAULT: each step of {} takes {} us", who, step / 1us);
-  for (Machine* node : nodes) node->process.set_step_time(step);
+  for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = step);
   co_await sleep_for(spread(world_, 500ms, 15s));
   spdlog::info("FAULT ENDS: {} has its speed back", who);
-  for (Machine* node : nodes) node->process.set_step_time({});
+  for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = {});
 }
 
 }  // namespace varve::sim
