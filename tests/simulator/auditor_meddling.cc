@@ -35,14 +35,15 @@ bool Auditor::may_be_taken_back(Timestamp label) const {
 
 // After a blackout, another's write looks like one that every journal has lost. That may cost only unproven
 // moments: those from one that was served as such, for as long as the host that was meddled with stayed down.
+// After a failover with a silent copy, the moment itself must have been served so.
 bool Auditor::may_seem_to_lack_writes(Timestamp label) const {
   const auto was_served = [&](bool as_unproven, Timestamp from) {
     return std::ranges::any_of(restored_, [&](const Restored& one) {
       return one.is_unproven == as_unproven && from <= one.label && one.label <= label;
     });
   };
-  return estate_.excuses.stopped_nodes.size() >= 2 && !was_served(false, label) &&
-         std::ranges::any_of(volumes_, [&](const Application* volume) {
+  return (estate_.excuses.stopped_nodes.size() >= 2 || was_served(true, label)) &&
+         !was_served(false, label) && std::ranges::any_of(volumes_, [&](const Application* volume) {
            const std::optional<Meddling>& meddling = volume->meddling;
            return meddling && meddling->down_since && label < meddling->at &&
                   was_served(true, *meddling->down_since);
@@ -103,9 +104,16 @@ void Auditor::check_meddling_is_shown() const {
     // vain.
     const Timestamp before = volume->meddling->safe_until;
     const Outage* early = find_outage(final_.gaps, before);
-    require(early == nullptr || estate_.excuses.allows_gap(group_.name, {early->from, before}) ||
-                may_be_taken_back(before) || estate_.excuses.stopped_nodes.size() >= 2 ||
-                estate_.excuses.gap_groups.contains(group_.name),
+    // A silent copy leaves doubt too. The gap may then take only what was never called exact.
+    const Outage* doubt = find_outage(final_.unproven, before);
+    const bool takes_only_unproven =
+        early != nullptr && doubt != nullptr && doubt->from <= early->from &&
+        std::ranges::none_of(restored_, [&](const Restored& one) {
+          return !one.is_unproven && early->from < one.label && one.label <= before;
+        });
+    require(early == nullptr || takes_only_unproven ||
+                estate_.excuses.allows_gap(group_.name, {early->from, before}) || may_be_taken_back(before) ||
+                estate_.excuses.stopped_nodes.size() >= 2 || estate_.excuses.gap_groups.contains(group_.name),
             "{}/{} was changed at {}, and its gap reaches back past {}", group_.name, volume->plan.name,
             clock_text(volume->meddling->at), clock_text(before));
     if (const std::optional<Timestamp> due = volume->meddling->gap_due) {
