@@ -6,9 +6,11 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
+#include <ranges>
 
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
+#include "base/runtime/scope.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
 #include "stored/pack/pack_reader.h"
@@ -23,6 +25,7 @@ struct Options {
   size_t cache = ReducerOptions{}.cache_size / kMiB;
   size_t disk_cache = 0;
   size_t batch = 64;
+  size_t in_flight = 1;
   size_t write_size = 32 * kMiB;
   std::filesystem::path scratch;
   bool has_index = false;
@@ -30,6 +33,7 @@ struct Options {
   bool restart = false;
   bool cold = false;
   double fill = 0;
+  double share = 1;
 };
 
 double cpu_seconds(clockid_t clock) {
@@ -56,21 +60,20 @@ class Run {
 
   // Returns the pieces of all the writes, in order.
   Task<std::vector<Piece>> ship(std::span<const HostWrite> writes) {
-    std::vector<Piece> pieces;
+    std::vector<std::vector<HostWrite>> batches;
     for (auto next = writes.begin(); next != writes.end();) {
-      std::vector<HostWrite> batch;
+      std::vector<HostWrite>& batch = batches.emplace_back();
       for (size_t size = 0; next != writes.end() && size < options_.batch * kMiB;) {
         size += batch.emplace_back(*next++).content.size();
       }
-      const Reduced reduced = co_await reducer_.value().reduce(std::move(batch));
-      for (const NewPack& pack : reduced.packs) {
-        const double before = cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
-        co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
-        store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
-      }
-      reducer_.value().announce(reduced.announcement);
-      for (const Recipe& recipe : reduced.recipes) pieces.insert(pieces.end(), recipe.begin(), recipe.end());
     }
+    std::vector<std::vector<Recipe>> recipes(batches.size());
+    co_await parallel_for(batches.size(), options_.in_flight, [&](size_t i) -> Task<> {
+      recipes[i] = co_await ship_batch(std::move(batches[i]));
+    });
+    std::vector<Piece> pieces;
+    for (const Recipe& recipe : std::views::join(recipes))
+      pieces.insert(pieces.end(), recipe.begin(), recipe.end());
     co_return pieces;
   }
 
@@ -114,6 +117,17 @@ class Run {
   std::optional<CountingDisk> disk;
 
  private:
+  Task<std::vector<Recipe>> ship_batch(std::vector<HostWrite> batch) {
+    Reduced reduced = co_await reducer_.value().reduce(std::move(batch));
+    for (const NewPack& pack : reduced.packs) {
+      const double before = cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+      co_await store.put(pack_key(pack.id), pack.content, Urgency::kData);
+      store_cpu_ += cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - before;
+    }
+    reducer_.value().announce(reduced.announcement);
+    co_return std::move(reduced.recipes);
+  }
+
   const Options& options_;
   Index* index_;
   Key key_{};
@@ -126,7 +140,8 @@ class Run {
 // Returns the ratio.
 Task<double> measure(const Options& options, const std::string& name, Index* index, Disk* disk) {
   const Stream stream = load_stream(options.folder, name);
-  const std::vector<HostWrite> writes = split(stream.writes, options.write_size);
+  std::vector<HostWrite> writes = split(stream.writes, options.write_size);
+  writes.resize(static_cast<size_t>(options.share * static_cast<double>(writes.size())));
   double megabytes = 0;
   for (const HostWrite& write : writes) megabytes += static_cast<double>(write.content.size()) / 1e6;
 
@@ -194,6 +209,8 @@ int main(int argc, char** argv) try {
   app.add_option("--effort", options.effort, "1 to 5");
   app.add_option("--cache", options.cache, "MiB");
   app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
+  app.add_option("--in-flight", options.in_flight, "Batches at once")->check(CLI::PositiveNumber);
+  app.add_option("--share", options.share, "Of the writes, from the first")->check(CLI::Range(0.0, 1.0));
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
   app.add_flag("--cold", options.cold, "Also measures what a read of 8 KiB downloads");
