@@ -34,6 +34,7 @@ struct Options {
   bool cold = false;
   double fill = 0;
   double share = 1;
+  size_t parts = 1;
 };
 
 double cpu_seconds(clockid_t clock) {
@@ -142,6 +143,7 @@ Task<double> measure(const Options& options, const std::string& name, Index* ind
   const Stream stream = load_stream(options.folder, name);
   std::vector<HostWrite> writes = split(stream.writes, options.write_size);
   writes.resize(static_cast<size_t>(options.share * static_cast<double>(writes.size())));
+  writes = side_by_side(writes, options.parts);
   double megabytes = 0;
   for (const HostWrite& write : writes) megabytes += static_cast<double>(write.content.size()) / 1e6;
 
@@ -211,6 +213,7 @@ int main(int argc, char** argv) try {
   app.add_option("--batch", options.batch, "MiB")->check(CLI::PositiveNumber);
   app.add_option("--in-flight", options.in_flight, "Batches at once")->check(CLI::PositiveNumber);
   app.add_option("--share", options.share, "Of the writes, from the first")->check(CLI::Range(0.0, 1.0));
+  app.add_option("--parts", options.parts, "Cuts streams in time, into groups")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
   app.add_flag("--cold", options.cold, "Also measures what a read of 8 KiB downloads");

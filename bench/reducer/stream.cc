@@ -93,4 +93,14 @@ std::vector<HostWrite> split(const std::vector<HostWrite>& writes, size_t size) 
   return parts;
 }
 
+std::vector<HostWrite> side_by_side(const std::vector<HostWrite>& writes, size_t parts) {
+  const size_t length = (writes.size() + parts - 1) / parts;
+  std::vector<HostWrite> mixed;
+  for (size_t step = 0; step < length; ++step) {
+    for (size_t i = step; i < writes.size(); i += length)
+      mixed.emplace_back(writes[i]).group = {(writes[i].group.value * parts) + (i / length)};
+  }
+  return mixed;
+}
+
 }  // namespace varve::bench

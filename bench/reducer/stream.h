@@ -18,4 +18,7 @@ Stream load_stream(const std::filesystem::path& folder, const std::string& name)
 // Cuts each write into writes of at most `size` bytes.
 std::vector<HostWrite> split(const std::vector<HostWrite>& writes, size_t size);
 
+// Cuts the writes in time into `parts`, which run at once, as groups of their own.
+std::vector<HostWrite> side_by_side(const std::vector<HostWrite>& writes, size_t parts);
+
 }  // namespace varve::bench
