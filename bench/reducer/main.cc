@@ -11,6 +11,7 @@
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
+#include "bench/reducer/split_reducer.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
 #include "stored/pack/pack_reader.h"
@@ -34,6 +35,7 @@ struct Options {
   bool cold = false;
   double fill = 0;
   double share = 1;
+  size_t caches = 1;
   size_t parts = 1;
 };
 
@@ -51,7 +53,7 @@ class Run {
   }
 
   void restart() {
-    reducer_.emplace(store, key_, index_,
+    reducer_.emplace(options_.caches, options_.scratch, store, key_, index_,
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
                                     .cache_size = options_.cache * kMiB,
                                     .effort = options_.effort,
@@ -135,7 +137,7 @@ class Run {
   uint64_t writer_ = runtime().random();
   uint32_t serial_ = 0;
   double store_cpu_ = 0;
-  std::optional<Reducer> reducer_;
+  std::optional<SplitReducer> reducer_;
 };
 
 // Returns the ratio.
@@ -214,6 +216,7 @@ int main(int argc, char** argv) try {
   app.add_option("--in-flight", options.in_flight, "Batches at once")->check(CLI::PositiveNumber);
   app.add_option("--share", options.share, "Of the writes, from the first")->check(CLI::Range(0.0, 1.0));
   app.add_option("--parts", options.parts, "Cuts streams in time, into groups")->check(CLI::PositiveNumber);
+  app.add_option("--caches", options.caches, "Lanes with caches of their own")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
   app.add_flag("--cold", options.cold, "Also measures what a read of 8 KiB downloads");
