@@ -11,7 +11,6 @@
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
 #include "base/runtime/scope.h"
-#include "bench/reducer/split_reducer.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
 #include "stored/pack/pack_reader.h"
@@ -35,7 +34,6 @@ struct Options {
   bool cold = false;
   double fill = 0;
   double share = 1;
-  size_t caches = 1;
   size_t parts = 1;
 };
 
@@ -53,7 +51,7 @@ class Run {
   }
 
   void restart() {
-    reducer_.emplace(options_.caches, options_.scratch, store, key_, index_,
+    reducer_.emplace(store, key_, index_,
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
                                     .cache_size = options_.cache * kMiB,
                                     .effort = options_.effort,
@@ -137,7 +135,7 @@ class Run {
   uint64_t writer_ = runtime().random();
   uint32_t serial_ = 0;
   double store_cpu_ = 0;
-  std::optional<SplitReducer> reducer_;
+  std::optional<Reducer> reducer_;
 };
 
 // Returns the ratio.
@@ -216,7 +214,6 @@ int main(int argc, char** argv) try {
   app.add_option("--in-flight", options.in_flight, "Batches at once")->check(CLI::PositiveNumber);
   app.add_option("--share", options.share, "Of the writes, from the first")->check(CLI::Range(0.0, 1.0));
   app.add_option("--parts", options.parts, "Cuts streams in time, into groups")->check(CLI::PositiveNumber);
-  app.add_option("--caches", options.caches, "Lanes with caches of their own")->check(CLI::PositiveNumber);
   app.add_option("--write-size", options.write_size, "Cuts longer writes")->check(CLI::PositiveNumber);
   app.add_flag("--restart", options.restart, "Empties the cache after the first copy");
   app.add_flag("--cold", options.cold, "Also measures what a read of 8 KiB downloads");
