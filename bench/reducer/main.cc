@@ -10,6 +10,7 @@
 
 #include "base/io/local_disk.h"
 #include "base/runtime/event_loop.h"
+#include "base/runtime/machine.h"
 #include "base/runtime/scope.h"
 #include "bench/reducer/stand_ins.h"
 #include "bench/reducer/stream.h"
@@ -54,6 +55,7 @@ class Run {
     reducer_.emplace(store, key_, index_,
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
                                     .cache_size = options_.cache * kMiB,
+                                    .cores = usable_cores(),
                                     .effort = options_.effort,
                                     .disk = disk ? &*disk : nullptr,
                                     .disk_cache_size = options_.disk_cache * kMiB});

@@ -45,7 +45,8 @@ void Estate::create(const EstateOptions& options) {
   for (const char* name : {"cluster.toml", "recovery-kit.toml", "admin.toml", "host.toml"}) {
     require_absent(path(name));
   }
-  Config layout{.node = {.journal_size = kGiB}};
+  // Its nodes share a machine, so none may size its memory as if it were alone.
+  Config layout{.node = {.journal_size = kGiB, .cache_size = 768 * kMiB}};
   if (!options.kit.empty()) {
     layout.store = load_recovery_kit(options.kit);
   } else if (options.store_url.empty()) {

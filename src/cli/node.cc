@@ -6,6 +6,7 @@
 #include "base/io/kept_program.h"
 #include "base/io/local_disk.h"
 #include "base/io/paced_disk.h"
+#include "base/runtime/machine.h"
 #include "base/util/defer.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
@@ -18,7 +19,7 @@
 namespace varve::cli {
 namespace {
 
-// With fewer, a batch's bases would leave the reducer's cache before it came to them.
+// With fewer, a batch's bases would not fit in the reducer's cache.
 constexpr uint64_t kBatchesInCache = 6;
 constexpr uint64_t kSmallestBatch = 16 * kMiB;
 
@@ -26,6 +27,11 @@ constexpr uint64_t kSmallestBatch = 16 * kMiB;
 constexpr uint64_t kBatchesOfRecentRecords = 2;
 
 constexpr Duration kLongStart = 15s;
+
+// What the cores reduce in about 15 s of a burst. With the most, a node stays within 8 GB.
+uint64_t cache_size_for_this_machine() {
+  return std::min<uint64_t>({usable_cores() * 384 * kMiB, usable_memory() / 6, 3 * kGiB});
+}
 
 Task<> serve(Invocation& invocation) {
   const Config& config = invocation.config();
@@ -50,8 +56,9 @@ Task<> serve(Invocation& invocation) {
   }));
   S3Store& store = invocation.configured_store();
   const Bucket bucket{store, *config.store.encryption_key};
+  const uint64_t cache_size = config.node.cache_size.value_or(cache_size_for_this_machine());
   const uint64_t batch_bytes =
-      std::clamp(config.node.cache_size / kBatchesInCache, kSmallestBatch, ShipOptions{}.batch_bytes);
+      std::clamp(cache_size / kBatchesInCache, kSmallestBatch, ShipOptions{}.batch_bytes);
   Scope starting;
   starting.spawn([&]() -> Task<> {
     co_await sleep_for(kLongStart);
@@ -83,8 +90,9 @@ Task<> serve(Invocation& invocation) {
        .scratch = {config.node.data_dir,
                    config.node.journal_size + upload_cache_size(config.node) + disk_cache_size(config.node)},
        .ship = {.batch_bytes = batch_bytes,
-                .cache_size = config.node.cache_size,
+                .cache_size = cache_size,
                 .disk_cache_size = disk_cache_size(config.node),
+                .cores = usable_cores(),
                 .effort = config.node.effort},
        .link = {{config.store.uplink, config.store.background_reads},
                 std::bind_front(&S3Store::set_upload_rate, &store),

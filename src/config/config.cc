@@ -200,7 +200,7 @@ void require_node(const Config& config) {
 
 void check_node_settings(const NodeConfig& node) {
   if (node.journal_size < 64 * kMiB) throw Error(ErrorCode::kUsage, "a journal must be at least 64MiB");
-  if (std::min(node.cache_size, node.index_memory) < 16 * kMiB) {
+  if (std::min(node.cache_size.value_or(UINT64_MAX), node.index_memory) < 16 * kMiB) {
     throw Error(ErrorCode::kUsage, "node.cache_size and node.index_memory must each be at least 16MiB");
   }
 }

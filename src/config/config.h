@@ -41,7 +41,7 @@ struct NodeConfig {
   // measured: see journal/bugs/copies-stay-in-one-rack.md.
   std::string zone;
   uint64_t journal_size = 64 * kGiB;
-  uint64_t cache_size = 768 * kMiB;    // Recent data that new writes are compared with.
+  std::optional<uint64_t> cache_size;  // Memory for recent data, which new writes are compared with.
   std::optional<uint64_t> disk_cache;  // Disk space for older such data. Without one, half the journal's.
   uint64_t index_memory = 4 * kGiB;
   std::optional<uint64_t> upload_cache;  // Disk space for its last uploads. See node/admin/disk_room.h.

@@ -175,7 +175,7 @@ const std::vector<Setting>& all_settings() {
       setting<Folder, kNode, &NodeConfig::data_dir>("node.data_dir", "Holds the journal and the index"),
       setting<Text, kNode, &NodeConfig::zone>("node.zone", "Its failure domain, such as a rack"),
       setting<Size, kNode, &NodeConfig::journal_size>("node.journal_size", "Disk space for the journal"),
-      setting<Size, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
+      setting<SizeOrAuto, kNode, &NodeConfig::cache_size>("node.cache_size", "Memory for recent data"),
       setting<SizeOrAuto, kNode, &NodeConfig::disk_cache>("node.disk_cache",
                                                           "Disk space for less recent data"),
       setting<Size, kNode, &NodeConfig::index_memory>("node.index_memory", "The limit for its index shard"),

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <map>
 
+#include "base/runtime/machine.h"
 #include "base/runtime/scope.h"
 #include "base/runtime/spare_time.h"
 #include "base/runtime/thread_pool.h"
@@ -133,12 +134,10 @@ struct EventLoop::State {
   Signal stop;
 
   std::optional<SpareTime> spare_time;
-  std::optional<ThreadPool> compute{std::in_place, "varve-compute",
-                                    std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
-  std::optional<ThreadPool> brief{std::in_place, "varve-brief",
-                                  std::max(1U, std::thread::hardware_concurrency()), kComputeNiceness};
-  std::optional<ThreadPool> deferrable{std::in_place, "varve-deferrable",
-                                       std::max(1U, std::thread::hardware_concurrency() / 4),
+  size_t cores = usable_cores();
+  std::optional<ThreadPool> compute{std::in_place, "varve-compute", cores, kComputeNiceness};
+  std::optional<ThreadPool> brief{std::in_place, "varve-brief", cores, kComputeNiceness};
+  std::optional<ThreadPool> deferrable{std::in_place, "varve-deferrable", std::max<size_t>(1, cores / 4),
                                        kComputeNiceness};
   std::optional<ThreadPool> urgent{std::in_place, "varve-urgent", kUrgentThreads, 0};
   std::optional<ThreadPool> blocking{std::in_place, "varve-blocking", kBlockingThreads, 0,

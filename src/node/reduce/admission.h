@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <vector>
 
 #include "base/util/bytes.h"
@@ -10,15 +11,16 @@
 namespace varve {
 
 // Each volume has a credit of bytes. It starts full, and writes earn more, above all those that match.
+// Any thread may use it.
 class Admission {
  public:
   void earn(uint64_t volume, size_t written, size_t matched) {
-    int64_t& credit = credit_of(volume);
-    credit = std::min(credit + static_cast<int64_t>(written / kTrickle + matched * kReward), kFull);
+    std::atomic<int64_t>& spent = spent_by(volume);
+    spent -= std::min<int64_t>(static_cast<int64_t>(written / kTrickle + matched * kReward), spent);
   }
 
-  bool has_credit(uint64_t volume) { return credit_of(volume) > 0; }
-  void spend(uint64_t volume, size_t bytes) { credit_of(volume) -= static_cast<int64_t>(bytes); }
+  bool has_credit(uint64_t volume) { return spent_by(volume) < kFull; }
+  void spend(uint64_t volume, size_t bytes) { spent_by(volume) += static_cast<int64_t>(bytes); }
 
  private:
   static constexpr int64_t kFull = kGiB;
@@ -26,9 +28,9 @@ class Admission {
   static constexpr size_t kReward = 16;
 
   // Volumes that share a place share a credit.
-  int64_t& credit_of(uint64_t volume) { return credits_[volume % credits_.size()]; }
+  std::atomic<int64_t>& spent_by(uint64_t volume) { return spent_[volume % spent_.size()]; }
 
-  std::vector<int64_t> credits_ = std::vector<int64_t>(16381, kFull);
+  std::vector<std::atomic<int64_t>> spent_ = std::vector<std::atomic<int64_t>>(16381);
 };
 
 }  // namespace varve

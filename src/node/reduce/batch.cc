@@ -7,16 +7,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kShareSize = 8 * kMiB;
-constexpr size_t kPackLiterals = 64 * kMiB;
-
-// Of a fold's bytes, the share that zstd leaves of them, and of its text if that matches nothing.
-struct Sealed {
-  double as_it_came = 0;
-  double unfolded = 0;
-};
-constexpr Sealed kSealedEntropyCoded{1, 1};
-constexpr Sealed kSealedBlocks{0.85, 0.65};
+constexpr size_t kShareSize = 4 * kMiB;
 
 void cut_into_blocks(Block rest, uint64_t thinning, std::vector<Block>& blocks) {
   for (size_t at = 0; at < rest.content.size(); at += kMaxBlock) {
@@ -33,7 +24,8 @@ void cut_into_blocks(Block rest, uint64_t thinning, std::vector<Block>& blocks) 
 
 // A write that a fold covers moves up behind the fold's first, since each frame that has a part of a fold
 // needs all of its content.
-Batch::Batch(std::vector<HostWrite> writes, std::vector<FoundFold> folds) : writes_(std::move(writes)) {
+Batch::Batch(std::vector<HostWrite> writes, std::vector<FoundFold> folds, size_t lanes, size_t least_lane)
+    : writes_(std::move(writes)) {
   std::vector<size_t> order(writes_.size());
   std::iota(order.begin(), order.end(), 0);
   std::vector<std::pair<size_t, size_t>> places(writes_.size());
@@ -66,7 +58,35 @@ Batch::Batch(std::vector<HostWrite> writes, std::vector<FoundFold> folds) : writ
       add_part(index, range, rest);
     }
   }
-  if (share_starts_.back() < parts_.size()) share_starts_.push_back(parts_.size());
+  cut_into_lanes(std::max(size_ / lanes, 2 * least_lane));
+}
+
+// No lane has less than half of the usual size, since each costs a pack.
+void Batch::cut_into_lanes(size_t usual_size) {
+  const auto group_of = [&](size_t part) { return writes_[parts_[part].write].group; };
+  const auto size_of = [&](size_t part) { return parts_[part].piece.length + parts_[part].unfolded; };
+  std::map<GroupId, size_t> groups;
+  for (size_t part = 0; part < parts_.size(); ++part) groups[group_of(part)] += size_of(part);
+  size_t done = 0;
+  size_t before_share = 0;
+  size_t before_lane = 0;
+  for (size_t next = 1; next <= parts_.size(); ++next) {
+    done += size_of(next - 1);
+    const size_t lane = done - before_lane;
+    const bool ends_lane = next == parts_.size() || (group_of(next) != group_of(next - 1) &&
+                                                     lane + groups[group_of(next)] > usual_size &&
+                                                     std::min(lane, size_ - done) >= usual_size / 2);
+    if (!ends_lane && done - before_share < kShareSize) continue;
+    share_starts_.push_back(next);
+    before_share = done;
+    if (!ends_lane) continue;
+    lane_starts_.push_back(shares());
+    before_lane = done;
+  }
+}
+
+std::span<Batch::Part> Batch::parts_of(size_t first_share, size_t shares) {
+  return std::span(parts_).first(share_starts_[first_share + shares]).subspan(share_starts_[first_share]);
 }
 
 void Batch::add_part(size_t write, Range left, std::span<const PartCover> covers) {
@@ -85,14 +105,12 @@ void Batch::add_part(size_t write, Range left, std::span<const PartCover> covers
     if (std::exchange(fold.is_scheduled, true)) continue;
     part.new_folds.push_back(cover->fold);
     size_ += content;
-    unfolded_ += content;
+    part.unfolded += content;
   }
-  if (size_ >= share_starts_.size() * kShareSize) share_starts_.push_back(parts_.size());
 }
 
 void Batch::scan(size_t share, uint64_t thinning) {
-  for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i) {
-    Part& part = parts_[i];
+  for (Part& part : parts_of(share, 1)) {
     const HostWrite& write = writes_[part.write];
     const ByteView content = write.content.view().subspan(part.offset, part.piece.length);
     if (part.covers.empty() && is_all_zero(content)) continue;
@@ -121,126 +139,31 @@ void Batch::scan(size_t share, uint64_t thinning) {
   }
 }
 
-void Batch::prepare_to_match_early() {
-  std::vector<Block*> blocks;
-  for (Part& part : parts_) {
-    for (const size_t fold : part.new_folds) {
-      for (Block& block : folds_[fold].blocks) blocks.push_back(&block);
-    }
-    for (Block& block : part.blocks) blocks.push_back(&block);
+bool Batch::is_much_unfolded(std::span<const Part> parts) {
+  size_t written = 0;
+  size_t unfolded = 0;
+  for (const Part& part : parts) {
+    written += part.piece.length;
+    unfolded += part.unfolded;
   }
-  give_stand_ins(blocks);
+  return unfolded > (written + unfolded) / 16;
 }
 
-void Batch::match_early(size_t share, FrameCache& cache, bool refines) {
-  Matcher matcher(cache, refines);
-  for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i) {
-    for (const size_t fold : parts_[i].new_folds) {
-      for (Block& block : folds_[fold].blocks) matcher.match_early(block);
-    }
-    for (Block& block : parts_[i].blocks) {
-      if (block.content.size() == kMaxBlock) matcher.match_early(block);
-    }
-  }
-}
-
-std::vector<CachedFrame::Base> Batch::early_sources() const {
-  std::vector<CachedFrame::Base> sources;
-  for (size_t share = 0; share < shares(); ++share) {
-    for_each_block(share, [&](const Block& block) {
-      if (!block.early_matches) return;
-      for (const EarlyMatch& match : *block.early_matches) {
-        if (match.block == nullptr && (sources.empty() || sources.back().serial != match.frame.serial))
-          sources.push_back(match.frame);
-      }
-    });
-  }
-  return sources;
-}
-
-std::vector<Hook> Batch::hooks() const {
+std::vector<Hook> Batch::hooks_of(std::span<const Part> parts) const {
   std::vector<Hook> hooks;
-  for (size_t share = 0; share < shares(); ++share) {
-    for_each_block(share, [&](const Block& block) {
-      for (const Anchor& anchor : block.anchors) {
-        if (is_hook(anchor.key) && block.may_copy) hooks.push_back(anchor.key);
-      }
-    });
-  }
+  for_each_block_of(parts, folds_, [&](const Block& block) {
+    for (const Anchor& anchor : block.anchors) {
+      if (is_hook(anchor.key) && block.may_copy) hooks.push_back(anchor.key);
+    }
+  });
   std::ranges::sort(hooks);
   hooks.erase(std::unique(hooks.begin(), hooks.end()), hooks.end());
   return hooks;
 }
 
-void Batch::skip_zeros() {
-  while (!is_built() && parts_[built_].is_zeros()) ++built_;
-}
-
-void Batch::build_part(Part& part, FrameBuilder& builder, FrameId frame) {
-  const HostWrite& write = writes_[part.write];
-  for (const PartCover& cover : part.covers) {
-    BatchFold& fold = folds_[cover.fold];
-    const std::optional<FrameId> before = std::exchange(fold.frame, frame);
-    if (before == frame) continue;
-    const size_t literals = builder.literal_count();
-    fold.from = builder.add_fold(fold.blocks, fold.unfolded.text_length, fold.unfolded.length);
-    if (before) continue;
-    const double unmatched = static_cast<double>(builder.literal_count() - literals) /
-                             static_cast<double>(fold.unfolded.content.size());
-    const Sealed sealed = fold.is_entropy_coded ? kSealedEntropyCoded : kSealedBlocks;
-    savings_[volume_key(write)] +=
-        static_cast<size_t>(fold.unfolded.length * (sealed.as_it_came - (unmatched * sealed.unfolded)));
-  }
-  part.piece.pack = frame.pack;
-  part.piece.offset = builder.end();
-  auto block = part.blocks.begin();
-  for (const PartCover& cover : part.covers) {
-    while (block != part.blocks.end() && block->address < write.offset + cover.range.offset)
-      builder.add(*block++);
-    builder.add_folded(folds_[cover.fold].from + cover.from,
-                       write.content.view().subspan(cover.range.offset, cover.range.length));
-  }
-  while (block != part.blocks.end()) builder.add(*block++);
-}
-
-std::vector<BuiltFrame> Batch::build_pack(FrameCache& cache, PackId pack, const FramePlan& plan,
-                                          std::set<PackId>& leans_on) {
-  // Beginning a frame pushes old ones out of the cache, and early matches were read through those too.
-  if (frames_.empty()) cache.list_packs(early_sources(), leans_on);
-  std::vector<BuiltFrame> frames;
-  uint64_t offset = 0;
-  size_t literals = 0;
-  while (!is_built() && frames.size() < kMaxFramesInPack && literals < kPackLiterals) {
-    const FrameId id{pack, static_cast<uint8_t>(frames.size())};
-    FrameBuilder builder(cache, id, offset, plan, parts_[built_].size);
-    std::vector<OwnPiece> pieces;
-    BlockSums sums;
-    for (; !is_built() && builder.has_room_for(parts_[built_].size); ++built_, skip_zeros()) {
-      Part& part = parts_[built_];
-      build_part(part, builder, id);
-      pieces.push_back(
-          {static_cast<uint32_t>(part.piece.offset - offset), part.piece.length, part.piece.checksum});
-      if (!part.sums.empty()) sums.add({part.piece.offset, part.piece.length}, part.sums);
-    }
-    offset = builder.end();
-    CachedFrame& frame = *frames_.emplace_back(builder.cached());
-    frames.emplace_back(builder.finish()).frame.pieces = std::move(pieces);
-    frames.back().sums = std::move(sums);
-    cache.list_packs({&frame.self, 1}, leans_on);
-    literals += frame.frame.literals.size();
-  }
-  return frames;
-}
-
-void Batch::release_inputs() {
-  for (const auto& frame : std::exchange(frames_, {})) frame->inputs = std::vector<CachedFrame::Input>();
-}
-
-std::vector<Recipe> Batch::finish() {
-  release_inputs();
-  folds_.clear();
-  std::vector<Recipe> recipes(std::exchange(writes_, {}).size());
-  for (const Part& part : std::exchange(parts_, {})) recipes[part.write].push_back(part.piece);
+std::vector<Recipe> Batch::recipes() const {
+  std::vector<Recipe> recipes(writes_.size());
+  for (const Part& part : parts_) recipes[part.write].push_back(part.piece);
   return recipes;
 }
 

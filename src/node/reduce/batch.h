@@ -1,4 +1,4 @@
-// The writes of one call, on their way from blocks to frames. No I/O: any thread may work on it.
+// The writes of one call, cut into lanes, shares, parts and blocks. No I/O: any thread may work on it.
 #pragma once
 
 #include "node/reduce/frame_builder.h"
@@ -8,7 +8,11 @@ namespace varve {
 
 class Batch {
  public:
-  explicit Batch(std::vector<HostWrite> writes, std::vector<FoundFold> folds = {});
+  // It gets about `lanes` lanes, unless its groups are fewer, or one would be smaller than `least_lane`.
+  Batch(std::vector<HostWrite> writes, std::vector<FoundFold> folds, size_t lanes, size_t least_lane);
+
+  // See lane.h.
+  size_t lanes() const { return lane_starts_.size() - 1; }
 
   // With the folds' contents.
   size_t size() const { return size_; }
@@ -19,42 +23,21 @@ class Batch {
   void scan(size_t share, uint64_t thinning);
 
   void for_each_block(size_t share, const auto& visit) const {
-    for (size_t i = share_starts_[share]; i < share_starts_[share + 1]; ++i) {
-      for (const size_t fold : parts_[i].new_folds) std::ranges::for_each(folds_[fold].blocks, visit);
-      std::ranges::for_each(parts_[i].blocks, visit);
-    }
+    const size_t first = share_starts_[share];
+    for_each_block_of(std::span(parts_).subspan(first, share_starts_[share + 1] - first), folds_, visit);
   }
 
-  // Matching is what takes longest for a batch with folds, so its long blocks are first compared with the
-  // frames of earlier batches, and with the blocks before them. The shares may run side by side, while
-  // nothing changes the cache. Prepare once every share is scanned.
-  bool has_folds() const { return !folds_.empty(); }
-  bool is_much_unfolded() const { return unfolded_ > size_ / 16; }
-  void prepare_to_match_early();
-  void match_early(size_t share, FrameCache& cache, bool refines);
+  bool is_much_unfolded() const { return is_much_unfolded(parts_); }
 
   // Sorted, each once. Needs every share scanned.
-  std::vector<Hook> hooks() const;
+  std::vector<Hook> hooks() const { return hooks_of(parts_); }
 
-  // Builds the frames of one pack, and drops the writes after the last.
-  bool is_built() const { return built_ == parts_.size(); }
-  std::vector<BuiltFrame> build_pack(FrameCache& cache, PackId pack, const FramePlan& plan,
-                                     std::set<PackId>& leans_on);
-
-  // Moves on to the next part that needs a frame. Call it once before the first pack.
-  void skip_zeros();
-
-  // About how many bytes each volume's folds have saved, by its key.
-  const std::map<uint64_t, size_t>& savings() const { return savings_; }
-
-  // Ends the batch: the cache no longer points into the writes.
-  std::vector<Recipe> finish();
-
-  ~Batch() { release_inputs(); }
-  Batch(const Batch&) = delete;
-  Batch& operator=(const Batch&) = delete;
+  // One for each write. Needs every lane built.
+  std::vector<Recipe> recipes() const;
 
  private:
+  friend class BatchLane;
+
   struct PartCover {
     Range range;  // In the write.
     size_t fold = 0;
@@ -79,24 +62,31 @@ class Batch {
     std::vector<PartCover> covers;  // In order, and disjoint.
     std::vector<size_t> new_folds;  // Those that no earlier part has.
     size_t size = 0;                // With all its folds' contents.
+    size_t unfolded = 0;            // The contents of its new folds.
     std::vector<uint32_t> sums;     // Of its 4 KiB blocks, if it has several, and they are the volume's.
     bool is_zeros() const { return blocks.empty() && covers.empty(); }
   };
 
+  // In the order in which they are stored.
+  static void for_each_block_of(auto parts, auto& folds, const auto& visit) {
+    for (auto& part : parts) {
+      for (const size_t fold : part.new_folds) std::ranges::for_each(folds[fold].blocks, visit);
+      std::ranges::for_each(part.blocks, visit);
+    }
+  }
+
+  static bool is_much_unfolded(std::span<const Part> parts);
+  std::vector<Hook> hooks_of(std::span<const Part> parts) const;
+  std::span<Part> parts_of(size_t first_share, size_t shares);
   void add_part(size_t write, Range left, std::span<const PartCover> covers);
-  void build_part(Part& part, FrameBuilder& builder, FrameId frame);
-  std::vector<CachedFrame::Base> early_sources() const;
-  void release_inputs();
+  void cut_into_lanes(size_t usual_size);
 
   std::vector<HostWrite> writes_;
   std::vector<BatchFold> folds_;
-  std::map<uint64_t, size_t> savings_;
   size_t size_ = 0;
-  size_t unfolded_ = 0;
-  std::vector<Part> parts_;  // In the order in which they are stored.
-  std::vector<size_t> share_starts_{0};
-  size_t built_ = 0;
-  std::vector<std::shared_ptr<CachedFrame>> frames_;
+  std::vector<Part> parts_;              // In the order in which they are stored.
+  std::vector<size_t> share_starts_{0};  // Among the parts.
+  std::vector<size_t> lane_starts_{0};   // Among the shares.
 };
 
 }  // namespace varve

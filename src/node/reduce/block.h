@@ -18,8 +18,7 @@ constexpr uint32_t kMaxFoldedPiece = kMaxBlock;
 // Of a piece and the contents of its folds together.
 constexpr uint32_t kMaxPieceWithFolds = 12 * kMiB;
 
-// A range of a block that an earlier block of its batch holds, or a frame from before the batch. That frame
-// may have left the cache since.
+// A range of a block that an earlier block of its lane holds, or a frame from before the lane.
 struct EarlyMatch {
   uint32_t begin = 0;
   uint32_t end = 0;

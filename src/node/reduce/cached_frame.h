@@ -53,10 +53,13 @@ struct CachedFrame {
     uint64_t serial = 0;
   };
 
+  static constexpr uint64_t kStandIn = UINT64_MAX;
+
   FrameName name;
+  uint64_t lane = 0;  // That built it here, if any did, or kStandIn.
   Frame frame;
   std::vector<Base> bases;    // One for each source of the steps. An old frame has none.
-  std::vector<Input> inputs;  // The whole content, while its batch is being matched.
+  std::vector<Input> inputs;  // The whole content, for the lane that builds it.
 
   // A slice has these instead of a name.
   std::vector<Run> runs;
@@ -66,10 +69,9 @@ struct CachedFrame {
   // The cache's own.
   Base self;
   size_t charged = 0;
-  uint64_t last_walk = 0;
-  uint64_t last_batch = 0;
   std::list<std::shared_ptr<CachedFrame>>::iterator age;
 
+  bool is_stand_in() const { return lane == kStandIn; }
   bool is_slice() const { return !runs.empty(); }
   bool names_any(const std::set<PackId>& packs) const {
     return std::ranges::any_of(names, [&](const FrameName& one) { return packs.contains(one.id.pack); });
@@ -100,15 +102,8 @@ struct OldFrame {
     }
   }
 
-  // For a slice.
-  void find_rows() {
-    fine_anchors.reserve(frame->frame.length() / kFineAnchorSpan * 9 / 8);
-    find_fine_anchors(frame->frame.literals, 0, fine_anchors);
-  }
-
   std::shared_ptr<CachedFrame> frame;
   std::vector<Anchor> anchors;
-  std::vector<Anchor> fine_anchors;
 };
 
 }  // namespace varve

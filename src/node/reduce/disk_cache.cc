@@ -14,7 +14,6 @@ constexpr size_t kMaxRead = 256 * kKiB;
 constexpr size_t kMaxSkipped = 16 * kKiB;
 
 constexpr size_t kParallelLookups = 8;
-constexpr int kRounds = 4;
 constexpr size_t kReadsInJob = 32;
 
 constexpr Duration kPatience = 2s;
@@ -145,42 +144,28 @@ Task<> DiskCache::for_each_block(const Batch& batch, Visit visit) {
   });
 }
 
-// Room is made first, since what leaves memory during the batch must be read as well, and that takes more
-// room. Returns one clue for each slice, in their order.
+// Returns one clue for each slice, in their order.
 Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clue>> by_share,
-                                                     FrameCache& memory, size_t growth, size_t budget) {
+                                                     const CacheView& memory, size_t budget) {
   const auto is_in_memory = [&](const Clue& clue) {
     return clue.volume ? memory.find(memory.addresses(), clue.key).frame != nullptr
                        : memory.finds(clue.key, {clue.content, kAnchorSpan});
   };
-  std::map<Span, Clue> chosen;
-  size_t bytes = 0;
-  for (int round = 0; round < kRounds && bytes < budget; ++round) {
-    if (!co_await offload(Pool::kCompute, [&] { return memory.make_room(growth + bytes); }) && round > 0)
-      break;
-    std::vector<std::vector<Clue>> lacking(by_share.size());
-    co_await parallel_for(by_share.size(), kParallelLookups, [&](size_t share) {
-      return offload(Pool::kCompute, [&, share] {
-        std::vector<Clue> served;
-        for (const Clue& clue : by_share[share])
-          (is_in_memory(clue) ? served : lacking[share]).push_back(clue);
-        by_share[share] = std::move(served);
-      });
-    });
-    co_await offload(Pool::kCompute, [&] {
-      // If the budget is short, a page's newest slice is worth more than another page's old one, or a guess.
-      std::vector<Clue> clues = joined(lacking);
-      std::ranges::stable_sort(clues, std::greater{},
-                               [](const Clue& clue) { return std::pair(!clue.volume, clue.slice); });
-      for (auto clue = clues.begin(); clue != clues.end() && bytes < budget; ++clue) {
-        const auto [place, is_new] = chosen.try_emplace(clue->slice, *clue);
-        if (is_new) bytes += clue->slice.end - clue->slice.begin + FrameCache::kEntryOverhead;
-        if (!clue->volume) place->second = *clue;
-      }
-    });
-  }
+  co_await parallel_for(by_share.size(), kParallelLookups, [&](size_t share) {
+    return offload(Pool::kCompute, [&, share] { std::erase_if(by_share[share], is_in_memory); });
+  });
   co_return co_await offload(Pool::kCompute, [&] {
-    if (bytes >= budget) memory.make_room(growth + bytes);
+    // If the budget is short, a page's newest slice is worth more than another page's old one, or a guess.
+    std::vector<Clue> lacking = joined(by_share);
+    std::ranges::stable_sort(lacking, std::greater{},
+                             [](const Clue& clue) { return std::pair(!clue.volume, clue.slice); });
+    std::map<Span, Clue> chosen;
+    size_t bytes = 0;
+    for (auto clue = lacking.begin(); clue != lacking.end() && bytes < budget; ++clue) {
+      const auto [place, is_new] = chosen.try_emplace(clue->slice, *clue);
+      if (is_new) bytes += clue->slice.end - clue->slice.begin + FrameCache::kEntryOverhead;
+      if (!clue->volume) place->second = *clue;
+    }
     std::vector<Clue> clues;
     for (const auto& [slice, clue] : std::exchange(chosen, {})) clues.push_back(clue);
     return clues;
@@ -265,8 +250,8 @@ Task<> DiskCache::keep_again(std::span<const MarkedSlice> slices, SliceOrigin or
   file_.keep(co_await offload(Pool::kCompute, [&] { return wrap_again(slices, origin); }));
 }
 
-Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& memory, size_t growth,
-                                              size_t budget, std::vector<OldFrame> lent) {
+Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheView& memory, size_t budget,
+                                              std::vector<OldFrame> lent) {
   std::vector<std::vector<Clue>> by_share(batch.shares());
   std::atomic<size_t> by_anchors = 0;
   if (file_.is_ready() && held() > 0) {
@@ -278,10 +263,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, FrameCache& me
   }
   resembled_.add(by_anchors * kBytesPerMark);
   std::vector<Span> slices;
-  co_await offload(Pool::kCompute, [&] {
-    for (const OldFrame& slice : lent) growth += slice.frame->frame.memory() + FrameCache::kEntryOverhead;
-  });
-  const std::vector<Clue> chosen = co_await choose(std::move(by_share), memory, growth, budget);
+  const std::vector<Clue> chosen = co_await choose(std::move(by_share), memory, budget);
   co_await offload(Pool::kCompute, [&] {
     for (size_t share = 0; share < batch.shares(); ++share) {
       batch.for_each_block(share, [&](const Block& block) {

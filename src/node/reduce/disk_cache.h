@@ -52,9 +52,8 @@ class DiskCache {
   Task<> warm_up();
 
   // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
-  // Makes room there for them, and for `growth` more. Nobody else may use `memory` meanwhile. Those that
-  // would soon be overwritten are kept again. Of `lent`, the usable ones come back too.
-  Task<std::vector<OldFrame>> recall(const Batch& batch, FrameCache& memory, size_t growth, size_t budget,
+  // Those that would soon be overwritten are kept again. Of `lent`, the usable ones come back too.
+  Task<std::vector<OldFrame>> recall(const Batch& batch, const CacheView& memory, size_t budget,
                                      std::vector<OldFrame> lent);
 
   // The rest is for node/reduce/peer_caches.h.
@@ -106,8 +105,8 @@ class DiskCache {
   void look_up_pages(const Block& block, std::vector<Clue>& clues);
   Task<> for_each_block(const Batch& batch, Visit visit);
   static Task<std::set<PackId>> packs_of(std::span<const OldFrame> slices);
-  static Task<std::vector<Clue>> choose(std::vector<std::vector<Clue>> by_share, FrameCache& memory,
-                                        size_t growth, size_t budget);
+  static Task<std::vector<Clue>> choose(std::vector<std::vector<Clue>> by_share, const CacheView& memory,
+                                        size_t budget);
   static std::vector<Spans> plan_reads(Spans slices);
   Task<> read_all(std::span<const Spans> reads, Take take);
   Task<> drop_unusable(std::vector<OldFrame>& slices);

@@ -52,15 +52,15 @@ void extend(std::vector<Step>& steps, Step step) {
 
 }  // namespace
 
-FrameBuilder::FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan,
+FrameBuilder::FrameBuilder(const CacheView& cache, FrameId id, uint64_t offset, const FramePlan& plan,
                            size_t first_size)
     : cache_(cache),
       matcher_(cache, plan.refines),
       plan_(plan),
       literal_room_(std::max(plan.literal_limit + kUsualPiece, first_size)),
-      literals_(cache.slabs().reserve(literal_room_)) {
+      literals_(cache.slabs().take(literal_room_)) {
   built_->name = {id, {id.pack, offset}};
-  built_->frame.literals_owner = literals_;
+  built_->frame.literals_owner = literals_.data;
   cache_.add(built_);
   cached_sources_[built_.get()] = stored_sources_[id] = Step::kSelf;
   if (plan.cuts_slices) stored_.cutter = std::make_unique<SliceCutter>(cache_, *built_);
@@ -82,8 +82,8 @@ void FrameBuilder::append(const Step& cached, const Step& stored) {
 void FrameBuilder::add_literal(ByteView content) {
   if (content.empty()) return;
   const uint32_t used = size32(built_->frame.literals);
-  std::memcpy(literals_.get() + used, content.data(), content.size());
-  built_->frame.literals = {literals_.get(), used + content.size()};
+  std::memcpy(literals_.data.get() + used, content.data(), content.size());
+  built_->frame.literals = {literals_.data.get(), used + content.size()};
   const Step step{.length = size32(content), .from = used};
   append(step, step);
 }
@@ -264,10 +264,10 @@ void FrameBuilder::add_folded(uint32_t from, ByteView content) {
 
 BuiltFrame FrameBuilder::finish() {
   Frame& frame = built_->frame;
-  cache_.slabs().use(frame.literals.size());
+  cache_.slabs().give_back(literals_, frame.literals.size());
   frame.steps.shrink_to_fit();
   built_->name.content.length = frame.length();
-  cache_.charge(*built_);
+  cache_.finish(*built_);
   std::vector<Hook>& hooks = stored_.hooks;
   std::ranges::sort(hooks);
   hooks.erase(std::unique(hooks.begin(), hooks.end()), hooks.end());

@@ -15,7 +15,7 @@ struct BuiltFrame {
   Frame frame;  // As it is stored.
   std::vector<PackRange> bases;
   std::vector<Hook> hooks;  // Of its literals: another node can use nothing else without fetching the bases.
-  std::unique_ptr<SliceCutter> cutter;  // If the plan has slices. It is of use only until the batch ends.
+  std::unique_ptr<SliceCutter> cutter;  // If the plan has slices. It is of use only until the lane ends.
   BlockSums sums;
 };
 
@@ -30,13 +30,13 @@ class FrameBuilder {
  public:
   // The frame enters the cache at once, so that its blocks can match each other. Sizes are those of a piece
   // with its folds' contents.
-  FrameBuilder(FrameCache& cache, FrameId id, uint64_t offset, const FramePlan& plan, size_t first_size);
+  FrameBuilder(const CacheView& cache, FrameId id, uint64_t offset, const FramePlan& plan, size_t first_size);
 
   const std::shared_ptr<CachedFrame>& cached() const { return built_; }
   bool has_room_for(size_t size) const;
   uint64_t end() const { return built_->name.content.offset + built_->frame.length(); }
 
-  // The block's content must stay until the frame's `inputs` are cleared.
+  // The block's content must stay for as long as the lane's view is used.
   void add(const Block& block);
 
   // The blocks are the fold's content. Returns where its bytes begin among those of the frame's folds.
@@ -58,11 +58,11 @@ class FrameBuilder {
   void note_hooks(const Block& block, uint32_t start);
   void cut_slices(const Block& block, uint32_t start, std::span<const Match> matches);
 
-  FrameCache& cache_;
+  const CacheView& cache_;
   Matcher matcher_;
   FramePlan plan_;
   size_t literal_room_;
-  std::shared_ptr<uint8_t> literals_;
+  Slabs::Room literals_;
 
   // The cached frame copies from a slice where the stored one copies from that slice's homes.
   std::shared_ptr<CachedFrame> built_ = std::make_shared<CachedFrame>();

@@ -1,219 +1,119 @@
 #include "node/reduce/frame_cache.h"
 
-#include <cstring>
+#include "base/util/error.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kMemoryPerSlot = 4 * kKiB;
+constexpr size_t kMemoryPerFrame = 4 * kKiB;
 constexpr size_t kAnchorShare = 12;
 constexpr size_t kFineAnchorShare = 24;
 constexpr size_t kAddressShare = 48;
-constexpr size_t kMaxForgotten = 4096;  // Past it every slice goes.
-constexpr size_t kMaxSlots = 1 << 20;
 
-const CachedFrame::Input& input_at(const CachedFrame& frame, uint32_t offset) {
-  return *std::prev(std::ranges::upper_bound(frame.inputs, offset, {}, &CachedFrame::Input::start));
-}
-
-constexpr size_t kCacheLine = 64;
-constexpr size_t kPrefetched = 6 * kCacheLine;
-constexpr int kPrefetchedLevels = 3;
-
-void prefetch_from(std::span<const std::byte> bytes, size_t offset) {
-  for (size_t at = offset; at < std::min(offset + kPrefetched, bytes.size()); at += kCacheLine)
-    __builtin_prefetch(&bytes[at]);
-}
-
-void prefetch_around(ByteView bytes, size_t offset) {
-  prefetch_from(std::as_bytes(bytes), offset - std::min(offset, kPrefetched / 3));
-}
+// There are as many slots again for frames that have left, and these for the frames that are being built.
+constexpr size_t kSlotsForBuilding = size_t{1} << 16;
+constexpr size_t slots_for(size_t frames) { return (2 * frames) + kSlotsForBuilding; }
+constexpr size_t kMostFrames = (PlaceTable::kSlots - kSlotsForBuilding) / 2;
 
 }  // namespace
-
-PlaceTable::PlaceTable(size_t memory)
-    : memory_(memory + sizeof(Entry)),
-      entries_(reinterpret_cast<Entry*>(memory_.data()), memory / sizeof(Entry) + 1) {}
-
-void PlaceTable::put(uint64_t key, Place place) {
-  entries_[index(key)] = {place.frame->self.slot, check(key), place.offset};
-}
-
-Place PlaceTable::get(uint64_t key, std::span<CachedFrame* const> slots) const {
-  const Entry entry = entries_[index(key)];
-  if (entry.check != check(key)) return {};
-  return {slots[entry.slot], entry.offset};
-}
 
 FrameCache::FrameCache(size_t memory)
     : anchors_(memory / kAnchorShare),
       fine_anchors_(memory / kFineAnchorShare),
       addresses_(memory / kAddressShare),
       capacity_(memory - memory / kAnchorShare - memory / kFineAnchorShare - memory / kAddressShare),
-      slots_(std::clamp<size_t>(memory / kMemoryPerSlot, 16, kMaxSlots)) {}
+      most_frames_(std::clamp<size_t>(memory / kMemoryPerFrame, 16, kMostFrames)),
+      slot_memory_(slots_for(most_frames_) * sizeof(Slot)),
+      slots_(reinterpret_cast<Slot*>(slot_memory_.data()), slots_for(most_frames_)) {}
 
-bool FrameCache::make_room(size_t bytes) {
-  const size_t before = by_age_.size();
-  while (!by_age_.empty() && used_ + bytes > capacity_) remove(*by_age_.front());
-  return by_age_.size() < before;
+bool FrameCache::holds(FrameId id) const {
+  const std::lock_guard lock(mutex_);
+  return by_id_.contains(id);
 }
 
-void FrameCache::add(const std::shared_ptr<CachedFrame>& frame) {
-  // A node that has gone back with its memory may fetch a frame, and then draw its name. forget() would find
-  // only one of the two, so the older one leaves.
-  if (!frame->is_slice() && holds(frame->name.id)) remove(*by_id_.at(frame->name.id));
-  make_room(0);
-  if (by_age_.size() == slots_.size()) remove(*by_age_.front());
+void FrameCache::forget(const std::set<PackId>& packs) {
+  const std::lock_guard lock(mutex_);
+  for (auto next = by_age_.begin(); next != by_age_.end();) {
+    CachedFrame& one = **next++;
+    if (one.is_slice() ? one.names_any(packs) : packs.contains(one.name.id.pack)) remove(one);
+  }
+  if (views_.empty()) return;
+  for (const PackId pack : packs) forgotten_[pack] = last_view_;
+}
+
+uint64_t FrameCache::begin_view() {
+  const std::lock_guard lock(mutex_);
+  views_.insert(++last_view_);
+  return last_view_;
+}
+
+void FrameCache::end_view(uint64_t view) {
+  Frames unseen;  // Freed without the lock.
+  const std::lock_guard lock(mutex_);
+  views_.erase(view);
+  const uint64_t oldest = views_.empty() ? kEveryView : *views_.begin();
+  std::erase_if(forgotten_, [&](const auto& entry) { return entry.second < oldest; });
+  while (!left_.empty() && slots_[left_.front()->self.slot].last_view < oldest) {
+    slots_[left_.front()->self.slot].frame = nullptr;
+    unseen.splice(unseen.end(), left_, left_.begin());
+  }
+}
+
+void FrameCache::add(const std::shared_ptr<CachedFrame>& frame, uint64_t view) {
+  const std::lock_guard lock(mutex_);
+  // A node that has gone back with its memory may fetch a frame, and then draw its name. The older one
+  // leaves.
+  if (const auto namesake = by_id_.find(frame->name.id); namesake != by_id_.end()) remove(*namesake->second);
+  enter(frame, forgotten_.contains(frame->name.id.pack) ? view : kEveryView);
+}
+
+void FrameCache::finish(CachedFrame& frame) {
+  const std::lock_guard lock(mutex_);
+  charge(frame);
+}
+
+bool FrameCache::adopt(const std::shared_ptr<CachedFrame>& frame) {
+  const std::lock_guard lock(mutex_);
+  if (by_age_.size() + left_.size() + kSlotsForBuilding >= slots_.size()) return false;
+  if (!frame->is_slice() && by_id_.contains(frame->name.id)) return false;
+  enter(frame, kEveryView);
+  charge(*frame);
+  return true;
+}
+
+void FrameCache::enter(const std::shared_ptr<CachedFrame>& frame, uint64_t last_view) {
+  invariant(by_age_.size() + left_.size() < slots_.size(), "a frame finds a slot");
+  if (by_age_.size() == most_frames_) remove(*by_age_.front());
   // Slots are taken in turn, so that the tables' stale entries seldom name a live frame.
-  while (slots_[++serial_ % slots_.size()] != nullptr) {
+  while (slots_[++serial_ % slots_.size()].frame != nullptr) {
   }
   frame->self = {serial_ % slots_.size(), serial_};
-  frame->age = by_age_.insert(by_age_.end(), frame);
-  slots_[frame->self.slot] = frame.get();
-  if (!frame->is_slice()) by_id_[frame->name.id] = frame.get();
+  Frames& frames = last_view == kEveryView ? by_age_ : left_;
+  frame->age = frames.insert(frames.end(), frame);
+  if (last_view == kEveryView && !frame->is_slice()) by_id_[frame->name.id] = frame.get();
+  Slot& slot = slots_[frame->self.slot];
+  slot.frame = frame.get();
+  slot.serial = serial_;
+  slot.lane = frame->lane | kGrowing;
+  slot.last_view = last_view;
 }
 
 void FrameCache::charge(CachedFrame& frame) {
+  Slot& slot = slots_[frame.self.slot];
+  slot.lane = frame.lane;
+  if (slot.last_view != kEveryView) return;
   frame.charged = kEntryOverhead + frame.frame.memory() + frame.bases.capacity() * sizeof(CachedFrame::Base) +
                   std::span(frame.runs).size_bytes() + std::span(frame.names).size_bytes() +
                   std::span(frame.pages).size_bytes();
   used_ += frame.charged;
-}
-
-void FrameCache::adopt(const OldFrame& old) {
-  if (!old.frame->is_slice() && holds(old.frame->name.id)) return;
-  add(old.frame);
-  charge(*old.frame);
-  for (const Anchor& anchor : old.anchors) anchors_.prefetch(anchor.key);
-  for (const Anchor& anchor : old.anchors) anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
-  for (const Anchor& anchor : old.fine_anchors) fine_anchors_.prefetch(anchor.key);
-  for (const Anchor& anchor : old.fine_anchors)
-    fine_anchors_.put(anchor.key, {old.frame.get(), anchor.offset});
-  for (const SlicePage& page : old.frame->pages) {
-    if (const CachedFrame* last = find(addresses_, page.key).frame; last == nullptr || last->is_slice())
-      addresses_.put(page.key, {old.frame.get(), static_cast<int64_t>(page.offset)});
-  }
-}
-
-bool FrameCache::finds(uint64_t key, ByteView content) const {
-  const auto [frame, offset] = find(anchors_, key);
-  if (frame == nullptr || offset + kAnchorSpan > frame->frame.length()) return false;
-  std::array<uint8_t, kAnchorSpan> scratch{};
-  return std::memcmp(read(*frame, offset, content, scratch.data()), content.data(), kAnchorSpan) == 0;
+  while (used_ > capacity_ && by_age_.front().get() != &frame) remove(*by_age_.front());
 }
 
 void FrameCache::remove(CachedFrame& frame) {
   used_ -= frame.charged;
-  slots_[frame.self.slot] = nullptr;
+  slots_[frame.self.slot].last_view = last_view_;
   if (!frame.is_slice()) by_id_.erase(frame.name.id);
-  by_age_.erase(frame.age);
-}
-
-void FrameCache::forget(PackId pack) {
-  for (auto next = by_id_.lower_bound({pack, 0}); next != by_id_.end() && next->first.pack == pack;) {
-    remove(*(next++)->second);
-  }
-  if (forgotten_.size() < kMaxForgotten) forgotten_.insert(pack);
-}
-
-void FrameCache::begin_batch() {
-  ++batches_;
-  for (auto next = by_age_.begin(); next != by_age_.end() && !forgotten_.empty();) {
-    CachedFrame& one = **next++;
-    if (one.is_slice() && (forgotten_.size() == kMaxForgotten || one.names_any(forgotten_))) remove(one);
-  }
-  forgotten_.clear();
-}
-
-CachedFrame* FrameCache::find(CachedFrame::Base base) const {
-  CachedFrame* frame = slots_[base.slot];
-  return frame != nullptr && frame->self.serial == base.serial ? frame : nullptr;
-}
-
-CachedFrame* FrameCache::source_of(CachedFrame& frame, const Step& copy) const {
-  if (copy.source == Step::kSelf) return &frame;
-  const size_t index = copy.source - Step::kFirstBase;
-  return index < frame.bases.size() ? find(frame.bases[index]) : nullptr;
-}
-
-void FrameCache::copy_out(CachedFrame& frame, uint32_t offset, ByteView unlike, uint8_t* out) const {
-  frame.frame.for_each_step(offset, unlike.size(), [&](const Step& step) {
-    uint8_t* to = out + (step.start - offset);
-    const ByteView part = unlike.subspan(step.start - offset, step.length);
-    if (step.source == Step::kLiteral) {
-      std::memcpy(to, &frame.frame.literals[step.from], step.length);
-    } else if (step.source == Step::kZeros) {
-      std::memset(to, 0, step.length);
-    } else if (CachedFrame* source = source_of(frame, step)) {
-      copy_out(*source, step.from, part, to);
-    } else {
-      std::ranges::transform(part, to, std::bit_not<uint8_t>());
-    }
-    return true;
-  });
-}
-
-const uint8_t* FrameCache::read(CachedFrame& frame, uint32_t offset, ByteView unlike,
-                                uint8_t* scratch) const {
-  if (frame.inputs.empty()) {
-    copy_out(frame, offset, unlike, scratch);
-    return scratch;
-  }
-  const size_t length = unlike.size();
-  for (uint32_t done = 0; done < length;) {
-    const CachedFrame::Input& input = input_at(frame, offset + done);
-    const ByteView rest = input.content.subspan(offset + done - input.start);
-    if (rest.size() >= length && done == 0) return rest.data();
-    const size_t size = std::min<size_t>(rest.size(), length - done);
-    std::memcpy(scratch + done, rest.data(), size);
-    done += size;
-  }
-  return scratch;
-}
-
-void FrameCache::prefetch(std::vector<Place>& places) const {
-  for (int level = 0; level < kPrefetchedLevels && !places.empty(); ++level) {
-    std::erase_if(places, [](const Place& place) {
-      const auto& [frame, offset] = place;
-      if (frame == nullptr || offset < 0 || offset >= frame->frame.length()) return true;
-      if (frame->inputs.size() == 1) prefetch_around(frame->inputs[0].content, offset);
-      return !frame->inputs.empty();
-    });
-    for (const auto& [frame, offset] : places)
-      __builtin_prefetch(&frame->frame.signposts[offset / kSignpostGap]);
-    for (const auto& [frame, offset] : places) {
-      const auto steps = std::as_bytes(std::span(frame->frame.steps));
-      prefetch_from(steps, frame->frame.signposts[offset / kSignpostGap] * sizeof(Step));
-    }
-    for (Place& place : places) {
-      CachedFrame& frame = *std::exchange(place.frame, nullptr);
-      frame.frame.for_each_step(place.offset, 1, [&](const Step& step) {
-        if (step.source == Step::kLiteral) prefetch_around(frame.frame.literals, step.from);
-        if (step.is_copy()) place = {source_of(frame, step), step.from};
-        return true;
-      });
-    }
-  }
-}
-
-void FrameCache::list_packs(std::span<const CachedFrame::Base> frames, std::set<PackId>& packs) {
-  ++walks_;
-  std::vector<CachedFrame*> reached;
-  const auto reach = [&](std::span<const CachedFrame::Base> bases) {
-    for (const CachedFrame::Base base : bases) {
-      CachedFrame* next = find(base);
-      if (next != nullptr && std::exchange(next->last_walk, walks_) != walks_) reached.push_back(next);
-    }
-  };
-  reach(frames);
-  for (size_t done = 0, level = 0; level < kMaxDepth; ++level) {
-    for (const size_t end = reached.size(); done < end; ++done) reach(reached[done]->bases);
-  }
-  for (CachedFrame* one : reached) {
-    if (std::exchange(one->last_batch, batches_) == batches_) continue;
-    if (!one->is_slice()) packs.insert(one->name.id.pack);
-    for (const FrameName& name : one->names) packs.insert(name.id.pack);
-  }
+  left_.splice(left_.end(), by_age_, frame.age);
 }
 
 }  // namespace varve

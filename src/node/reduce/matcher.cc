@@ -97,7 +97,7 @@ void Matcher::compare(ByteView content, Match window, Match& good) {
 
 // Compares outwards from `at`, in growing windows, for as long as they hold good runs.
 void Matcher::align(ByteView content, Place origin, uint32_t at, uint32_t hopeful_until) {
-  if (origin.frame == nullptr || (only_own_batch_ && origin.frame->inputs.empty())) return;
+  if (origin.frame == nullptr || (only_own_lane_ && !cache_.is_own(*origin.frame))) return;
   const Reach& reach = compared_ < budget_ ? reach_ : kOfOneRow;
   const auto low = std::max<int64_t>({0, -origin.offset, int64_t{at} - reach.most});
   const auto high = std::min<int64_t>(
@@ -146,7 +146,7 @@ void Matcher::keep_runs(ByteView content, Alignment alignment) {
   alignments_.push_back(alignment);
 }
 
-// The early matches compete with those in the batch, as if they had just been found.
+// The early matches compete with those in the lane, as if they had just been found.
 void Matcher::take_up(const Block& block) {
   const size_t others = alignments_.size();
   for (const EarlyMatch& early : *block.early_matches) {
@@ -248,7 +248,7 @@ void Matcher::try_fine_anchors(ByteView content) {
   }
   find_fine_anchors(content, begin, fine_anchors_);
   for (const Anchor& anchor : fine_anchors_) cache_.fine_anchors().prefetch(anchor.key);
-  if (is_early_ || only_own_batch_) reach_ = kOfRows;
+  if (is_early_ || only_own_lane_) reach_ = kOfRows;
   budget_ = compared_ + (kComparedPerByte * content.size());
   const auto place_of = [&](const Anchor& anchor) { return cache_.find(cache_.fine_anchors(), anchor.key); };
   try_anchors(content, fine_anchors_, place_of, kFineAnchorSpan, runs_.size());
@@ -261,7 +261,7 @@ std::span<const Match> Matcher::match(const Block& block) {
   for (const Anchor& anchor : block.anchors) cache_.anchors().prefetch(anchor.key);
   for_each_page(block, [&](uint64_t key, int64_t) { cache_.addresses().prefetch(key); });
   if (!block.may_copy) return chosen_;
-  only_own_batch_ = block.early_matches.has_value();
+  only_own_lane_ = block.early_matches.has_value();
   reach_ = block.is_unfolded ? kOfRows : kOfPages;
   budget_ = compared_ + (kComparedPerByte * block.content.size());
   align(block.content, carried_, 0, 0);
@@ -290,8 +290,8 @@ void Matcher::match_early(Block& block) {
   std::vector<EarlyMatch> found;
   is_early_ = true;
   for (const Match& one : match(block)) {
-    const CachedFrame* frame = one.origin.frame;  // Only a stand-in has inputs by now.
-    found.push_back({one.begin, one.end, frame->inputs.empty() ? nullptr : static_cast<const StandIn*>(frame),
+    const CachedFrame* frame = one.origin.frame;
+    found.push_back({one.begin, one.end, frame->is_stand_in() ? static_cast<const StandIn*>(frame) : nullptr,
                      frame->self, one.origin.offset, one.is_fine});
   }
   block.early_matches = std::move(found);
@@ -302,15 +302,15 @@ void Matcher::remember(const Block& block, Place place) {
     block.stand_in->home = place.frame->self;
     block.stand_in->start = place.offset;
   }
+  const size_t slot = place.frame->self.slot;
   for (const Anchor& anchor : block.anchors) {
-    cache_.anchors().put(anchor.key, {place.frame, place.offset + anchor.offset});
+    cache_.anchors().put(anchor.key, slot, place.offset + anchor.offset);
   }
   for (const Anchor& anchor : fine_anchors_) {
-    cache_.fine_anchors().put(anchor.key, {place.frame, place.offset + anchor.offset});
+    cache_.fine_anchors().put(anchor.key, slot, place.offset + anchor.offset);
   }
-  for_each_page(block, [&](uint64_t key, int64_t begin) {
-    cache_.addresses().put(key, {place.frame, place.offset + begin});
-  });
+  for_each_page(
+      block, [&](uint64_t key, int64_t begin) { cache_.addresses().put(key, slot, place.offset + begin); });
 }
 
 }  // namespace varve

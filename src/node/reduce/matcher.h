@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "node/reduce/block.h"
-#include "node/reduce/frame_cache.h"
+#include "node/reduce/cache_view.h"
 
 namespace varve {
 
@@ -31,13 +31,13 @@ struct Reach {
 
 class Matcher {
  public:
-  Matcher(FrameCache& cache, bool refines) : cache_(cache), refines_(refines) {}
+  Matcher(const CacheView& cache, bool refines) : cache_(cache), refines_(refines) {}
 
   // In order, and disjoint. Valid until the next call.
   std::span<const Match> match(const Block& block);
 
-  // Does the part of match() that needs only the stand-ins of the block's own batch. It only reads the cache,
-  // so many matchers may do this side by side, before the batch's first frame is begun.
+  // Does the part of match() that needs only the stand-ins of the block's own lane. It only reads the cache,
+  // so many matchers may do this side by side, before the lane's first frame is begun.
   void match_early(Block& block);
 
   // Lets later blocks find this one.
@@ -66,10 +66,10 @@ class Matcher {
   void keep_runs(ByteView content, Alignment alignment);
   void take(ByteView content, const Alignment& alignment, bool is_fine);
 
-  FrameCache& cache_;
+  const CacheView& cache_;
   bool refines_;
   bool is_early_ = false;
-  bool only_own_batch_ = false;
+  bool only_own_lane_ = false;
   Reach reach_;
   uint64_t compared_ = 0;
   uint64_t budget_ = 0;  // For compared_, in the search that is under way.

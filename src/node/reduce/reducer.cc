@@ -1,11 +1,13 @@
 #include "node/reduce/reducer.h"
 
+#include <deque>
+
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
-#include "node/reduce/batch.h"
 #include "node/reduce/borrow.h"
 #include "node/reduce/disk_cache.h"
 #include "node/reduce/effort.h"
+#include "node/reduce/lane.h"
 #include "node/reduce/peer_caches.h"
 #include "node/reduce/unfolder.h"
 #include "stored/pack/pack_file.h"
@@ -17,15 +19,22 @@ namespace {
 constexpr double kStoredFrameSize = 1.25 * kMiB;
 constexpr size_t kSmallestFrame = kMiB;
 constexpr size_t kLargestFrame = 4 * kMiB;
-constexpr size_t kParallelJobs = 8;
-constexpr int kMostUnfolded = 2;  // Batches. One is matched, and the next is ready.
 constexpr uint64_t kThinning = 4;
 constexpr size_t kMaxAnnouncements = 64;
+constexpr size_t kMostToForget = 4096;
+
+// Batches that have a view of the cache. What leaves the cache stays in memory for the oldest of them.
+constexpr uint64_t kMostViews = 3;
+constexpr int kMostUnfolded = 3;  // Batches.
+constexpr size_t kMostTextInBatch = 384 * kMiB;
+
+constexpr size_t kLeastLane = 4 * kMiB;
+constexpr size_t kSlicesInJob = 256;
 
 }  // namespace
 
-// Batches take turns to be scanned and looked up, and again to be matched. They borrow and are sealed side by
-// side.
+// Batches take turns to be scanned and looked up, and again to have their bases recalled. Then their lanes
+// are matched side by side, also with those of other batches, and sealed.
 class Reducer::Pipeline {
  public:
   Pipeline(Bucket bucket, Index* index, ReducerOptions options)
@@ -34,7 +43,7 @@ class Reducer::Pipeline {
         options_(std::move(options)),
         cache_(options_.cache_size),
         dial_(options_.effort),
-        unfolder_(options_.cache_size / 3, options_.disk_for_suspects) {
+        unfolder_(std::min(options_.cache_size / 3, kMostTextInBatch), options_.disk_for_suspects) {
     if (options_.disk != nullptr && options_.disk_cache_size > 0)
       disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
     if (disk_ && options_.peers) peers_.emplace(*disk_, *options_.peers);
@@ -42,7 +51,7 @@ class Reducer::Pipeline {
 
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag, Duration patience, Search search) {
     const Instant written = now() - lag;
-    Call call{.waits_until = now() + patience - lag};
+    Call call{.number = ++last_call_, .waits_until = now() + patience - lag};
     std::vector<std::vector<BuiltFrame>> packs;
     Reduced reduced{.announcement = {runtime().random()}};
     Defer abandon([&] {
@@ -69,10 +78,17 @@ class Reducer::Pipeline {
       std::vector<OldFrame> lent;
       if (peers_ && uses_disk()) lent = co_await peers_->fetch(*batch, evidence, options_.cache_size / 2);
       std::vector<OldFrame> borrowed = co_await borrow_for(*batch, std::move(evidence), written);
-      while (calls_.front() != &call) co_await turn_changed_.wait();
-      std::erase_if(borrowed,
-                    [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
-      packs = co_await match(*batch, std::move(borrowed), std::move(lent), call, reduced);
+      while (!may_recall(call)) co_await turn_changed_.wait();
+      Lanes lanes = co_await recall(*batch, std::move(borrowed), std::move(lent), call);
+      co_await parallel_for(lanes.size(), lanes.size(), [&](size_t i) { return match(lanes[i], call); });
+      co_await offload(Pool::kCompute, [&] {
+        for (LaneWork& work : lanes) {
+          std::ranges::move(work.packs, std::back_inserter(packs));
+          reduced.leans_on.merge(work.lane.packs());
+        }
+        lanes.clear();
+        reduced.recipes = std::exchange(batch, nullptr)->recipes();
+      });
     }
     for (const std::vector<BuiltFrame>& frames : packs) {
       reduced.packs.push_back({frames.front().content.pack});
@@ -97,20 +113,42 @@ class Reducer::Pipeline {
   void forget(PackId pack) {
     if (disk_) disk_->forget(pack);
     for (Call* call : calls_) call->forgotten.insert(pack);
-    if (matching_) {
-      to_forget_.push_back(pack);
-    } else {
-      cache_.forget(pack);
+    if (to_forget_.insert(pack).second && to_forget_.size() == kMostToForget) {
+      forgetting_.spawn([this]() -> Task<> {
+        const auto turn = co_await recalling_.acquire();
+        co_await drop_forgotten();
+      });
     }
   }
 
  private:
+  // What later lanes know of a lane. It is gone once the lane is built, or its call has ended.
+  using Unbuilt = std::weak_ptr<const LaneTraits>;
+
+  struct LaneWork {
+    LaneWork(Batch& batch, size_t index, const CacheView& view) : lane(batch, index, view) {}
+
+    BatchLane lane;
+    std::shared_ptr<const LaneTraits> traits;
+    std::vector<Unbuilt> awaited;
+    std::vector<std::vector<BuiltFrame>> packs;
+  };
+  using Lanes = std::deque<LaneWork>;
+
   struct Call {
+    uint64_t number = 0;
     Instant waits_until;         // For a disk cache that is behind.
     std::set<PackId> forgotten;  // Since it began: such a pack may have been fetched just before its sweep.
     std::vector<PackId> unreturned;
     bool is_much_unfolded = false;
+    bool has_lanes = false;
   };
+
+  // Runs job(0) to job(count - 1) off the loop, on all cores.
+  Task<> spread(size_t count, std::function<void(size_t)> job) const {
+    co_await parallel_for(count, options_.cores,
+                          [&](size_t i) { return offload(Pool::kCompute, [&job, i] { job(i); }); });
+  }
 
   bool uses_disk() const { return disk_ && dial_.remembers(); }
 
@@ -124,13 +162,14 @@ class Reducer::Pipeline {
     std::vector<FoundFold> folds;
     if (dial_.effort() > kLowestEffort)
       folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding());
-    auto batch = co_await offload(
-        Pool::kCompute, [&] { return std::make_unique<Batch>(std::move(writes), std::move(folds)); });
-    const uint64_t thinning = dial_.remembers() ? 1 : kThinning;
-    co_await parallel_for(batch->shares(), kParallelJobs, [&](size_t share) {
-      return offload(Pool::kCompute, [&, share] { batch->scan(share, thinning); });
+    // Each lane costs a request to the store, so a node that keeps up has only one.
+    const size_t lanes = calls_.size() > 1 ? options_.cores : 1;
+    auto batch = co_await offload(Pool::kCompute, [&] {
+      return std::make_unique<Batch>(std::move(writes), std::move(folds), lanes,
+                                     std::min(kLeastLane, options_.cache_size / 128));
     });
-    if (batch->has_folds()) co_await offload(Pool::kCompute, [&] { batch->prepare_to_match_early(); });
+    const uint64_t thinning = dial_.remembers() ? 1 : kThinning;
+    co_await spread(batch->shares(), [&](size_t share) { batch->scan(share, thinning); });
     dial_.scanned(now() - began);
     co_return batch;
   }
@@ -144,80 +183,118 @@ class Reducer::Pipeline {
   Task<> drop_held(Evidence& evidence) {
     if (disk_) co_await disk_->warm_up();
     if (evidence.empty()) co_return;
-    while (matching_) co_await turn_changed_.wait();
+    co_await offload(Pool::kBrief, [&] {
+      std::erase_if(evidence, [&](const auto& entry) { return cache_.holds(entry.first); });
+    });
     std::erase_if(evidence, [&](const auto& entry) {
-      return cache_.holds(entry.first) || (uses_disk() && disk_->holds(entry.first)) ||
-             options_.is_condemned(entry.first.pack);
+      return (uses_disk() && disk_->holds(entry.first)) || options_.is_condemned(entry.first.pack);
     });
   }
 
   Task<std::vector<OldFrame>> borrow_for(const Batch& batch, Evidence evidence, Instant written) {
     if (evidence.empty()) co_return std::vector<OldFrame>();
-    while (matching_) co_await turn_changed_.wait();
     const size_t budget = std::min(3 * batch.size() + 8 * kMiB, options_.cache_size / 4);
     co_return co_await borrow_frames(bucket_, std::move(evidence), budget,
                                      uses_disk() ? disk_->room() : cache_.room(), now() - written);
   }
 
-  Task<std::vector<std::vector<BuiltFrame>>> match(Batch& batch, std::vector<OldFrame> borrowed,
-                                                   std::vector<OldFrame> lent, Call& call, Reduced& reduced) {
-    matching_ = true;
-    const Defer end([&] {
-      matching_ = false;
-      for (const PackId pack : std::exchange(to_forget_, {})) cache_.forget(pack);
-    });
-    const FramePlan plan{frame_size_, admission_, uses_disk(), dial_.refines(batch.is_much_unfolded())};
-    Instant lapped = now();
-    const auto lap = [&] { return now() - std::exchange(lapped, now()); };
-    co_await offload(Pool::kCompute, [&] { cache_.begin_batch(); });
-    std::vector<OldFrame> recalled;
-    if (uses_disk()) {
-      size_t growth = std::min(batch.size() / 2, options_.cache_size / 8);
-      for (const OldFrame& old : borrowed) growth += old.frame->frame.memory();
-      recalled = co_await disk_->recall(batch, cache_, growth, options_.cache_size / 2, std::move(lent));
-    }
-    dial_.used_disk(lap());
-    co_await parallel_for(plan.refines ? std::min(recalled.size(), kParallelJobs) : 0, kParallelJobs,
-                          [&](size_t job) {
-                            return offload(Pool::kCompute, [&, job] {
-                              for (size_t i = job; i < recalled.size(); i += kParallelJobs)
-                                recalled[i].find_rows();
-                            });
-                          });
+  bool may_recall(const Call& call) const {
+    return *std::ranges::find(calls_, false, &Call::has_lanes) == &call &&
+           call.number < calls_.front()->number + kMostViews;
+  }
+
+  // In the turn to recall, so that no slice is on its way into the cache.
+  Task<> drop_forgotten() {
+    const std::set<PackId> packs = to_forget_;
+    if (packs.empty()) co_return;
+    co_await offload(Pool::kCompute, [&] { cache_.forget(packs); });
+    for (const PackId pack : packs) to_forget_.erase(pack);
+  }
+
+  // Brings the batch's bases into the cache, and begins its lanes.
+  Task<Lanes> recall(Batch& batch, std::vector<OldFrame> borrowed, std::vector<OldFrame> lent, Call& call) {
+    const auto turn = co_await recalling_.acquire();
+    const Instant began = now();
+    co_await drop_forgotten();
+    std::erase_if(borrowed,
+                  [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
+    const CacheView view = co_await offload(Pool::kBrief, [&] { return CacheView(cache_); });
+    std::vector<OldFrame> slices;
+    if (uses_disk()) slices = co_await disk_->recall(batch, view, options_.cache_size / 2, std::move(lent));
+    co_await adopt(view, std::move(borrowed), std::move(slices), dial_.refines(call.is_much_unfolded));
+    Lanes lanes = co_await begin_lanes(batch, view);
+    dial_.used_disk(now() - began);
+    call.has_lanes = true;
+    turn_changed_.notify();
+    co_return lanes;
+  }
+
+  Task<> adopt(const CacheView& view, std::vector<OldFrame> borrowed, std::vector<OldFrame> slices,
+               bool refines) {
+    if (borrowed.empty() && slices.empty()) co_return;
     std::vector<Parcel> parcels;
-    const bool keeps_borrowed = plan.cuts_slices && disk_->takes_more();
+    const bool keeps_borrowed = uses_disk() && disk_->takes_more();
+    std::vector<std::vector<OldFrame>> jobs;
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
-        cache_.adopt(old);
-        if (keeps_borrowed) std::ranges::move(cut_literals(cache_, old), std::back_inserter(parcels));
+        view.adopt(old);
+        if (keeps_borrowed) std::ranges::move(cut_literals(view, old), std::back_inserter(parcels));
       }
-      for (const OldFrame& old : std::exchange(recalled, {})) cache_.adopt(old);
-      batch.skip_zeros();
+      for (OldFrame& slice : std::exchange(slices, {})) {
+        if (!view.adopt(slice) || !refines) continue;
+        if (jobs.empty() || jobs.back().size() == kSlicesInJob) jobs.emplace_back();
+        jobs.back().push_back(std::move(slice));
+      }
     });
     if (disk_) disk_->keep_fetched(std::move(parcels));
-    std::vector<std::vector<BuiltFrame>> packs;
-    co_await parallel_for(batch.has_folds() ? batch.shares() : 0, kParallelJobs, [&](size_t share) {
-      return offload(Pool::kCompute, [&, share] { batch.match_early(share, cache_, plan.refines); });
+    co_await spread(jobs.size(), [&](size_t i) { view.learn_rows(std::exchange(jobs[i], {})); });
+  }
+
+  Task<Lanes> begin_lanes(Batch& batch, const CacheView& view) {
+    std::erase_if(unbuilt_, std::mem_fn(&Unbuilt::expired));
+    std::vector<std::shared_ptr<const LaneTraits>> earlier(unbuilt_.begin(), unbuilt_.end());
+    Lanes lanes;
+    co_await offload(Pool::kBrief, [&] {
+      for (size_t i = 0; i < batch.lanes(); ++i) {
+        LaneWork& work = lanes.emplace_back(batch, i, view);
+        work.traits = std::make_shared<LaneTraits>(work.lane.traits());
+        for (const auto& other : earlier) {
+          if (work.traits->follows(*other)) work.awaited.push_back(other);
+        }
+        earlier.push_back(work.traits);
+      }
     });
-    while (!batch.is_built()) {
+    unbuilt_.assign(earlier.begin(), earlier.end());
+    co_return lanes;
+  }
+
+  Task<> match(LaneWork& work, Call& call) {
+    BatchLane& lane = work.lane;
+    const bool is_much_unfolded = co_await offload(Pool::kCompute, [&] {
+      lane.prepare();
+      return lane.is_much_unfolded();
+    });
+    while (!std::ranges::all_of(work.awaited, &Unbuilt::expired)) co_await turn_changed_.wait();
+    const Instant began = now();
+    const FramePlan plan{frame_size_, admission_, uses_disk(), dial_.refines(is_much_unfolded)};
+    co_await spread(lane.early_shares(), [&](size_t share) { lane.match_early(share, plan.refines); });
+    while (!lane.is_built()) {
       const PackId pack = call.unreturned.emplace_back(options_.next_pack());
-      packs.push_back(co_await offload(
-          Pool::kCompute, [&] { return batch.build_pack(cache_, pack, plan, reduced.leans_on); }));
-      dial_.matched(lap());
-      if (plan.cuts_slices && co_await disk_->takes_built_within(call.waits_until - now()))
-        co_await cut_slices(pack, packs.back());
-      dial_.used_disk(lap());
+      work.packs.push_back(co_await offload(Pool::kCompute, [&] { return lane.build_pack(pack, plan); }));
     }
-    for (const auto& [volume, bytes] : batch.savings()) unfolder_.saved(volume, bytes);
-    reduced.recipes = co_await offload(Pool::kCompute, [&] { return batch.finish(); });
-    co_return packs;
+    work.traits.reset();
+    turn_changed_.notify();
+    dial_.matched(now() - std::max(began, std::exchange(last_matched_, now())));
+    for (const auto& [volume, bytes] : lane.savings()) unfolder_.saved(volume, bytes);
+    for (std::vector<BuiltFrame>& frames : work.packs) {
+      if (plan.cuts_slices && co_await disk_->takes_built_within(call.waits_until - now()))
+        co_await cut_slices(frames.front().content.pack, frames);
+    }
   }
 
   Task<> cut_slices(PackId pack, std::vector<BuiltFrame>& frames) {
     std::vector<std::vector<Parcel>> parcels(frames.size());
-    co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) {
-      return offload(Pool::kCompute, [&, i] { parcels[i] = frames[i].cutter->finish(); });
-    });
+    co_await spread(frames.size(), [&](size_t i) { parcels[i] = frames[i].cutter->finish(); });
     for (std::vector<Parcel>& some : parcels) disk_->keep_once_stored(pack, std::move(some));
   }
 
@@ -229,7 +306,7 @@ class Reducer::Pipeline {
       for (const OwnPiece& piece : built.frame.pieces) named += piece.length;
     }
     const uint64_t kept = named < frames.back().content.end() ? named : 0;
-    co_await parallel_for(frames.size(), kParallelJobs, [&](size_t i) -> Task<> {
+    co_await parallel_for(frames.size(), options_.cores, [&](size_t i) -> Task<> {
       const auto turn = co_await sealing_.acquire();
       const int effort = dial_.effort();
       literals += frames[i].frame.literals.size();
@@ -256,7 +333,7 @@ class Reducer::Pipeline {
   Bucket bucket_;
   Index* index_;
   ReducerOptions options_;
-  FrameCache cache_;  // The loop may touch it only while no batch is matching.
+  FrameCache cache_;
   std::optional<DiskCache> disk_;
   std::optional<PeerCaches> peers_;
   Admission admission_;
@@ -264,13 +341,17 @@ class Reducer::Pipeline {
   Unfolder unfolder_;
   LevelChooser levels_;
   size_t frame_size_ = kLargestFrame;
-  bool matching_ = false;
-  std::vector<PackId> to_forget_;
+  Instant last_matched_;
+  std::set<PackId> to_forget_;  // The cache drops them before the next view is taken.
+  std::vector<Unbuilt> unbuilt_;
+  uint64_t last_call_ = 0;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
   Signal turn_changed_;
   Semaphore looking_up_{1};
-  Semaphore sealing_{kParallelJobs};
+  Semaphore recalling_{1};
+  Semaphore sealing_{options_.cores};
   Scope announcements_;
+  Scope forgetting_;
 };
 
 Reducer::Reducer(ObjectStore& store, const Key& key, Index* index, ReducerOptions options)

@@ -69,6 +69,7 @@ struct ReducerOptions {
   std::function<bool(PackId)> is_condemned = [](PackId) { return false; };
 
   size_t cache_size = 768 * kMiB;     // Memory for what new data can be compared with.
+  size_t cores = 8;                   // That it may keep busy.
   std::optional<int> effort;          // 1 to 5. Without one it follows the backlog.
   Disk* disk_for_suspects = nullptr;  // See suspects.h.
 

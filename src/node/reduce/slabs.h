@@ -1,9 +1,11 @@
 // Memory for frames' literals, handed out end to end from huge pages. Frames leave the cache in the order in
 // which they came, so slabs fall empty whole, and one is kept to spare the kernel clearing the next.
+// Any thread may use it.
 #pragma once
 
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "base/util/bytes.h"
 #include "node/reduce/huge_buffer.h"
@@ -14,18 +16,31 @@ class Slabs {
  public:
   static constexpr size_t kSize = 16 * kMiB;
 
-  // Room for `size` bytes, which stays for as long as the result does. Any thread may drop that.
-  std::shared_ptr<uint8_t> reserve(size_t size) {
-    if (!slab_ || used_ + size > kSize) {
-      slab_ = {spare_->exchange(nullptr).release(),
-               [spare = spare_](HugeBuffer* slab) { spare->exchange(std::unique_ptr<HugeBuffer>(slab)); }};
-      used_ = 0;
+  // The free end of a slab. The slab stays for as long as any pointer into it does.
+  struct Room {
+    std::shared_ptr<uint8_t> data;
+    size_t size = 0;
+  };
+
+  // At least `size` bytes. Frames that grow side by side each have a slab of their own.
+  Room take(size_t size) {
+    const std::lock_guard lock(mutex_);
+    while (!open_.empty()) {
+      Room room = std::move(open_.back());
+      open_.pop_back();
+      if (room.size >= size) return room;
     }
-    return {slab_, slab_->data() + used_};
+    const std::shared_ptr<HugeBuffer> slab(
+        spare_->exchange(nullptr).release(),
+        [spare = spare_](HugeBuffer* empty) { spare->exchange(std::unique_ptr<HugeBuffer>(empty)); });
+    return {{slab, slab->data()}, kSize};
   }
 
-  // The next reservation begins so far into the last.
-  void use(size_t size) { used_ += size; }
+  // Gives back all but its first `used` bytes.
+  void give_back(const Room& room, size_t used) {
+    const std::lock_guard lock(mutex_);
+    open_.push_back({{room.data, room.data.get() + used}, room.size - used});
+  }
 
  private:
   struct Spare {
@@ -41,8 +56,8 @@ class Slabs {
   };
 
   std::shared_ptr<Spare> spare_ = std::make_shared<Spare>();
-  std::shared_ptr<HugeBuffer> slab_;
-  size_t used_ = 0;
+  std::mutex mutex_;
+  std::vector<Room> open_;
 };
 
 }  // namespace varve

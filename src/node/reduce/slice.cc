@@ -191,7 +191,7 @@ std::vector<Parcel> SliceCutter::finish() {
   return parcels;
 }
 
-std::vector<Parcel> cut_literals(const FrameCache& cache, const OldFrame& old) {
+std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old) {
   SliceCutter cutter(cache, *old.frame);
   const Frame& frame = old.frame->frame;
   for (const Step& step : frame.steps) {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "node/reduce/block.h"
-#include "node/reduce/frame_cache.h"
+#include "node/reduce/cache_view.h"
 
 namespace varve {
 
@@ -54,7 +54,7 @@ class SliceCutter {
  public:
   static constexpr uint32_t kMaxPart = 16 * kKiB;
 
-  SliceCutter(const FrameCache& cache, CachedFrame& frame) : cache_(cache), frame_(frame) {}
+  SliceCutter(const CacheView& cache, CachedFrame& frame) : cache_(cache), frame_(frame) {}
 
   // `content` is what the frame holds at `start`, at most kMaxPart of it. The anchors' offsets count from
   // `origin` in the frame, where `block` begins, if there is one. All must stay until finish().
@@ -86,14 +86,14 @@ class SliceCutter {
   void add_run(uint32_t length, const Home& home, const FrameName* root);
   uint16_t index_of(const FrameName& name);
 
-  const FrameCache& cache_;
+  const CacheView& cache_;
   CachedFrame& frame_;
   std::vector<Part> parts_;
   std::vector<SliceDraft> drafts_;
 };
 
 // The literals of a frame that came from the store.
-std::vector<Parcel> cut_literals(const FrameCache& cache, const OldFrame& old);
+std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old);
 
 // An open slice, with the marks that still lead to it. Its other anchors belong to newer slices by now.
 struct MarkedSlice {

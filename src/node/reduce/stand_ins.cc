@@ -21,6 +21,7 @@ void give_stand_ins(std::span<Block* const> blocks) {
     Block& block = *blocks[index];
     for (const Anchor& anchor : block.anchors) __builtin_prefetch(&entry_of(anchor.key));
     StandIn& own = *(block.stand_in = std::make_shared<StandIn>());
+    own.lane = CachedFrame::kStandIn;
     own.inputs.push_back({0, block.content});
     own.frame.steps.push_back({.length = static_cast<uint32_t>(block.content.size())});
     own.earlier.reserve(block.anchors.size());

@@ -1,7 +1,7 @@
-// Lets the blocks of a batch be compared with each other side by side, before any of them has a frame.
+// Lets the blocks of a lane be compared with each other side by side, before any of them has a frame.
 #pragma once
 
-#include "node/reduce/frame_cache.h"
+#include "node/reduce/cache_view.h"
 
 namespace varve {
 
@@ -9,7 +9,7 @@ struct Block;
 
 // A frame of one block's content, which is in no cache.
 struct StandIn : CachedFrame {
-  std::vector<Place> earlier;  // For each anchor of the block: where it last was in the batch, if it was.
+  std::vector<Place> earlier;  // For each anchor of the block: where it last was in the lane, if it was.
 
   // Once the block is in a real frame.
   Base home;

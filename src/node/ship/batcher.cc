@@ -8,8 +8,10 @@
 namespace varve {
 namespace {
 
-// One batch is read while one is matched and another is compressed.
-constexpr size_t kBatchesInMemory = 3;
+// One is scanned while one is matched and another is compressed. More cores need more, since each stage has
+// moments in which it uses only one.
+size_t batches_in_memory(size_t cores) { return std::clamp<size_t>((cores / 2) + 1, 3, 6); }
+
 constexpr uint64_t kMaxWindowMemory = 192 * kMiB;
 
 // A log that is slower to read than this joins a later batch.
@@ -69,6 +71,7 @@ std::vector<uint64_t> oldest_parts(const std::vector<Backlog>& backlogs, uint64_
 Batcher::Batcher(GroupShipper::Shared& shared, const GroupShippers& groups, const ShipOptions& options)
     : shared_(shared),
       groups_(groups),
+      most_batches_(batches_in_memory(options.cores)),
       batch_bytes_(std::min(options.batch_bytes, options.journal_size / 12)),
       batch_age_(options.batch_age),
       journal_size_(options.journal_size) {
@@ -97,7 +100,7 @@ Duration Batcher::commit_period() const {
 bool Batcher::has_room() const {
   uint64_t memory = 0;
   for (const auto& [id, group] : groups_) memory += group->queue().memory();
-  return reducing_ < kBatchesInMemory && reading_bytes_ <= 2 * batch_bytes_ && memory < kMaxWindowMemory &&
+  return reducing_ < most_batches_ && reading_bytes_ <= 2 * batch_bytes_ && memory < kMaxWindowMemory &&
          shared_.uploader.has_room(reducing_bytes_);
 }
 

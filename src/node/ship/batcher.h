@@ -38,6 +38,7 @@ class Batcher {
 
   GroupShipper::Shared& shared_;
   const GroupShippers& groups_;
+  size_t most_batches_;
   uint64_t batch_bytes_;
   Duration batch_age_;
   uint64_t journal_size_;

@@ -49,6 +49,7 @@ class NodeShipper : public Shipper, Sender {
                  {.next_pack = [this] { return uploader_.next_pack(); },
                   .is_condemned = [this](PackId pack) { return condemned_.objects().contains(pack); },
                   .cache_size = parts_.options.cache_size,
+                  .cores = parts_.options.cores,
                   .effort = parts_.options.effort,
                   .disk_for_suspects = &parts_.disk,
                   .disk = &parts_.disk,

@@ -19,6 +19,7 @@ struct ShipOptions {
   uint64_t upload_bytes = 256 * kMiB;  // Of packs on their way to the store.
   size_t cache_size = 768 * kMiB;      // The reducer's.
   uint64_t disk_cache_size = 0;        // The reducer's.
+  size_t cores = 8;                    // The reducer's.
   std::optional<int> effort;           // The reducer's.
   uint64_t journal_size = UINT64_MAX;  // A batch is at most a small share of it.
   size_t span_segments = 48;           // These two are TimelineBudget'.

@@ -44,7 +44,8 @@ Content lines_of_one_length(size_t size, size_t words_in_id, uint64_t seed) {
 TEST(Matcher, ComparesInProportionToABlockThoughEachOfItsRowsLeadsToAnAlignmentThatFitsThemAll) {
   for (const size_t words : {5, 13}) {
     for (const size_t size : {4 * kKiB, size_t{kMaxBlock}}) {
-      FrameCache cache(16 * kMiB);
+      FrameCache frames(16 * kMiB);
+      const CacheView cache(frames);
       Admission admission;
       FrameBuilder builder(cache, {}, 0, {kMiB, admission, false, true}, size);
       std::list<Content> contents;
