@@ -29,6 +29,22 @@ constexpr size_t kUsualFrame = 4 * kMiB;
 constexpr size_t kMaxFetchedPerShared = 8;
 constexpr size_t kMaxFetchedIntoRoom = 64;
 
+// A frame is a duplicate if about a third of its literals are likely to match.
+constexpr size_t kMaxDuplicatePerShared = 3;
+
+// A batch waits for other nodes' duplicates if they are an eighth of it.
+constexpr size_t kAwaitedShare = 8;
+
+// A frame of the usual size that shares less is no duplicate, so its pack's directory need not be fetched.
+constexpr size_t kLeastDuplicate = 256 * kKiB;
+
+// Of the hosts' bytes. A day's savings pay for a night's export that has left the caches.
+constexpr double kShareForDuplicates = 0.04;
+constexpr double kShareForSimilar = 0.01;
+constexpr double kFirstAllowance = 16 * kMiB;
+constexpr double kMostForDuplicates = 256.0 * kGiB;
+constexpr double kMostForSimilar = 256 * kMiB;
+
 // Less than the mean, since of many frames that share little, some get a few such hits by luck.
 constexpr size_t kSampledHit = kBytesPerSampledHook * 5 / 8;
 
@@ -40,31 +56,44 @@ OldFrame open_old(const Key& key, FrameId id, const FrameEntry& entry, ByteView 
       CachedFrame{.name = {id, entry.content}, .frame = open_frame(key, entry, stored)}));
 }
 
-class Borrower {
+TokenBucket first_allowance(double most) {
+  TokenBucket allowance(0, most);
+  allowance.take(most - kFirstAllowance);
+  return allowance;
+}
+
+}  // namespace
+
+// One batch's.
+class Borrower::Round {
  public:
-  Borrower(Bucket bucket, size_t budget, size_t room, Duration lag)
-      : bucket_(bucket), budget_(budget), room_(room), insists_until_(now() + kMostLagForTheLink - lag) {}
+  Round(Borrower& owner, const Limits& limits)
+      : owner_(owner),
+        bucket_(owner.bucket_),
+        limits_(limits),
+        insists_until_(now() + kMostLagForTheLink - limits.lag) {}
 
   Task<> borrow(FrameId id, size_t shared) {
-    if (spent_ >= budget_) co_return;
-    const auto tail = co_await tails_.get(id.pack, [&] {
-      return when_the_link_allows<PackTail>([&] { return fetch_tail(bucket_, id.pack, Urgency::kData); });
-    });
+    const bool is_own = id.pack.writer == owner_.own_writer_;
+    if (spent_ >= limits_.memory || !can_afford(is_own, shared >= kLeastDuplicate)) co_return;
+    const auto tail = co_await tails_.get(id.pack, [&] { return tail_of(id.pack); });
     if (id.frame >= tail->directory.frames.size()) co_return;
     const FrameEntry& entry = tail->directory.frames[id.frame];
     const size_t largest = std::min(entry.content.length, kUsualFrame);
     const size_t expected = std::min(largest, kUsualExpansion * entry.stored.length);
-    const bool pays = spent_ + expected <= room_ ? expected <= shared * kMaxFetchedIntoRoom
-                                                 : largest <= shared * kMaxFetchedPerShared;
-    if (spent_ >= budget_ || !pays) co_return;
+    const bool pays = spent_ + expected <= limits_.room ? expected <= shared * kMaxFetchedIntoRoom
+                                                        : largest <= shared * kMaxFetchedPerShared;
+    const bool is_duplicate = std::max(entry.stored.length, largest / 2) <= shared * kMaxDuplicatePerShared;
+    if (spent_ >= limits_.memory || !pays || !can_afford(is_own, is_duplicate)) co_return;
     spent_ += expected;
     std::optional<Bytes> stored = tail->find(entry.stored);
     if (!stored) {
+      if (is_own || !is_duplicate) owner_.charge(entry.stored.length);
       stored = co_await when_the_link_allows<Bytes>(
           [&] { return fetch_range(bucket_, id.pack, entry.stored, Urgency::kData); });
     }
     const auto turn = co_await opens_.acquire();
-    if (held_ >= budget_) co_return;
+    if (held_ >= limits_.memory) co_return;
     OldFrame frame =
         co_await offload(Pool::kCompute, [&] { return open_old(bucket_.key, id, entry, *stored); });
     held_ += frame.frame->frame.memory();
@@ -78,6 +107,18 @@ class Borrower {
   std::vector<OldFrame> take() { return std::move(frames_); }
 
  private:
+  bool can_afford(bool is_own, bool is_duplicate) const {
+    if (is_duplicate && !is_own) return true;
+    return owner_.for_duplicates_.balance() > 0 && (is_duplicate || owner_.for_similar_.balance() > 0);
+  }
+
+  Task<PackTail> tail_of(PackId pack) {
+    PackTail tail =
+        co_await when_the_link_allows<PackTail>([&] { return fetch_tail(bucket_, pack, Urgency::kData); });
+    owner_.charge(tail.bytes.size());
+    co_return tail;
+  }
+
   template <class Result>
   Task<Result> when_the_link_allows(std::function<Task<Result>()> read) {
     for (;; co_await sleep_for(kPauseForTheLink)) {
@@ -90,9 +131,9 @@ class Borrower {
     }
   }
 
+  Borrower& owner_;
   Bucket bucket_;
-  size_t budget_;
-  size_t room_;
+  Limits limits_;
   Instant insists_until_;
   Instant gives_up_at_ = now() + kPatience;
   size_t spent_ = 0;  // A guess, made before each fetch.
@@ -101,8 +142,6 @@ class Borrower {
   Semaphore opens_{kParallelOpens};
   std::vector<OldFrame> frames_;
 };
-
-}  // namespace
 
 Evidence weigh(std::span<const Hit> hits) {
   Evidence evidence;
@@ -128,19 +167,43 @@ std::vector<std::pair<FrameId, size_t>> best_of(const Evidence& evidence, size_t
   return ranked;
 }
 
-Task<std::vector<OldFrame>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room,
-                                          Duration lag) {
+Borrower::Borrower(Bucket bucket)
+    : bucket_(bucket),
+      for_duplicates_(first_allowance(kMostForDuplicates)),
+      for_similar_(first_allowance(kMostForSimilar)) {}
+
+void Borrower::earn(size_t host_bytes) {
+  for_duplicates_.add(kShareForDuplicates * static_cast<double>(host_bytes));
+  for_similar_.add(kShareForSimilar * static_cast<double>(host_bytes));
+}
+
+void Borrower::charge(size_t bytes) {
+  for_duplicates_.take(static_cast<double>(bytes));
+  if (for_similar_.balance() > -kMostForSimilar) for_similar_.take(static_cast<double>(bytes));
+}
+
+Task<std::vector<OldFrame>> Borrower::fetch(Evidence evidence, Limits limits, Task<> until_needed) {
   const auto ranked = best_of(evidence, kMaxFrames);
-  Borrower borrower(bucket, budget, room, lag);
+  size_t of_others = 0;
+  for (const auto& [id, shared] : ranked) {
+    if (id.pack.writer != own_writer_ && shared >= kLeastDuplicate) of_others += shared;
+  }
+  Round round(*this, limits);
   const auto borrow = [&](size_t rank) -> Task<> {
     try {
-      co_await borrower.borrow(ranked[rank].first, ranked[rank].second);
+      co_await round.borrow(ranked[rank].first, ranked[rank].second);
     } catch (const Error& error) {
       spdlog::debug("not comparing with pack {}: {}", ranked[rank].first.pack, error.what());
     }
   };
-  co_await race(parallel_for(ranked.size(), kParallelFetches, borrow), borrower.until_out_of_patience());
-  co_return borrower.take();
+  Task<> fetching =
+      race(parallel_for(ranked.size(), kParallelFetches, borrow), round.until_out_of_patience());
+  if (of_others * kAwaitedShare >= limits.batch_size) {
+    co_await fetching;
+  } else {
+    co_await race(std::move(until_needed), std::move(fetching));
+  }
+  co_return round.take();
 }
 
 }  // namespace varve

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/util/token_bucket.h"
 #include "node/reduce/frame_cache.h"
 #include "stored/format/bucket.h"
 
@@ -18,11 +19,40 @@ Evidence weigh(std::span<const Hit> hits);
 // At most `count` of the frames, those that share most first.
 std::vector<std::pair<FrameId, size_t>> best_of(const Evidence& evidence, size_t count);
 
-// Fetches the frames that are worth it, best first, up to about `budget` bytes of memory. Leaves out those
-// that are slow, missing or damaged. Less will do for those that fit in `room`, which is free.
-//
-// A read that the link has no room for (kNoSpace) is tried again, while the batch's `lag` is short.
-Task<std::vector<OldFrame>> borrow_frames(Bucket bucket, Evidence evidence, size_t budget, size_t room,
-                                          Duration lag);
+// Downloads cost money and time, so they come out of an allowance that the hosts' bytes earn. Only duplicates
+// of what other nodes have stored are exempt, since no cache of this node could have held them.
+class Borrower {
+ public:
+  struct Limits {
+    size_t batch_size = 0;
+    size_t memory = 0;  // For all the frames.
+    size_t room = 0;    // What the caches have free. Frames that fit there need share less.
+    Duration lag{};
+  };
+
+  explicit Borrower(Bucket bucket);
+
+  void earn(size_t host_bytes);
+  void note_own(PackId pack) { own_writer_ = pack.writer; }
+
+  // Fetches the frames that are worth it, best first, and leaves out those that are slow, missing or damaged.
+  // A read that the link has no room for (kNoSpace) is tried again, while the lag is short.
+  //
+  // It returns what it has once `until_needed` ends. Only a batch that is largely other nodes' duplicates
+  // waits on, since uploading those would take longer.
+  Task<std::vector<OldFrame>> fetch(Evidence evidence, Limits limits, Task<> until_needed);
+
+ private:
+  class Round;
+
+  void charge(size_t bytes);
+
+  Bucket bucket_;
+  uint64_t own_writer_ = 0;
+
+  // Each download is taken from both, so the frames that share little stop first.
+  TokenBucket for_duplicates_;
+  TokenBucket for_similar_;
+};
 
 }  // namespace varve

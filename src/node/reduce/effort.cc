@@ -3,40 +3,37 @@
 #include <array>
 
 #include "base/util/error.h"
+#include "node/reduce/load_meter.h"
 #include "stored/pack/column.h"
 
 namespace varve {
 namespace {
 
-struct Setting {
-  int level;
-  double cost;  // In CPU, beside the first.
-};
-constexpr std::array<Setting, kHighestEffort> kSettings{{{-5, 1}, {1, 1.6}, {3, 2.5}, {6, 6}, {16, 60}}};
+constexpr std::array<int, kHighestEffort> kLevels{-5, 1, 3, 6, 16};
 
-const Setting& setting(int effort) { return kSettings.at(effort - kLowestEffort); }
+int level_of(int effort) { return kLevels.at(effort - kLowestEffort); }
 
-// Above this, a percent saved costs much CPU, which pays only while the uplink has a backlog.
+// Up to the thrifty effort, a CPU second saves 6 MB or more. The step to the usual one saves 1 or 2.
+constexpr int kThriftyEffort = 3;
 constexpr int kUsualEffort = 4;
+
+// What costs much, in bytes or in CPU, waits for this much lag.
 constexpr Duration kBacklog = 30s;
 
-constexpr Duration kPeriod = 3s;
+// Of Load::batches. The highest effort makes a batch several times as long.
+constexpr double kQueueing = 1.5;
+constexpr double kMostlyIdle = 0.25;
 
-// Shares of the time in which some batch is being compressed.
-constexpr double kTooBusy = 0.75;
-constexpr double kComfortable = 0.6;
+// Of Load::cores_full.
+constexpr double kShortOfCores = 0.6;
+constexpr double kCoresToSpare = 0.35;
 
-constexpr int kLeastRefiningEffort = 3;
-constexpr double kCostOfRefining = 1.5;
-
-// Of a node's eight. Unfolding saves more for its CPU than a zstd level above 1, and less than that level. So
-// it is given up between the two.
-constexpr double kMostUnfoldingCores = 4;
 constexpr double kLeastUnfoldingCores = 0.25;
-constexpr int kLeastUnfoldingEffort = 2;
+constexpr double kUnfoldingStep = 1.25;
 
-// Sorting also slows every read, so it too waits for a backlog.
-constexpr int kMostSortingCores = 4;
+// Shares of the cores.
+constexpr double kMostForSorting = 0.5;
+constexpr double kSortingStep = 0.125;
 constexpr double kSortedInSecond = 10e6;  // By one core.
 constexpr double kLongestSaving = 3;      // In seconds.
 
@@ -68,72 +65,66 @@ bool repays_work(ByteView literals) {
                       &sample.span()[i * kSampleSize]);
   }
   const auto size_at = [&](int level) { return compress_column(sample.share(), level).stored.size(); };
-  return size_at(setting(kUsualEffort).level) < size_at(LevelChooser::kFastLevel) * 98 / 100;
+  return size_at(level_of(kUsualEffort)) < size_at(LevelChooser::kFastLevel) * 98 / 100;
 }
 
 }  // namespace
 
-EffortDial::EffortDial(std::optional<int> fixed)
+EffortDial::EffortDial(std::optional<int> fixed, size_t cores)
     : is_fixed_(fixed.has_value()),
       effort_(fixed.value_or(kUsualEffort)),
-      unfolding_cores_(kMostUnfoldingCores),
-      sorting_cores_(kMostSortingCores),
-      sortable_bytes_(0, kMostSortingCores * kSortedInSecond * kLongestSaving) {
+      cores_(static_cast<double>(cores)),
+      unfolding_cores_(cores_),
+      sortable_bytes_(0, 0) {
   if (effort_ < kLowestEffort || effort_ > kHighestEffort) {
     throw Error(ErrorCode::kUsage, "the effort must be {} to {}, not {}", kLowestEffort, kHighestEffort,
                 effort_);
   }
 }
 
-void EffortDial::count_busy_time(Instant moment) {
-  if (running_ > 0) busy_ += moment - counted_until_;
-  counted_until_ = moment;
-}
-
-void EffortDial::begin(Instant moment) {
-  count_busy_time(moment);
-  ++running_;
-  if (!period_start_) period_start_ = moment;
-}
-
-void EffortDial::end(Instant moment, Duration lag) {
-  count_busy_time(moment);
-  --running_;
-  const Duration period = moment - period_start_.value_or(moment);
-  if (is_fixed_ || period < kPeriod) return;
-  const double busy = to_seconds(std::exchange(busy_, {})) / to_seconds(period);
-  const double matching = to_seconds(std::exchange(matching_, {})) / to_seconds(period);
-  period_start_ = moment;
-  can_refine_ = can_refine_ ? matching <= kTooBusy : matching * kCostOfRefining < kComfortable;
-  const double scanning = to_seconds(std::exchange(scanning_, {})) / to_seconds(period);
-  const double using_disk = to_seconds(std::exchange(using_disk_, {})) / to_seconds(period);
-  waits_for_uplink_ = lag >= kBacklog && std::max(scanning, matching + using_disk) <= kTooBusy;
-  // Less unfolding would not relieve matching: it leaves more literals, which push more out of memory.
-  if (lag >= kBacklog && scanning > kTooBusy) {
-    unfold_less();
-  } else if (std::max(busy, scanning) < kComfortable) {
-    unfolding_cores_ = std::min(unfolding_cores_ * 2, kMostUnfoldingCores);
+void EffortDial::follow(const Load& load) {
+  const bool queues = load.batches > kQueueing;
+  is_pressed_ = queues && !load.uplink_is_full && (load.is_behind || load.cores_full > kCoresToSpare);
+  if (is_fixed_) return;
+  if (is_pressed_ || (queues && load.cores_full > kShortOfCores)) {
+    spend_less(load);
+  } else {
+    spend_more(load);
   }
-  const int ceiling = waits_for_uplink_ ? kHighestEffort : kUsualEffort;
-  const bool has_sorted = std::exchange(has_sorted_, false);
-  if (busy < kComfortable) sorting_cores_ = std::min(sorting_cores_ + 1, kMostSortingCores);
-  if (busy > kTooBusy && has_sorted) {
-    sorting_cores_ /= 2;
-  } else if (busy > kTooBusy || effort_ > ceiling) {
-    if (effort_ != kLeastUnfoldingEffort || !unfold_less()) effort_ = std::max(effort_ - 1, kLowestEffort);
-  } else if (effort_ < ceiling && busy * setting(effort_ + 1).cost / setting(effort_).cost < kComfortable) {
-    ++effort_;
+  has_sorted_ = false;
+  if (!is_pressed_) {
+    effort_ = std::max(effort_, std::min(effort_ + 1, kThriftyEffort));
+    unfolding_cores_ = std::min(unfolding_cores_ * kUnfoldingStep, cores_);
+  }
+  // These save under 1 MB for a CPU second, and sorting also slows every read.
+  if (!load.uplink_is_full || load.lag < kBacklog) {
+    effort_ = std::min(effort_, kUsualEffort);
+    sorting_cores_ = 0;
   }
 }
 
-// False if it is at its least.
-bool EffortDial::unfold_less() {
-  return std::exchange(unfolding_cores_, std::max(unfolding_cores_ / 2, kLeastUnfoldingCores)) >
-         kLeastUnfoldingCores;
+void EffortDial::spend_less(const Load& load) {
+  if (has_sorted_) {
+    sorting_cores_ = std::max(sorting_cores_ - (2 * kSortingStep * cores_), 0.0);
+  } else if (effort_ > kThriftyEffort) {
+    --effort_;
+  } else if (is_pressed_ && load.is_behind && load.cores_full > kShortOfCores) {
+    if (!load.unfolds || unfolding_cores_ <= kLeastUnfoldingCores) {
+      effort_ = std::max(effort_ - 1, kLowestEffort);
+    } else if (load.lag >= kBacklog) {
+      unfolding_cores_ = std::max(unfolding_cores_ / kUnfoldingStep, kLeastUnfoldingCores);
+    }
+  }
+}
+
+void EffortDial::spend_more(const Load& load) {
+  if (load.cores_full > kCoresToSpare && load.batches > 1) return;
+  if (effort_ == kThriftyEffort || (effort_ == kUsualEffort && load.batches < kMostlyIdle)) ++effort_;
+  sorting_cores_ = std::min(sorting_cores_ + (kSortingStep * cores_), kMostForSorting * cores_);
 }
 
 bool EffortDial::refines(bool is_much_unfolded) const {
-  return (is_much_unfolded && !is_fixed_) || (can_refine_ && effort_ >= kLeastRefiningEffort);
+  return (is_much_unfolded && !is_fixed_) || effort_ >= kThriftyEffort;
 }
 
 std::optional<double> EffortDial::cores_for_unfolding() const {
@@ -143,7 +134,7 @@ std::optional<double> EffortDial::cores_for_unfolding() const {
 
 bool EffortDial::sorts(ByteView literals, Instant moment) {
   if (is_fixed_) return effort_ == kHighestEffort && is_plain_text(literals);
-  if (!waits_for_uplink_ || effort_ < kUsualEffort || !is_plain_text(literals)) return false;
+  if (sorting_cores_ == 0 || effort_ < kUsualEffort || !is_plain_text(literals)) return false;
   const double rate = sorting_cores_ * kSortedInSecond;
   sortable_bytes_.set_limits(rate, rate * kLongestSaving);
   if (sortable_bytes_.refill(moment) <= 0) return false;
@@ -152,7 +143,7 @@ bool EffortDial::sorts(ByteView literals, Instant moment) {
 }
 
 int LevelChooser::level_for(int effort, ByteView literals) {
-  const int level = setting(effort).level;
+  const int level = level_of(effort);
   if (level <= kFastLevel || literals.size() < 4 * kSamples * kSampleSize) return level;
   std::unique_lock lock(mutex_);
   if (to_skip_ > 0) {

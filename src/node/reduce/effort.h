@@ -1,4 +1,5 @@
-// How hard to compress. Spare CPU goes into smaller packs, and is given back when batches queue for it.
+// How much CPU to spend on each byte. While the uplink is the limit, spare cores go into smaller packs. While
+// the cores are, the work that saves least for its time is given up first. journal/effort.md has the yields.
 #pragma once
 
 #include <mutex>
@@ -10,12 +11,16 @@
 
 namespace varve {
 
+struct Load;
+
 constexpr int kLowestEffort = 1;
 constexpr int kHighestEffort = 5;
 
 class EffortDial {
  public:
-  explicit EffortDial(std::optional<int> fixed);
+  EffortDial(std::optional<int> fixed, size_t cores);
+
+  void follow(const Load& load);
 
   int effort() const { return effort_; }
 
@@ -23,12 +28,12 @@ class EffortDial {
   // out of the cache would cost uploads long after it.
   bool remembers() const { return !is_fixed_ || effort_ > kLowestEffort; }
 
-  // Whether to use fine anchors. Matching has only one core, so it can run short while compression does not.
-  // Unfolding saves only half as much without them, so `auto` never parts the two.
-  bool refines(bool is_much_unfolded = false) const;
-  void matched(Duration took) { matching_ += took; }
-  void used_disk(Duration took) { using_disk_ += took; }  // In a batch's turn to be matched.
-  void scanned(Duration took) { scanning_ += took; }
+  // Whether to use fine anchors. Unfolding saves only half as much without them, so `auto` never parts the
+  // two.
+  bool refines(bool is_much_unfolded) const;
+
+  // Whether the reducer is the limit, so that any time which a batch loses is lost to shipping.
+  bool is_pressed() const { return is_pressed_; }
 
   // Nothing for no limit.
   std::optional<double> cores_for_unfolding() const;
@@ -37,28 +42,17 @@ class EffortDial {
   // it.
   bool sorts(ByteView literals, Instant moment);
 
-  // Call these around the compression of each batch. `lag` is the age of its oldest write.
-  void begin(Instant moment);
-  void end(Instant moment, Duration lag);
-
  private:
-  void count_busy_time(Instant moment);
-  bool unfold_less();
+  void spend_less(const Load& load);
+  void spend_more(const Load& load);
 
   bool is_fixed_;
   int effort_;
-  size_t running_ = 0;
-  std::optional<Instant> period_start_;
-  Instant counted_until_;
-  Duration busy_{};
-  Duration matching_{};
-  Duration using_disk_{};
-  Duration scanning_{};
-  bool waits_for_uplink_ = false;  // Writes are old, though no stage is short of time.
-  bool can_refine_ = true;
+  double cores_;
   double unfolding_cores_;
-  int sorting_cores_;
-  bool has_sorted_ = false;  // In this period.
+  double sorting_cores_ = 0;
+  bool is_pressed_ = false;
+  bool has_sorted_ = false;  // Since the last load.
   TokenBucket sortable_bytes_;
 };
 

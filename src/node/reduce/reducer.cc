@@ -8,6 +8,7 @@
 #include "node/reduce/disk_cache.h"
 #include "node/reduce/effort.h"
 #include "node/reduce/lane.h"
+#include "node/reduce/load_meter.h"
 #include "node/reduce/peer_caches.h"
 #include "node/reduce/unfolder.h"
 #include "stored/pack/pack_file.h"
@@ -42,7 +43,8 @@ class Reducer::Pipeline {
         index_(index),
         options_(std::move(options)),
         cache_(options_.cache_size),
-        dial_(options_.effort),
+        dial_(options_.effort, options_.cores),
+        load_(options_.uplink_is_full, options_.is_behind, [this](const Load& load) { dial_.follow(load); }),
         unfolder_(std::min(options_.cache_size / 3, kMostTextInBatch), options_.disk_for_suspects) {
     if (options_.disk != nullptr && options_.disk_cache_size > 0)
       disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
@@ -50,6 +52,9 @@ class Reducer::Pipeline {
   }
 
   Task<Reduced> reduce(std::vector<HostWrite> writes, Duration lag, Duration patience, Search search) {
+    load_.begin(lag);
+    const Defer end([&] { load_.end(); });
+    for (const HostWrite& write : writes) borrower_.earn(write.content.size());
     const Instant written = now() - lag;
     Call call{.number = ++last_call_, .waits_until = now() + patience - lag};
     std::vector<std::vector<BuiltFrame>> packs;
@@ -71,13 +76,16 @@ class Reducer::Pipeline {
           co_await turn_changed_.wait();
         batch = co_await scan(std::move(writes));
         call.is_much_unfolded = batch->is_much_unfolded();
+        if (call.is_much_unfolded) load_.unfolded_much();
         if (search == Search::kCluster)
           evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
       }
+      last_looked_up_ = call.number;
+      turn_changed_.notify();
       co_await drop_held(evidence);
       std::vector<OldFrame> lent;
       if (peers_ && uses_disk()) lent = co_await peers_->fetch(*batch, evidence, options_.cache_size / 2);
-      std::vector<OldFrame> borrowed = co_await borrow_for(*batch, std::move(evidence), written);
+      std::vector<OldFrame> borrowed = co_await borrow_for(*batch, std::move(evidence), written, call);
       while (!may_recall(call)) co_await turn_changed_.wait();
       Lanes lanes = co_await recall(*batch, std::move(borrowed), std::move(lent), call);
       co_await parallel_for(lanes.size(), lanes.size(), [&](size_t i) { return match(lanes[i], call); });
@@ -92,11 +100,10 @@ class Reducer::Pipeline {
     }
     for (const std::vector<BuiltFrame>& frames : packs) {
       reduced.packs.push_back({frames.front().content.pack});
+      borrower_.note_own(reduced.packs.back().id);
       PackHooks& hooks = reduced.announcement.packs.emplace_back(reduced.packs.back().id, PackHooks()).second;
       std::ranges::transform(frames, std::back_inserter(hooks), &BuiltFrame::hooks);
     }
-    dial_.begin(now());
-    const Defer end([&] { dial_.end(now(), lag); });
     co_await parallel_for(packs.size(), packs.size(),
                           [&](size_t i) { return seal(packs[i], reduced.packs[i]); });
     for (const PackId own : std::exchange(call.unreturned, {})) reduced.leans_on.erase(own);
@@ -158,7 +165,6 @@ class Reducer::Pipeline {
   }
 
   Task<std::unique_ptr<Batch>> scan(std::vector<HostWrite> writes) {
-    const Instant began = now();
     std::vector<FoundFold> folds;
     if (dial_.effort() > kLowestEffort)
       folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding());
@@ -170,7 +176,6 @@ class Reducer::Pipeline {
     });
     const uint64_t thinning = dial_.remembers() ? 1 : kThinning;
     co_await spread(batch->shares(), [&](size_t share) { batch->scan(share, thinning); });
-    dial_.scanned(now() - began);
     co_return batch;
   }
 
@@ -191,11 +196,19 @@ class Reducer::Pipeline {
     });
   }
 
-  Task<std::vector<OldFrame>> borrow_for(const Batch& batch, Evidence evidence, Instant written) {
+  Task<std::vector<OldFrame>> borrow_for(const Batch& batch, Evidence evidence, Instant written,
+                                         const Call& call) {
     if (evidence.empty()) co_return std::vector<OldFrame>();
     const size_t budget = std::min(3 * batch.size() + 8 * kMiB, options_.cache_size / 4);
-    co_return co_await borrow_frames(bucket_, std::move(evidence), budget,
-                                     uses_disk() ? disk_->room() : cache_.room(), now() - written);
+    const Borrower::Limits limits{batch.size(), budget, uses_disk() ? disk_->room() : cache_.room(),
+                                  now() - written};
+    co_return co_await borrower_.fetch(std::move(evidence), limits, until_needed(call));
+  }
+
+  // Until the call's turn has come. If time is not short, until two later batches wait behind it as well.
+  Task<> until_needed(const Call& call) {
+    while (!may_recall(call) || (!dial_.is_pressed() && last_looked_up_ < call.number + 2))
+      co_await turn_changed_.wait();
   }
 
   bool may_recall(const Call& call) const {
@@ -214,7 +227,6 @@ class Reducer::Pipeline {
   // Brings the batch's bases into the cache, and begins its lanes.
   Task<Lanes> recall(Batch& batch, std::vector<OldFrame> borrowed, std::vector<OldFrame> lent, Call& call) {
     const auto turn = co_await recalling_.acquire();
-    const Instant began = now();
     co_await drop_forgotten();
     std::erase_if(borrowed,
                   [&](const OldFrame& one) { return call.forgotten.contains(one.frame->name.id.pack); });
@@ -223,7 +235,6 @@ class Reducer::Pipeline {
     if (uses_disk()) slices = co_await disk_->recall(batch, view, options_.cache_size / 2, std::move(lent));
     co_await adopt(view, std::move(borrowed), std::move(slices), dial_.refines(call.is_much_unfolded));
     Lanes lanes = co_await begin_lanes(batch, view);
-    dial_.used_disk(now() - began);
     call.has_lanes = true;
     turn_changed_.notify();
     co_return lanes;
@@ -275,7 +286,6 @@ class Reducer::Pipeline {
       return lane.is_much_unfolded();
     });
     while (!std::ranges::all_of(work.awaited, &Unbuilt::expired)) co_await turn_changed_.wait();
-    const Instant began = now();
     const FramePlan plan{frame_size_, admission_, uses_disk(), dial_.refines(is_much_unfolded)};
     co_await spread(lane.early_shares(), [&](size_t share) { lane.match_early(share, plan.refines); });
     while (!lane.is_built()) {
@@ -284,7 +294,6 @@ class Reducer::Pipeline {
     }
     work.traits.reset();
     turn_changed_.notify();
-    dial_.matched(now() - std::max(began, std::exchange(last_matched_, now())));
     for (const auto& [volume, bytes] : lane.savings()) unfolder_.saved(volume, bytes);
     for (std::vector<BuiltFrame>& frames : work.packs) {
       if (plan.cuts_slices && co_await disk_->takes_built_within(call.waits_until - now()))
@@ -337,14 +346,16 @@ class Reducer::Pipeline {
   std::optional<DiskCache> disk_;
   std::optional<PeerCaches> peers_;
   Admission admission_;
+  Borrower borrower_{bucket_};
   EffortDial dial_;
+  LoadMeter load_;
   Unfolder unfolder_;
   LevelChooser levels_;
   size_t frame_size_ = kLargestFrame;
-  Instant last_matched_;
   std::set<PackId> to_forget_;  // The cache drops them before the next view is taken.
   std::vector<Unbuilt> unbuilt_;
   uint64_t last_call_ = 0;
+  uint64_t last_looked_up_ = 0;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
   Signal turn_changed_;
   Semaphore looking_up_{1};

@@ -77,6 +77,10 @@ struct ReducerOptions {
   Disk* disk = nullptr;
   uint64_t disk_cache_size = 0;
   std::optional<CachePeers> peers;
+
+  // What the effort follows. See load_meter.h.
+  std::function<bool()> uplink_is_full = [] { return false; };
+  std::function<bool()> is_behind = [] { return false; };
 };
 
 class Reducer {

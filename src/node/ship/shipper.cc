@@ -54,7 +54,9 @@ class NodeShipper : public Shipper, Sender {
                   .disk_for_suspects = &parts_.disk,
                   .disk = &parts_.disk,
                   .disk_cache_size = parts_.options.disk_cache_size,
-                  .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server}}),
+                  .peers = CachePeers{parts_.self, parts_.directory, parts_.rpc, parts_.server},
+                  .uplink_is_full = [this] { return uploader_.is_full(); },
+                  .is_behind = [this] { return batcher_.is_behind(); }}),
         bookmarks_(parts_.kv, parts_.bucket),
         shared_{
             {parts_.kv, parts_.bucket, tenancy_, proof_, condemned_, parts_.logs, witness_,

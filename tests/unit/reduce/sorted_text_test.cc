@@ -32,33 +32,6 @@ TEST(SortedText, IsKeptOnlyWhereItSavesMuch) {
   EXPECT_EQ(compress_text_column(Bytes(letters), 6).codec, Codec::kZstd);
 }
 
-TEST(EffortDial, SortsOnlyTextThatWaitsForTheUplinkAndGivesThatUpFirst) {
-  EffortDial dial({});
-  Instant moment;
-  const Content text = rows(kMiB, 1);
-  const Content binary = noise(kMiB, 1);
-  // Of 100 frames a second, which keep compression busy for `other` and 10 ms for each that is sorted.
-  const auto sorted_beside = [&](Duration other, Duration lag = 1min, Duration scanning = {}) {
-    int sorted = 0;
-    for (int second = 0; second < 60; ++second, moment += 1s) {
-      int count = 0;
-      dial.scanned(scanning);
-      dial.begin(moment);
-      EXPECT_FALSE(dial.sorts(binary, moment));
-      for (int frame = 0; frame < 100; ++frame) count += dial.sorts(text, moment) ? 1 : 0;
-      dial.end(moment + std::min<Duration>(other + (count * 10ms), 1s), lag);
-      if (second >= 30) sorted += count;
-    }
-    EXPECT_EQ(dial.effort(), 4);
-    return sorted / 30;
-  };
-  EXPECT_NEAR(sorted_beside(100ms), 38, 2);
-  EXPECT_EQ(sorted_beside(100ms, 5s), 0);
-  EXPECT_EQ(sorted_beside(100ms, 1min, 900ms), 0);
-  EXPECT_EQ(sorted_beside(700ms), 0);
-  EXPECT_NEAR(sorted_beside(100ms), 38, 2);
-}
-
 class SortedFrames : public Estate {
  protected:
   SortedFrames() { effort_ = kHighestEffort; }
