@@ -38,7 +38,8 @@ Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequ
     if (std::ranges::any_of(placement.vouches, is_same)) co_return group.policy.max_stall;
     // The host has not written alone yet, so it vouches for every moment that was called exact.
     const Versioned<LogNote> note = co_await load_note(kv, group.id, placement);
-    placement.vouches.push_back({request.volume, request.session, std::max(request.until, note.value.time)});
+    placement.vouches.push_back({request.volume, request.session, std::max(request.until, note.value.time),
+                                 std::nullopt, note.value.last.position});
     KvTransaction change{.expect = {{key, revision}, {notes_key(placement.leader()), note.revision}},
                          .changes = {{key, encode(placement)}}};
     if (!co_await kv.commit(std::move(change))) continue;
@@ -73,8 +74,11 @@ void add_vouches(GroupState& state, const Placement& placement, Position from) {
       volume->vouched_until = std::min(volume->vouched_until.value_or(state.time), vouch.until);
       volume->may_start_alone |= !volume->attached;
     }
-    // The session has ended in an epoch that did not ask whether it had gone alone.
-    if (!is_last_session && vouch.until + 1ns < state.time)
+    // The session has ended in an epoch that did not ask whether it had gone alone. It cannot have, if its
+    // request was so late that the next session had begun.
+    const bool was_late =
+        volume != nullptr && volume->session != Session{} && volume->session_began <= vouch.noted;
+    if (!is_last_session && !was_late && vouch.until + 1ns < state.time)
       insert_stretch(state.gaps, {vouch.until, state.time});
   }
 }

@@ -68,6 +68,7 @@ struct NotedVouch {
   Session session;
   Timestamp until;
   std::optional<Position> taken_up_at;  // The first record that knows of it.
+  Position noted;                       // The log had come this far before it was saved.
 
   bool operator==(const NotedVouch&) const = default;
 };

@@ -24,5 +24,23 @@ TEST(NotedVouches, ALaterNoteOfTheSameEpochMakesNothingExact) {
   }
 }
 
+TEST(NotedVouches, OneThatArrivesAfterItsSessionOpensNoGap) {
+  simulate([&](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3, {.on_overload = OverloadPolicy::kGap, .max_stall = 2s});
+    TestHost host(cluster);
+    co_await host.attach();
+    co_await sleep_for(5s);
+    const LogStatus status = co_await cluster.status();
+    const auto log = co_await cluster.log();
+    co_await log->note_served(co_await log->tick());
+    const auto& [id, volume] = *status.state.volumes.begin();
+    const Session earlier{volume.session.value + 1};
+    const NoteVouchRequest vouch{status.group.id, id, earlier, status.state.time - 10s, 2s};
+    EXPECT_TRUE(co_await host.rpc.call(status.leader + ":1", vouch, 1s));
+    co_await sleep_for(5s);
+    EXPECT_TRUE((co_await cluster.status()).state.gaps.empty());
+  });
+}
+
 }  // namespace
 }  // namespace varve
