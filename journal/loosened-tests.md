@@ -250,3 +250,7 @@ A model that had written none of these read them. The simulator's `give-up` befo
 | `Damage.APackThatAListingLacks...` takes the period's first kept point | As strict: it must lie in the period, and restore exactly |
 | The test of an emptied bucket puts back all three stamps | The documented step changed |
 | The console's test has a point that no comparison covered | Stricter |
+| A pause excuses refusals for as long as that node is starved of processor time | Wider, but only for the groups that it led, and only for refusals. Labels are judged as before |
+| A gap may reach back over moments that the log called unproven, also after a failover with one silent copy | Wider, since such a failover now leaves doubt. A moment that was served as exact still may not be taken back |
+
+Nobody else has read this one: `test_collection_runs_by_itself...` waits 120 s, and not 60. It failed once in nine runs, when two hollowings each waited 30 s for a listing.

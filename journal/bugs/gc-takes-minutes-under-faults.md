@@ -39,3 +39,8 @@ The three changes were measured only together. What is left is the work that a f
 Two older tests had leant on the 8 s: one for a bookmark to ship, and one for a woken collector to run on. A turn is now renewed each second instead of every two. A collection whose node cannot renew for 3 s while an order waits is lost.
 
 `KnownIssue.GcTakesMinutesUnderFaults` shows what is left, and is expected to fail. With the collecting node killed after each 3 s of work, `gc` has not ended in three minutes.
+
+## Late listings
+
+At `1999746d`, seed 1418 of 2,000 failed because its last `gc` took over two minutes. We suspected thinning's last look, but that had nothing to read.
+The job waited 19 s for a routine collection, and its first round took 56 s, with a hollowing whose listing was 30 s late. The limit came in its second round. This is not mended.
