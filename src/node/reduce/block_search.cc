@@ -1,6 +1,7 @@
 #include "node/reduce/block_search.h"
 
 #include "node/reduce/block.h"
+#include "node/reduce/sieve.h"
 #include "stored/fold/block_codecs.h"
 
 namespace varve {
@@ -28,6 +29,22 @@ bool may_be_lz4(ByteView bytes, size_t at) {
   const size_t literals = bytes[at] >> 4;
   return literals == 15 ||
          (literals > 0 && bytes[at + literals + 2] == 0 && bytes[at + literals + 1] <= literals);
+}
+
+// True wherever parse_at() would call a parser.
+[[gnu::always_inline]] inline auto may_begin_block(Places at) {
+  constexpr uint8_t kMostInThirdByte = fold::kMaxText >> 16;
+  const auto may_follow_length = [](Places::Lanes first) { return ((first & 3) == 0) | (first >= 0x10); };
+  const auto is_length = [](Places::Lanes low, Places::Lanes middle, Places::Lanes high, Places::Lanes top) {
+    return (top == 0) & (high <= kMostInThirdByte) & (((low & 0x80) | middle | high) != 0);
+  };
+  const auto counted = (at[0] >= 0x80) & (at[1] != 0) &
+                       (((at[1] < 0x80) & may_follow_length(at[2])) |
+                        ((at[1] >= 0x80) & (at[2] < 0x80) & (at[2] != 0) & may_follow_length(at[3])));
+  const auto sized =
+      (is_length(at[0], at[1], at[2], at[3]) | is_length(at[3], at[2], at[1], at[0])) & (at[4] >= 0x10);
+  return counted | sized | (at[0] == fold::kLzfMark) |
+         ((at[0] == fold::kZstdMagic[0]) & (at[1] == fold::kZstdMagic[1]));
 }
 
 constexpr size_t kLookahead = 24;  // What the tests before a parser may read.
@@ -85,7 +102,9 @@ void BlockSearch::search(const Track& track, Range range, size_t overhang) {
   const Bytes held = track.read({range.offset, range.length + overhang});
   const ByteView bytes = held;
   const uint64_t most_work = work() + (kMostWork * range.length);
-  for (size_t at = 0; at < range.length && at + kLookahead <= bytes.size() && allowance_ > 0; ++at) {
+  const ByteView starts = bytes.first(std::min<size_t>(range.length, bytes.size()));
+  for (size_t at = 0; at < range.length && at + kLookahead <= bytes.size() && allowance_ > 0;
+       at = sift(starts, at + 1, may_begin_block)) {
     const std::optional<Block> block = parse_at(bytes, at);
     if (!block) continue;
     if (work() > most_work) break;

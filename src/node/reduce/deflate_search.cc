@@ -2,34 +2,28 @@
 
 #include <bitset>
 #include <cstring>
-#include <map>
+
+#include "node/reduce/sieve.h"
 
 namespace varve {
 namespace {
 
 using boost::endian::load_little_u16;
-using fold::BitReader;
-using fold::HeaderKind;
-using fold::Parsed;
-
-constexpr size_t kSectionText = 512 * kKiB;
-constexpr size_t kLeastSection = 256;
-constexpr size_t kLongestBlock = kMiB;
-constexpr size_t kFirstRead = 16 * kKiB;
+using Fit = DeflateFollower::Fit;
 
 constexpr size_t kMostUnfinished = 4;
-constexpr size_t kMostInStrays = 6 * kMiB;
+constexpr size_t kMostInStrays = 8 * kMiB;
 constexpr size_t kMostOverlap = 4 * kKiB;
-
-// For a stream that does not go on at the next address.
-constexpr size_t kMostGuesses = 128;
-constexpr size_t kLeastExtent = 16 * kKiB;
 constexpr size_t kSampleSize = 512;
+
+// A volume's bytes pay for false starts, and for looking at writes that turn out not to come next.
+constexpr size_t kBytesPerStart = 256;
+constexpr size_t kBytesPerGuess = 2 * kKiB;
+constexpr size_t kBytesPerGlance = 8;
 
 constexpr std::string_view kGzipMagic = "\x1f\x8b\x08";
 
 constexpr uint64_t kWorkPerByte = 4;
-constexpr size_t kCostOfStart = 256;  // As so much text.
 
 // The size of the gzip, zlib or zip header that `bytes` begin with, or 0.
 size_t size_of_wrapper(ByteView bytes) {
@@ -49,238 +43,172 @@ size_t size_of_wrapper(ByteView bytes) {
   return size + (bytes[3] & kChecksum);
 }
 
-// Where streams may begin, in order.
-std::vector<size_t> find_starts(const Track& track) {
-  std::vector<size_t> starts;
-  for (const Track::Leg& leg : track.legs()) {
-    const std::string_view text = leg.content.text();
-    for (const char first : {'\x78', 'P', '\x1f'}) {
-      for (size_t at = 0; (at = text.find(first, at)) != std::string_view::npos; ++at) {
-        const size_t size = size_of_wrapper(leg.content.view().subspan(at));
-        if (size > 0 && (starts.size() + 1) * kLeastSection <= leg.start + text.size())
-          starts.push_back(leg.start + at + size);
-      }
-    }
-  }
-  std::ranges::sort(starts);
-  return starts;
+[[gnu::always_inline]] inline auto may_begin_wrapper(Places at) {
+  return ((at[0] == 0x78) & ((at[1] == 0x01) | (at[1] == 0x5e) | (at[1] >= 0x9c))) |
+         ((at[0] == 'P') & (at[1] == 'K')) | ((at[0] == 0x1f) & (at[1] == 0x8b));
 }
 
-bool looks_compressed(const Track& track, size_t at = 0) {
+bool looks_compressed(ByteView bytes) {
   std::bitset<256> seen;
-  for (const Bytes sample = track.read({at, kSampleSize}); const uint8_t byte : sample.view()) seen.set(byte);
+  for (const uint8_t byte : bytes.first(std::min(bytes.size(), kSampleSize))) seen.set(byte);
   return seen.count() > 160;
 }
 
-bool begins_file(const Track& track, size_t at = 0) {
-  return track.read({at, kGzipMagic.size()}).text() == kGzipMagic;
-}
+// A stream may begin anywhere in a write, but goes on only at the start of one.
+struct Extent {
+  const Track::Leg* leg = nullptr;
+  bool follows_neighbour = false;  // Both on the volume and in time.
+  bool is_entered = false;         // Whether a stream accounts for its start.
+  size_t taken = 0;                // How far into it streams have been followed.
+  std::optional<bool> is_compressed;
 
-// A stream goes on only at the start of a track, so tracks are cut where another file seems to begin.
-void append_extents(const Track& track, std::vector<Track>& extents) {
-  size_t start = 0;
-  for (const Track::Leg& leg : track.legs()) {
-    if (leg.start >= kSampleSize && leg.content.size() >= kLeastExtent &&
-        (begins_file(track, leg.start) ||
-         looks_compressed(track, leg.start - kSampleSize) != looks_compressed(track, leg.start)))
-      extents.push_back(track.part(Range::between(std::exchange(start, leg.start), leg.start)));
+  bool is_free() const { return !is_entered && !leg->content.text().starts_with(kGzipMagic); }
+
+  bool is_stray() {
+    if (!is_compressed) is_compressed = is_free() && looks_compressed(leg->content);
+    return !is_entered && *is_compressed;
   }
-  extents.push_back(track.part(Range::between(start, track.size())));
-}
+};
 
 class DeflateSearch {
  public:
-  DeflateSearch(std::span<const Track> tracks, size_t most_text)
-      : tracks_(tracks), taken_(tracks.size()), is_entered_(tracks.size()), most_text_(most_text) {
-    for (size_t index = 0; index < tracks.size(); ++index)
-      by_address_.emplace(tracks[index].legs().front().address, index);
+  DeflateSearch(std::span<const Track> tracks, std::span<const Track::Leg> strays, size_t most_text)
+      : stream_(most_text) {
+    for (const Track::Leg& leg : strays) extents_.push_back({&leg});
+    for (const Track& track : tracks) {
+      for (size_t next = Track::kEarlierBatch; const Track::Leg& leg : track.legs())
+        extents_.push_back({&leg, leg.write == std::exchange(next, leg.write + 1)});
+      patience_ += static_cast<int64_t>(track.size());
+    }
+    std::ranges::sort(std::span(extents_).subspan(strays.size()), {},
+                      [](const Extent& one) { return one.leg->write; });
+    for (Extent& extent : extents_) by_address_.push_back(&extent);
+    std::ranges::stable_sort(by_address_, {}, address_of);
   }
 
   DeflateFindings run(std::vector<DeflateCut> unfinished) {
-    for (DeflateCut& cut : unfinished) chase(std::move(cut));
-    for (size_t index = 0; index < tracks_.size() && text_ < most_text_; ++index) {
-      for (const size_t start : find_starts(tracks_[index])) {
-        if (start < taken_[index] || start >= tracks_[index].size() || text_ >= most_text_) continue;
-        Progress progress = follow({}, tracks_[index], start, 0);
-        if (progress.blocks == 0 && !progress.cut) continue;
-        taken_[index] = progress.end;
-        if (start < kSampleSize && progress.end >= start + kLeastSection) is_entered_[index] = true;
-        latest_ = index;
-        chase(std::move(progress.cut));
-      }
+    for (DeflateCut& cut : unfinished) {
+      drop_rewritten(cut);
+      stream_.begin(cut);
+      chase(0);
     }
+    for (size_t index = 0; index < extents_.size(); ++index) search(index);
+    found_.sections = stream_.take_sections();
     if (!found_.sections.empty() || !found_.unfinished.empty()) keep_strays();
-    std::erase_if(found_.sections, [](const DeflateSection& section) {
-      return section.cut.rest.covers({0, section.cut.rest.size()}).empty();
-    });
-    found_.work = text_ * kWorkPerByte;
+    found_.work = stream_.text() * kWorkPerByte;
     return std::move(found_);
   }
 
  private:
-  struct Progress {
-    size_t blocks = 0;
-    size_t end = 0;                 // Of those, in the track.
-    std::optional<DeflateCut> cut;  // If the stream may go on elsewhere.
-  };
+  static uint64_t address_of(const Extent* extent) { return extent->leg->address; }
 
-  // Any bits at all decode to something, so a block counts only if it is the last or a sound header follows.
-  Parsed parse_block(BitReader& bits, fold::DeflateBlock& block) {
-    const Parsed parsed = parse_deflate_block(bits, *stream_, block);
-    text_ += block.text_length + kCostOfStart;
-    if (parsed != Parsed::kWhole || block.is_last || deflate_header_at(bits) != HeaderKind::kNone)
-      return parsed;
-    return bits.position() + fold::kMaxHeaderBits > bits.bytes().size() * 8 ? Parsed::kCutShort
-                                                                            : Parsed::kInvalid;
+  std::span<Extent* const> beginning_in(Range range) const {
+    return {std::ranges::lower_bound(by_address_, range.offset, {}, address_of),
+            std::ranges::lower_bound(by_address_, range.end(), {}, address_of)};
   }
 
-  struct Reading {
-    size_t blocks = 0;
-    uint64_t bits = 0;  // To their end, from the start of the first byte.
-    uint32_t text_end = 0;
-    Parsed next = Parsed::kWhole;
-    size_t stopped_at = 0;
-    bool has_ended = false;
-  };
+  // A file's last page is written again once there is more in it.
+  void drop_rewritten(DeflateCut& cut) const {
+    const uint64_t end = cut.end_address;
+    const auto overlap = std::min<uint64_t>({kMostOverlap, cut.rest.size(), end});
+    for (const Extent* extent : beginning_in({end - overlap, overlap})) {
+      if (!extent->is_free() || extent->leg->write == Track::kEarlierBatch) continue;
+      cut.end_address = address_of(extent);
+      cut.rest.drop_last(end - cut.end_address);
+      return;
+    }
+  }
 
-  // Most starts are false or short, so it first tries with few bytes.
-  Reading read_section(const Bytes& window, const Track& track, size_t start, uint8_t first_bit) {
-    if (!stream_) stream_.emplace();
-    for (size_t size = window.empty() ? kFirstRead : kLongestBlock;; size *= 8) {
-      const Bytes bytes = track.read({start, std::min(size, kLongestBlock)});
-      stream_->begin(fold::kMaxText, window);
-      BitReader bits(bytes, first_bit);
-      Reading reading{.bits = first_bit, .text_end = stream_->size()};
-      for (fold::DeflateBlock block; !reading.has_ended && reading.text_end < kSectionText &&
-                                     (reading.next = parse_block(bits, block)) == Parsed::kWhole;) {
-        reading = {.blocks = reading.blocks + 1,
-                   .bits = bits.position(),
-                   .text_end = stream_->size(),
-                   .has_ended = block.is_last};
+  void search(size_t index) {
+    Extent& extent = extents_[index];
+    const ByteView bytes = extent.leg->content;
+    if (extent.leg->write == Track::kEarlierBatch) return;
+    searched_ += bytes.size();
+    for (size_t at = extent.taken; (at = sift(bytes, at, may_begin_wrapper)) < bytes.size();
+         at = std::max(at + 1, extent.taken)) {
+      const size_t start = at + size_of_wrapper(bytes.subspan(at));
+      if (start == at || start > bytes.size()) continue;
+      if (stream_.is_spent() || (starts_ + 1) * kBytesPerStart > searched_) return;
+      ++starts_;
+      stream_.begin({});
+      if (const size_t taken = stream_.feed(*extent.leg, start); stream_.is_credible()) {
+        extent.taken = start + taken;
+        extent.is_entered |= start < kSampleSize && taken > 0;
       }
-      reading.stopped_at = bits.position() / 8;
-      if (reading.next != Parsed::kCutShort || start + bytes.size() == track.size()) return reading;
-      if (size < kLongestBlock) continue;
-      reading.next = reading.blocks > 0 ? Parsed::kWhole : Parsed::kInvalid;
-      return reading;
+      chase(index + 1);
     }
   }
 
-  Progress follow(Bytes window, const Track& track, size_t start, uint8_t first_bit) {
-    for (Progress progress{.end = start};; start = progress.end) {
-      const Reading reading = read_section(window, track, start, first_bit);
-      progress.blocks += reading.blocks;
-      progress.end += reading.bits / 8;
-      if (reading.bits / 8 >= kLeastSection) {
-        found_.sections.push_back({{window, track.part({start, (reading.bits + 7) / 8}), first_bit},
-                                   reading.blocks,
-                                   reading.text_end});
+  bool spend(size_t bytes) {
+    patience_ -= static_cast<int64_t>(bytes);
+    return patience_ > 0 && !stream_.is_spent();
+  }
+
+  // The next address is the best guess, but proves nothing: in a VM's image it often holds another part of
+  // the same file. The second best is what was written next, which is at `first`.
+  Extent* find_next(size_t first) {
+    Extent* possible = nullptr;
+    for (Extent* extent : beginning_in({stream_.end_address(), 1})) {
+      const Fit fit = extent->is_free() ? stream_.try_next(extent->leg->content) : Fit::kWrong;
+      if (fit == Fit::kLikely || (fit == Fit::kPossible && extent->is_stray())) return extent;
+      if (fit == Fit::kPossible) possible = extent;
+      if (!spend(kBytesPerGuess)) break;
+    }
+    if (!stream_.is_credible()) return possible;
+    for (const bool follows_neighbour : {false, true}) {
+      for (size_t turn = 0; turn < extents_.size() && spend(kBytesPerGlance); ++turn) {
+        Extent& extent = extents_[(first + turn) % extents_.size()];
+        if (extent.follows_neighbour != follows_neighbour || !extent.is_stray()) continue;
+        if (stream_.try_next(extent.leg->content) == Fit::kLikely) return &extent;
+        spend(kBytesPerGuess);
       }
-      if (reading.has_ended || text_ >= most_text_) return progress;
-      const ByteView text = stream_->text().first(reading.text_end);
-      window = Bytes::copy_of(text.last(std::min<size_t>(text.size(), fold::kDeflateWindow)));
-      first_bit = reading.bits % 8;
-      if (reading.next == Parsed::kWhole) continue;
-
-      // If another file lies behind the extent, its bytes came with another write.
-      Track rest = track.part(Range::between(progress.end, start + reading.stopped_at + 1));
-      if (reading.next == Parsed::kCutShort) rest = track.part(Range::between(progress.end, track.size()));
-      if (reading.next == Parsed::kInvalid && rest.size() > 0)
-        rest.drop_last(rest.legs().back().content.size());
-      const Bytes head = rest.read({0, kKiB});
-      if (!head.empty() &&
-          (progress.blocks > 0 || deflate_header_at(BitReader(head, first_bit)) == HeaderKind::kWithCodes))
-        progress.cut = {window, std::move(rest), first_bit};
-      return progress;
     }
+    return possible;
   }
 
-  // If the stream goes on in that track, `cut` becomes the place where it stops next, if it does.
-  bool goes_on_in(size_t index, std::optional<DeflateCut>& cut, bool is_adjacent) {
-    Track joined = cut->rest;
-    if (is_adjacent) joined.drop_last(joined.end_address() - tracks_[index].legs().front().address);
-    const size_t before = joined.size();
-    joined.append(tracks_[index]);
-    Progress progress = follow(cut->window, joined, 0, cut->first_bit);
-    if (progress.end <= before && !(is_adjacent && progress.cut && progress.cut->rest.size() > before))
-      return false;
-    taken_[index] = std::max(taken_[index] + before, progress.end) - before;
-    is_entered_[index] = true;
-    cut = std::move(progress.cut);
-    latest_ = index;
-    return true;
-  }
-
-  bool may_go_on_in(size_t index) const { return !is_entered_[index] && !begins_file(tracks_[index]); }
-
-  bool is_stray(size_t index) const {
-    return may_go_on_in(index) && tracks_[index].size() >= kLeastExtent && looks_compressed(tracks_[index]);
-  }
-
-  // The latest of this batch's own.
-  void keep_strays() {
-    size_t room = kMostInStrays;
-    for (size_t index = tracks_.size(); index-- > 0;) {
-      const Track& track = tracks_[index];
-      if (track.legs().front().write == Track::kEarlierBatch || track.size() > room || !is_stray(index))
-        continue;
-      room -= track.size();
-      found_.unfinished.strays.push_back(track.detached());
+  void chase(size_t first) {
+    for (Extent* next = nullptr; stream_.is_open() && (next = find_next(first)) != nullptr;) {
+      const size_t taken = stream_.feed(*next->leg);
+      next->is_entered = taken > 0;
+      if (stream_.is_credible()) next->taken = std::max(next->taken, taken);
+      first = next + 1 - extents_.data();
     }
-  }
-
-  bool goes_on_adjacent(std::optional<DeflateCut>& cut, bool is_compressed) {
-    const uint64_t end = cut->rest.end_address();
-    const uint64_t overlap = std::min<uint64_t>({kMostOverlap, cut->rest.size(), end});
-    for (auto next = by_address_.lower_bound(end - overlap);
-         next != by_address_.end() && next->first <= end && text_ < most_text_; ++next) {
-      if (may_go_on_in(next->second) && looks_compressed(tracks_[next->second]) == is_compressed &&
-          goes_on_in(next->second, cut, true))
-        return true;
-    }
-    return false;
-  }
-
-  // What looks plain is tried last: it may be a file's last few bytes, but is more often another file.
-  bool find_next(std::optional<DeflateCut>& cut) {
-    if (goes_on_adjacent(cut, true)) return true;
-    for (size_t turn = 0; turn < tracks_.size() && guesses_ < kMostGuesses && text_ < most_text_; ++turn) {
-      const size_t index = (latest_ + 1 + turn) % tracks_.size();
-      if (!is_stray(index)) continue;
-      if (goes_on_in(index, cut, false)) return true;
-      ++guesses_;
-    }
-    return goes_on_adjacent(cut, false);
-  }
-
-  void chase(std::optional<DeflateCut> cut) {
-    while (cut && find_next(cut)) {
-    }
-    if (!cut) return;
-    ++guesses_;
+    if (!stream_.is_open() || !stream_.is_credible()) return;
     std::vector<DeflateCut>& cuts = found_.unfinished.cuts;
     if (cuts.size() == kMostUnfinished) cuts.erase(cuts.begin());
-    cuts.push_back({cut->window, cut->rest.detached(), cut->first_bit});
+    cuts.push_back(stream_.suspend());
   }
 
-  std::span<const Track> tracks_;
-  std::multimap<uint64_t, size_t> by_address_;
-  std::vector<size_t> taken_;     // How far into each track streams have been followed.
-  std::vector<bool> is_entered_;  // Whether a stream accounts for its start.
-  size_t latest_ = SIZE_MAX;      // The track that a stream was in last.
-  size_t most_text_;
-  size_t text_ = 0;
-  size_t guesses_ = 0;
-  std::optional<fold::Expansion> stream_;
+  // The latest. Those of earlier batches stay for as long as streams advance.
+  void keep_strays() {
+    std::vector<Track::Leg>& strays = found_.unfinished.strays;
+    size_t room = kMostInStrays;
+    for (size_t index = extents_.size(); index-- > 0;) {
+      const Track::Leg& leg = *extents_[index].leg;
+      const bool is_old = leg.write == Track::kEarlierBatch;
+      if ((is_old && found_.sections.empty()) || leg.content.size() > room || !extents_[index].is_stray())
+        continue;
+      room -= leg.content.size();
+      strays.push_back({.write = Track::kEarlierBatch,
+                        .address = leg.address,
+                        .content = is_old ? leg.content : Bytes::copy_of(leg.content)});
+    }
+    std::ranges::reverse(strays);
+  }
+
+  std::vector<Extent> extents_;  // In the order in which they came.
+  std::vector<Extent*> by_address_;
+  int64_t patience_ = 128 * kBytesPerGuess;
+  size_t searched_ = 0;
+  size_t starts_ = 0;
+  DeflateFollower stream_;
   DeflateFindings found_;
 };
 
 }  // namespace
 
 DeflateFindings find_deflate(std::span<const Track> tracks, DeflateLeftovers unfinished, size_t most_text) {
-  std::vector<Track> extents(unfinished.strays.rbegin(), unfinished.strays.rend());
-  for (const Track& track : tracks) append_extents(track, extents);
-  return DeflateSearch(extents, most_text).run(std::move(unfinished.cuts));
+  return DeflateSearch(tracks, unfinished.strays, most_text).run(std::move(unfinished.cuts));
 }
 
 std::optional<FoundFold> unfold(const DeflateSection& section, fold::FoldWriter& writer,
@@ -288,12 +216,14 @@ std::optional<FoundFold> unfold(const DeflateSection& section, fold::FoldWriter&
   const Track& track = section.cut.rest;
   const Bytes bytes = track.read({0, track.size()});
   stream.begin(fold::kMaxText, section.cut.window);
-  BitReader bits(bytes, section.cut.first_bit);
+  fold::DeflateReader reader;
+  reader.begin(section.cut.first_bit);
   std::vector<fold::DeflateBlock> blocks(section.blocks);
   for (fold::DeflateBlock& block : blocks) {
-    if (parse_deflate_block(bits, stream, block) != Parsed::kWhole) return {};
+    if (reader.read_block(bytes, stream) != fold::Parsed::kWhole) return {};
+    block = reader.block();
   }
-  const size_t length = bits.position() / 8;
+  const size_t length = reader.position() / 8;
   if (!writer.add_deflate(bytes.view().first(length), blocks, stream)) return {};
   return FoundFold{writer.finish(), track.covers({0, length}), true};
 }

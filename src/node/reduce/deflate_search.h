@@ -4,30 +4,16 @@
 // Following a stream is a guess, and a wrong one costs bytes only: a fold needs nothing outside itself.
 #pragma once
 
-#include "node/reduce/track.h"
+#include "node/reduce/deflate_follower.h"
 
 namespace varve {
-
-// A place between two blocks of a stream.
-struct DeflateCut {
-  Bytes window;
-  Track rest;  // From the byte in which the next block begins.
-  uint8_t first_bit = 0;
-};
-
-// Whole blocks that can be unfolded by themselves.
-struct DeflateSection {
-  DeflateCut cut;
-  size_t blocks = 0;
-  size_t text_length = 0;
-};
 
 // What a batch leaves to the next. It holds on to no write.
 struct DeflateLeftovers {
   std::vector<DeflateCut> cuts;
 
   // Parts of a file may come early. They are stored as they came, but its stream leads through them.
-  std::vector<Track> strays;
+  std::vector<Track::Leg> strays;
 
   bool empty() const { return cuts.empty() && strays.empty(); }
 };

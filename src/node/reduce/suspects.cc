@@ -53,11 +53,14 @@ Task<> Suspects::attempt(Task<> step) {
   }
 }
 
-Task<> Suspects::note(std::vector<uint32_t> fingerprints) {
-  if (file_) co_await attempt(write_row(*file_, known_.size(), std::move(fingerprints)));
+Task<> Suspects::note() {
+  std::vector<uint32_t> row;
+  for (const std::vector<uint32_t>& some : watched_) row.insert(row.end(), some.begin(), some.end());
+  if (file_) co_await attempt(write_row(*file_, known_.size(), std::move(row)));
 }
 
-Task<std::vector<size_t>> Suspects::admit(std::span<const HostWrite> writes) {
+Task<> Suspects::watch(std::span<const HostWrite> writes, Work work) {
+  Semaphore::Permit turn = co_await noting_.acquire();
   if (!file_) co_await attempt(load());
   std::vector<size_t> admitted;
   std::vector<uint32_t> fingerprints;
@@ -69,8 +72,15 @@ Task<std::vector<size_t>> Suspects::admit(std::span<const HostWrite> writes) {
       fingerprints.push_back(own);
     }
   });
-  co_await note(std::move(fingerprints));
-  co_return admitted;
+  {
+    const auto own = watched_.insert(watched_.end(), std::move(fingerprints));
+    const Defer acquit([&] { watched_.erase(own); });
+    co_await note();
+    turn = {};
+    co_await work(std::move(admitted));
+  }
+  turn = co_await noting_.acquire();
+  co_await note();
 }
 
 }  // namespace varve

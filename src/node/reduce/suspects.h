@@ -2,6 +2,9 @@
 // next process would meet it again in the journal, so they are stored as they came.
 #pragma once
 
+#include <list>
+
+#include "base/runtime/sync.h"
 #include "node/reduce/reducer.h"
 
 namespace varve {
@@ -13,19 +16,22 @@ class Suspects {
   // `disk` may be null.
   explicit Suspects(Disk* disk) : disk_(disk) {}
 
-  // Returns the indexes of the writes that may be unfolded. They are suspects for the next process, until
-  // acquit().
-  Task<std::vector<size_t>> admit(std::span<const HostWrite> writes);
-  Task<> acquit() { return note({}); }
+  using Work = std::function<Task<>(std::vector<size_t> admitted)>;
+
+  // Runs `work` on the indexes of the writes that may be unfolded. Until it ends, they are suspects for the
+  // next process. Calls may overlap, and their work begins in their order.
+  Task<> watch(std::span<const HostWrite> writes, Work work);
 
  private:
   Task<> load();
-  Task<> note(std::vector<uint32_t> fingerprints);
+  Task<> note();
   Task<> attempt(Task<> step);
 
   Disk* disk_;
   std::unique_ptr<File> file_;
-  std::vector<uint32_t> known_;  // Sorted. They come first in the file.
+  std::vector<uint32_t> known_;               // Sorted. They come first in the file.
+  std::list<std::vector<uint32_t>> watched_;  // Of each call.
+  Semaphore noting_{1};
   Instant resting_until_;
 };
 

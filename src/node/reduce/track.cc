@@ -13,6 +13,11 @@ constexpr size_t kMostCandidates = 8;
 
 }  // namespace
 
+Track::Leg Track::Leg::part(Range range) const {
+  return {0, write, static_cast<uint32_t>(offset + range.offset), address + range.offset,
+          content.slice(range.offset, range.length)};
+}
+
 void Track::append(Leg leg) {
   leg.start = size();
   if (!leg.content.empty()) legs_.push_back(std::move(leg));
@@ -34,9 +39,7 @@ Track Track::part(Range range) const {
                                       [](const Leg& one) { return one.start + one.content.size(); });
   for (; leg != legs_.end() && leg->start < range.end(); ++leg) {
     const Range inside = range.within({leg->start, leg->content.size()});
-    const auto skip = static_cast<uint32_t>(inside.offset - leg->start);
-    part.append(
-        {0, leg->write, leg->offset + skip, leg->address + skip, leg->content.slice(skip, inside.length)});
+    part.append(leg->part({inside.offset - leg->start, inside.length}));
   }
   return part;
 }
@@ -59,6 +62,7 @@ std::vector<Cover> Track::covers(Range range) const {
 
 Track Track::detached() const {
   Track copy;
+  if (legs_.empty()) return copy;
   copy.append({.write = kEarlierBatch,
                .address = end_address() - size(),
                .content = Bytes::copy_of(read({0, size()}))});

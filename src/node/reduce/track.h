@@ -30,6 +30,8 @@ class Track {
     uint32_t offset = 0;  // In the write.
     uint64_t address = 0;
     Bytes content;
+
+    Leg part(Range range) const;  // Of its content.
   };
 
   size_t size() const { return legs_.empty() ? 0 : legs_.back().start + legs_.back().content.size(); }

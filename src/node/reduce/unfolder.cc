@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
@@ -11,8 +12,7 @@
 namespace varve {
 namespace {
 
-constexpr size_t kParallelJobs = 8;
-constexpr size_t kParallelVolumes = 4;
+constexpr size_t kContentPerByte = 3;
 
 // A job searches so much for blocks, or first only a sample of it.
 constexpr size_t kJobSize = 2 * kMiB;
@@ -117,17 +117,33 @@ class Unfolder::Pass {
  public:
   Pass(Unfolder& owner, std::span<const HostWrite> writes) : owner_(owner), writes_(writes) {}
 
-  Task<std::vector<FoundFold>> run(std::vector<size_t> indexes) {
+  Task<std::vector<FoundFold>> run(std::vector<size_t> indexes, size_t volumes_at_once) {
+    const auto place = owner_.passes_.insert(owner_.passes_.end(), this);
+    const Defer leave([&] {
+      owner_.passes_.erase(place);
+      owner_.followed_.notify();
+    });
     std::vector<Volume> volumes =
         co_await offload(Pool::kCompute, [&] { return volumes_of(writes_, indexes); });
-    for (const Volume& volume : volumes) habit_of(volume).wrote(volume.bytes);
+    size_t bytes = 0;
+    for (const Volume& volume : volumes) {
+      habit_of(volume).wrote(volume.bytes);
+      to_follow_.insert(volume.key);
+      bytes += volume.bytes;
+    }
+    knows_volumes_ = true;
+    owner_.followed_.notify();
+    most_content_ = std::max(owner_.most_content_, bytes * kContentPerByte);
     std::ranges::stable_sort(volumes, std::greater{},
                              [&](const Volume& one) { return habit_of(one).yield(); });
     std::vector<std::vector<Job>> jobs(volumes.size());
-    co_await parallel_for(volumes.size(), kParallelVolumes, [&](size_t i) -> Task<> {
-      co_await prepare(volumes[i]);
+    co_await parallel_for(volumes.size(), volumes_at_once, [&](size_t i) -> Task<> {
+      while (!is_next_for(volumes[i])) co_await owner_.followed_.wait();
+      co_await follow_streams(volumes[i]);
+      to_follow_.erase(volumes[i].key);
+      owner_.followed_.notify();
       jobs[i] = jobs_for(volumes[i]);
-      co_await parallel_for(jobs[i].size(), kParallelJobs,
+      co_await parallel_for(jobs[i].size(), owner_.cores_,
                             [&, i](size_t job) { return carry_out(jobs[i][job]); });
     });
     std::vector<FoundFold> found;
@@ -141,7 +157,7 @@ class Unfolder::Pass {
   Habit& habit_of(const Volume& volume) { return owner_.habits_.of(volume.key); }
 
   bool may_work_on(const Volume& volume) {
-    return owner_.spare_work_.balance() > 0 && content_ < owner_.most_content_ && habit_of(volume).may_work();
+    return owner_.spare_work_.balance() > 0 && content_ < most_content_ && habit_of(volume).may_work();
   }
 
   void charge(const Volume& volume, uint64_t work) {
@@ -149,7 +165,14 @@ class Unfolder::Pass {
     owner_.spare_work_.take(static_cast<double>(work));
   }
 
-  Task<> prepare(Volume& volume) {
+  // A deflate stream goes on where the volume's last batch left it. Nothing else needs an order.
+  bool is_next_for(const Volume& volume) const {
+    return this == *std::ranges::find_if(owner_.passes_, [&](const Pass* pass) {
+             return !pass->knows_volumes_ || pass->to_follow_.contains(volume.key);
+           });
+  }
+
+  Task<> follow_streams(Volume& volume) {
     auto& all = owner_.unfinished_;
     DeflateLeftovers unfinished;
     if (const auto own = std::ranges::find(all, volume.key, [](const auto& one) { return one.first; });
@@ -158,8 +181,8 @@ class Unfolder::Pass {
       all.erase(own);
     }
     if (!may_work_on(volume)) co_return;
-    const size_t most_text = std::min({volume.bytes * kMostExpansion, owner_.most_content_,
-                                       habit_of(volume).work_credit() / kLeastWorkPerByte});
+    const size_t most_text = std::min(
+        {volume.bytes * kMostExpansion, most_content_, habit_of(volume).work_credit() / kLeastWorkPerByte});
     co_await offload(Pool::kCompute, [&] {
       volume.tracks = join_into_tracks(writes_, std::move(volume.writes));
       volume.deflate = find_deflate(volume.tracks, std::move(unfinished), most_text);
@@ -171,7 +194,7 @@ class Unfolder::Pass {
   }
 
   Task<> carry_out(Job& job) {
-    const auto turn = co_await working_.acquire();
+    const auto turn = co_await owner_.working_.acquire();
     if (!may_work_on(*job.volume)) co_return;
     Habit& habit = habit_of(*job.volume);
     if (!job.sections.empty()) {
@@ -189,21 +212,25 @@ class Unfolder::Pass {
   Unfolder& owner_;
   std::span<const HostWrite> writes_;
   size_t content_ = 0;
-  Semaphore working_{kParallelJobs};
+  size_t most_content_ = 0;
+  bool knows_volumes_ = false;
+  std::set<uint64_t> to_follow_;
 };
 
 Task<std::vector<FoundFold>> Unfolder::unfold(std::span<const HostWrite> writes,
                                               std::optional<double> cores) {
   if (cores) spare_work_.set_limits(*cores * kWorkInSecond, *cores * kWorkInSecond * kLongestSaving);
   spare_work_.refill(now());
-  std::vector<size_t> admitted = co_await suspects_.admit(writes);
+  // Work is charged when it is done, so each volume that is begun may overdraw.
+  const size_t volumes_at_once = cores ? std::min(static_cast<size_t>(*cores) + 1, cores_) : cores_;
   std::vector<FoundFold> found;
-  try {
-    found = co_await Pass(*this, writes).run(std::move(admitted));
-  } catch (const std::exception& error) {
-    spdlog::error("a batch is stored as it came, since unfolding it failed: {}", error.what());
-  }
-  co_await suspects_.acquit();
+  co_await suspects_.watch(writes, [&](std::vector<size_t> admitted) -> Task<> {
+    try {
+      found = co_await Pass(*this, writes).run(std::move(admitted), volumes_at_once);
+    } catch (const std::exception& error) {
+      spdlog::error("a batch is stored as it came, since unfolding it failed: {}", error.what());
+    }
+  });
   co_return found;
 }
 

@@ -13,12 +13,14 @@ namespace varve {
 
 class Unfolder {
  public:
-  // A batch's folds hold about `most_content` at most. `disk` is for the suspects.
-  explicit Unfolder(size_t most_content, Disk* disk = nullptr)
-      : most_content_(most_content), suspects_(disk) {}
+  // A batch's folds hold about `most_content` at most, or three times its bytes if that is more. `disk` is
+  // for the suspects. All calls together keep at most `cores` busy.
+  explicit Unfolder(size_t most_content, Disk* disk = nullptr, size_t cores = 8)
+      : most_content_(most_content), cores_(cores), suspects_(disk) {}
 
-  // One call at a time. With `cores`, it keeps about so many busy at most, and the volumes that save most for
-  // their work are served first. Each fold has been refolded and compared. Two may cover the same bytes.
+  // Calls may overlap, and are made in the order of their writes. With `cores`, it keeps about so many busy
+  // at most, and the volumes that save most for their work are served first. Each fold has been refolded and
+  // compared. Two may cover the same bytes.
   Task<std::vector<FoundFold>> unfold(std::span<const HostWrite> writes, std::optional<double> cores);
 
   // What a volume's folds turned out to save.
@@ -28,6 +30,10 @@ class Unfolder {
   class Pass;
 
   size_t most_content_;
+  size_t cores_;
+  Semaphore working_{cores_};
+  std::list<Pass*> passes_;  // The oldest first.
+  Signal followed_;
   Suspects suspects_;
   Habits habits_;
   std::list<std::pair<uint64_t, DeflateLeftovers>> unfinished_;  // By volume, the latest last.

@@ -47,9 +47,9 @@ class BitWriter {
  public:
   explicit BitWriter(Output& out) : out_(out) {}
 
-  // At most 32.
-  void put(uint32_t bits, int count) {
-    const uint64_t waiting = waiting_ | uint64_t{bits} << count_;
+  // At most 56.
+  void put(uint64_t bits, int count) {
+    const uint64_t waiting = waiting_ | bits << count_;
     const uint32_t total = count_ + count;
     waiting_ = waiting >> (total / 8 * 8);
     count_ = total % 8;

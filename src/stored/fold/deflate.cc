@@ -1,7 +1,5 @@
 #include "stored/fold/deflate.h"
 
-#include "stored/fold/huffman.h"
-
 namespace varve::fold {
 namespace {
 
@@ -12,34 +10,49 @@ constexpr uint32_t kFirstLength = 257;
 constexpr uint32_t kLongestSymbol = 285;
 constexpr uint32_t kDistanceSymbols = 30;
 constexpr uint32_t kShortestRepeat = 3;
-constexpr uint32_t kLongestRepeat = 258;
+constexpr uint32_t kLongestRepeat = kLongestDeflateRepeat;
 
 // Lengths and distances are written alike: a symbol for the highest bits, of which `kept` follow the leading
 // one, and then the other bits as they are.
 constexpr int kKeptOfLength = 2;
 constexpr int kKeptOfDistance = 1;
 
-uint32_t parse_number(uint32_t symbol, int kept, uint64_t& bits, int& used) {
+using Header = DeflateHeader;
+using Code = HuffmanCode::Code;
+using Meaning = HuffmanCode::Meaning;
+using Meanings = std::array<Meaning, HuffmanCode::kMostSymbols>;
+
+constexpr Meaning meaning_of(uint32_t symbol, int kept, uint32_t least) {
   const int extra = std::max(static_cast<int>(symbol >> kept) - 1, 0);
-  const uint32_t number = ((symbol - (extra << kept)) << extra) | (bits & ((1U << extra) - 1));
-  bits >>= extra;
-  used += extra;
-  return number;
+  return {static_cast<uint16_t>(least + ((symbol - (extra << kept)) << extra)), static_cast<uint8_t>(extra)};
 }
 
-void write_number(uint32_t number, int kept, const HuffmanCode& code, uint32_t first_symbol, BitWriter& out) {
-  const int extra = std::max(static_cast<int>(std::bit_width(number)) - kept - 1, 0);
-  code.encode(first_symbol + (extra << kept) + (number >> extra), out);
-  out.put(number & ((1U << extra) - 1), extra);
-}
+// Up to kEndOfBlock they stand for themselves, and the others for that plus a length.
+constexpr Meanings kSymbols = [] {
+  Meanings all{};
+  all.fill({HuffmanCode::kNothing});
+  for (uint16_t symbol = 0; symbol < kLongestSymbol; ++symbol) {
+    all[symbol] = symbol < kFirstLength
+                      ? Meaning{symbol}
+                      : meaning_of(symbol - kFirstLength, kKeptOfLength, kEndOfBlock + kShortestRepeat);
+  }
+  all[kLongestSymbol] = {kEndOfBlock + kLongestRepeat};
+  return all;
+}();
 
-struct Header {
-  bool is_last = false;
-  uint32_t type = kStored;
-  uint32_t stored_length = 0;
-  HuffmanCode symbols;
-  HuffmanCode distances;
-};
+constexpr Meanings kDistances = [] {
+  Meanings all{};
+  all.fill({HuffmanCode::kNothing});
+  for (uint32_t symbol = 0; symbol < kDistanceSymbols; ++symbol)
+    all[symbol] = meaning_of(symbol, kKeptOfDistance, 1);
+  return all;
+}();
+
+Code code_of_number(uint32_t number, int kept, const HuffmanCode& codes, uint32_t first_symbol) {
+  const int extra = static_cast<int>(std::bit_width(number | (1U << kept))) - kept - 1;
+  const Code code = codes.code_of(first_symbol + (extra << kept) + (number >> extra));
+  return {code.bits | ((number & ((1U << extra) - 1)) << code.length), code.length + extra};
+}
 
 bool parse_codes(BitReader& bits, Header& header) {
   constexpr std::array<uint8_t, 19> kOrder{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15};
@@ -50,7 +63,7 @@ bool parse_codes(BitReader& bits, Header& header) {
   for (const uint8_t symbol : std::span(kOrder).first(bits.take(4) + 4)) own_lengths[symbol] = bits.take(3);
   HuffmanCode code;
   if (!code.define(own_lengths)) return false;
-  code.index();
+  code.index(kSymbols);
 
   std::array<uint8_t, kLongestSymbol + 1 + kDistanceSymbols> lengths{};
   for (uint32_t done = 0; done < total;) {
@@ -58,7 +71,7 @@ bool parse_codes(BitReader& bits, Header& header) {
     int used = 0;
     const uint32_t symbol = code.decode(word, used);
     bits.skip(used);
-    if (symbol == HuffmanCode::kNoSymbol || (symbol == 16 && done == 0)) return false;
+    if (symbol == HuffmanCode::kNothing || (symbol == 16 && done == 0)) return false;
     const uint32_t count = symbol < 16    ? 1
                            : symbol == 18 ? bits.take(7) + 11
                                           : bits.take(symbol == 16 ? 2 : 3) + 3;
@@ -97,62 +110,61 @@ bool parse_header(BitReader& bits, Header& header) {
   return (header.stored_length ^ bits.take(16)) == 0xffff;
 }
 
-// False also where the input ends.
-[[gnu::flatten]] bool parse_symbols(BitReader& bits, Header& header, Expansion& stream) {
-  header.symbols.index();
-  header.distances.index();
-  while (!bits.is_past_end()) {
-    uint64_t word = bits.peek();
+// `position` stays behind the last whole symbol.
+[[gnu::flatten, gnu::noinline]] Parsed parse_symbols(ByteView bytes, uint64_t& __restrict position,
+                                                     const Header& header, Expansion& __restrict stream) {
+  const uint64_t end = bytes.size() * 8;
+  while (true) {
+    uint64_t word = BitReader(bytes, position).peek();
     int used = 0;
     const uint32_t symbol = header.symbols.decode(word, used);
     if (symbol <= kEndOfBlock) {
-      bits.skip(used);
-      if (symbol == kEndOfBlock) return true;
-      if (!stream.add_literal(symbol)) return false;
+      if (position + used > end) return Parsed::kCutShort;
+      position += used;
+      if (symbol == kEndOfBlock) return Parsed::kWhole;
+      if (!stream.add_literal(symbol)) return Parsed::kInvalid;
       continue;
     }
-    if (symbol > kLongestSymbol) return false;
-    const uint32_t length =
-        symbol == kLongestSymbol
-            ? kLongestRepeat
-            : parse_number(symbol - kFirstLength, kKeptOfLength, word, used) + kShortestRepeat;
-    const uint32_t far = header.distances.decode(word, used);
-    if (far >= kDistanceSymbols) return false;
-    const uint32_t distance = parse_number(far, kKeptOfDistance, word, used) + 1;
-    bits.skip(used);
-    if (!stream.add_repeat(length, distance)) return false;
+    const uint32_t distance = header.distances.decode(word, used);
+    if (symbol == HuffmanCode::kNothing || distance == HuffmanCode::kNothing)
+      return position + BitReader::kMostPeeked > end ? Parsed::kCutShort : Parsed::kInvalid;
+    if (position + used > end) return Parsed::kCutShort;
+    position += used;
+    if (!stream.add_repeat(symbol - kEndOfBlock, distance)) return Parsed::kInvalid;
   }
-  return false;
 }
 
 }  // namespace
 
-Parsed parse_deflate_block(BitReader& bits, Expansion& stream, DeflateBlock& block) {
-  Header header;
-  const uint32_t start = stream.size();
-  block.header_start = bits.position();
-  bool is_sound = parse_header(bits, header);
-  block.header_bits = bits.position() - block.header_start;
-  if (is_sound && header.type == kStored) {
-    const size_t at = bits.position() / 8;
-    bits.skip(uint64_t{8} * header.stored_length);
-    is_sound = !bits.is_past_end() && stream.add_literals(bits.bytes().subspan(at, header.stored_length));
-  } else if (is_sound) {
-    is_sound = parse_symbols(bits, header, stream);
+Parsed DeflateReader::read_block(ByteView bytes, Expansion& stream) {
+  if (!is_in_block_) {
+    BitReader bits(bytes, position_);
+    const bool is_sound = parse_header(bits, header_);
+    if (bits.is_past_end()) return Parsed::kCutShort;
+    if (!is_sound) return Parsed::kInvalid;
+    block_ = {position_, bits.position() - position_, 0, header_.is_last};
+    position_ = bits.position();
+    is_in_block_ = true;
+    if (header_.type != kStored) {
+      header_.symbols.index(kSymbols);
+      header_.distances.index(kDistances);
+    }
   }
-  block.text_length = stream.size() - start;
-  block.is_last = header.is_last;
-  return bits.is_past_end() ? Parsed::kCutShort : is_sound ? Parsed::kWhole : Parsed::kInvalid;
-}
-
-HeaderKind deflate_header_at(BitReader bits) {
-  Header header;
-  if (!parse_header(bits, header) || bits.is_past_end()) return HeaderKind::kNone;
-  return header.type == kDynamic ? HeaderKind::kWithCodes : HeaderKind::kPlain;
+  const uint32_t start = stream.size();
+  Parsed parsed = Parsed::kCutShort;
+  if (header_.type != kStored) {
+    parsed = parse_symbols(bytes, position_, header_, stream);
+  } else if (const ByteView rest = bytes.subspan(position_ / 8); rest.size() >= header_.stored_length) {
+    parsed = stream.add_literals(rest, header_.stored_length) ? Parsed::kWhole : Parsed::kInvalid;
+    position_ += uint64_t{8} * header_.stored_length;
+  }
+  block_.text_length += stream.size() - start;
+  is_in_block_ = parsed != Parsed::kWhole;
+  return parsed;
 }
 
 [[gnu::flatten]] void write_deflate_block(ByteView header, uint64_t header_bits, ByteView text,
-                                          uint32_t start, Repeats repeats, BitWriter& out) {
+                                          uint32_t start, Repeats repeats, BitWriter& __restrict out) {
   Header codes;
   BitReader bits(header);
   require(parse_type_and_codes(bits, codes));
@@ -162,21 +174,25 @@ HeaderKind deflate_header_at(BitReader bits) {
     for (const uint8_t byte : text.subspan(start)) out.put(byte, 8);
     return;
   }
+  const auto write_symbol = [&](uint32_t symbol) {
+    const Code code = codes.symbols.code_of(symbol);
+    out.put(code.bits, code.length);
+  };
   uint32_t done = start;
   for (const Repeat& repeat : repeats) {
     require(repeat.end() <= text.size() && repeat.length >= kShortestRepeat &&
             repeat.length <= kLongestRepeat && repeat.distance <= kDeflateWindow);
-    for (; done < repeat.start; ++done) codes.symbols.encode(text[done], out);
-    if (repeat.length == kLongestRepeat) {
-      codes.symbols.encode(kLongestSymbol, out);
-    } else {
-      write_number(repeat.length - kShortestRepeat, kKeptOfLength, codes.symbols, kFirstLength, out);
-    }
-    write_number(repeat.distance - 1, kKeptOfDistance, codes.distances, 0, out);
+    for (; done < repeat.start; ++done) write_symbol(text[done]);
+    const Code length =
+        repeat.length == kLongestRepeat
+            ? codes.symbols.code_of(kLongestSymbol)
+            : code_of_number(repeat.length - kShortestRepeat, kKeptOfLength, codes.symbols, kFirstLength);
+    const Code distance = code_of_number(repeat.distance - 1, kKeptOfDistance, codes.distances, 0);
+    out.put(length.bits | (uint64_t{distance.bits} << length.length), length.length + distance.length);
     done = repeat.end();
   }
-  for (; done < text.size(); ++done) codes.symbols.encode(text[done], out);
-  codes.symbols.encode(kEndOfBlock, out);
+  for (; done < text.size(); ++done) write_symbol(text[done]);
+  write_symbol(kEndOfBlock);
 }
 
 }  // namespace varve::fold

@@ -3,12 +3,13 @@
 
 #include <memory>
 
-#include "stored/fold/bits.h"
+#include "stored/fold/huffman.h"
 #include "stored/fold/predictor.h"
 
 namespace varve::fold {
 
 constexpr uint32_t kDeflateWindow = 32 * kKiB;
+constexpr uint32_t kLongestDeflateRepeat = 258;
 constexpr uint64_t kMaxHeaderBits = 8 * kKiB;
 
 struct DeflateBlock {
@@ -20,12 +21,35 @@ struct DeflateBlock {
 
 enum class Parsed : uint8_t { kWhole, kCutShort, kInvalid };
 
-// Appends the block's text and repeats.
-Parsed parse_deflate_block(BitReader& bits, Expansion& stream, DeflateBlock& block);
+struct DeflateHeader {
+  bool is_last = false;
+  uint32_t type = 0;
+  uint32_t stored_length = 0;
+  HuffmanCode symbols;
+  HuffmanCode distances;
+};
 
-// Reads only the header. Random bits hardly ever pass for one that brings its own codes.
-enum class HeaderKind : uint8_t { kNone, kPlain, kWithCodes };
-HeaderKind deflate_header_at(BitReader bits);
+// Reads one block after another. A copy goes on from the same place.
+class DeflateReader {
+ public:
+  void begin(uint64_t position) {
+    position_ = position;
+    is_in_block_ = false;
+  }
+
+  // Appends a block's text and repeats. After kCutShort, the next call goes on with that block, and `bytes`
+  // must begin with the same bytes.
+  Parsed read_block(ByteView bytes, Expansion& stream);
+
+  const DeflateBlock& block() const { return block_; }  // After kWhole.
+  uint64_t position() const { return position_; }       // In bits.
+
+ private:
+  uint64_t position_ = 0;
+  bool is_in_block_ = false;
+  DeflateBlock block_;
+  DeflateHeader header_;
+};
 
 // Writes the header as it is, and then the text from `start` on, whose repeats these are. Throws kDamaged.
 void write_deflate_block(ByteView header, uint64_t header_bits, ByteView text, uint32_t start,

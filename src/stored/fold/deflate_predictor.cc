@@ -10,7 +10,7 @@ namespace {
 using boost::endian::load_little_u32;
 
 constexpr uint32_t kShortestRepeat = 3;
-constexpr uint32_t kLongestRepeat = 258;
+constexpr uint32_t kLongestRepeat = kLongestDeflateRepeat;
 constexpr uint32_t kFarthest = kDeflateWindow - 262;
 constexpr uint32_t kFarthestShort = 4096;
 

@@ -28,26 +28,34 @@ bool HuffmanCode::define(ByteView lengths) {
   return true;
 }
 
-void HuffmanCode::index() {
-  short_codes_.fill(0);
+HuffmanCode::Entry HuffmanCode::entry_of(size_t symbol) const {
+  const auto [least, extra_bits] = meanings_[symbol];
+  return {static_cast<uint8_t>(lengths_[symbol] + extra_bits), lengths_[symbol], least,
+          static_cast<uint16_t>((1U << extra_bits) - 1)};
+}
+
+void HuffmanCode::index(std::span<const Meaning> meanings) {
+  meanings_ = meanings;
+  short_codes_ = {};
   for (size_t symbol = 0; symbol < kMostSymbols; ++symbol) {
     const int length = lengths_[symbol];
     if (length == 0 || length > kShortBits) continue;
+    const Entry entry = entry_of(symbol);
     for (size_t bits = codes_[symbol]; bits < short_codes_.size(); bits += 1U << length)
-      short_codes_[bits] = (symbol * 16) + length;
+      short_codes_[bits] = entry;
   }
 }
 
-uint32_t HuffmanCode::find_long(uint64_t bits) const {
+HuffmanCode::Entry HuffmanCode::find_long(uint64_t bits) const {
   uint32_t rank = 0;  // Among the codes of this length and their beginnings.
   uint32_t shorter = 0;
   for (int length = 1; length <= kLongest; ++length, bits >>= 1) {
     rank = (rank * 2) + (bits & 1);
-    if (rank < counts_[length]) return (sorted_[shorter + rank] * 16) + length;
+    if (rank < counts_[length]) return entry_of(sorted_[shorter + rank]);
     rank -= counts_[length];
     shorter += counts_[length];
   }
-  return kNoSymbol * 16;
+  return {.least = kNothing};
 }
 
 }  // namespace varve::fold

@@ -11,39 +11,61 @@ class HuffmanCode {
  public:
   static constexpr size_t kMostSymbols = 288;
   static constexpr int kLongest = 15;
-  static constexpr uint32_t kNoSymbol = kMostSymbols;
+
+  // What a symbol stands for: a number, to which the bits after its code are added.
+  struct Meaning {
+    uint16_t least = 0;
+    uint8_t extra_bits = 0;
+  };
+  static constexpr uint16_t kNothing = UINT16_MAX;
+
+  struct Code {
+    uint32_t bits = 0;
+    int length = 0;
+  };
 
   // False unless every row of bits begins with just one code, or there is at most one symbol.
   bool define(ByteView lengths);
 
-  // Before decode().
-  void index();
+  // Before decode(). Every symbol that has a code needs a meaning.
+  void index(std::span<const Meaning> meanings);
 
-  // Takes the code off the low end of `bits`, and adds its length to `used`. It may give kNoSymbol.
+  // Takes a number off the low end of `bits`, and adds its length to `used`. It may give kNothing.
   uint32_t decode(uint64_t& bits, int& used) const {
-    uint32_t entry = short_codes_[bits % short_codes_.size()];
-    if (entry == 0) entry = find_long(bits);
-    bits >>= entry % 16;
-    used += static_cast<int>(entry % 16);
-    return entry / 16;
+    Entry entry = short_codes_[bits % short_codes_.size()];
+    if (entry.length == 0) [[unlikely]]
+      entry = find_long(bits);
+    const uint32_t number = entry.least + ((bits >> entry.code_length) & entry.extra_mask);
+    bits >>= entry.length;
+    used += entry.length;
+    return number;
   }
 
-  // Throws kDamaged if the symbol has no code.
-  void encode(uint32_t symbol, BitWriter& out) const {
+  // Throws kDamaged if the symbol has none.
+  Code code_of(uint32_t symbol) const {
     require(lengths_[symbol] != 0);
-    out.put(codes_[symbol], lengths_[symbol]);
+    return {codes_[symbol], lengths_[symbol]};
   }
 
  private:
   static constexpr int kShortBits = 10;
 
-  uint32_t find_long(uint64_t bits) const;
+  struct alignas(8) Entry {
+    uint8_t length;  // With the extra bits.
+    uint8_t code_length;
+    uint16_t least;
+    uint16_t extra_mask;
+  };
 
+  Entry entry_of(size_t symbol) const;
+  [[gnu::pure]] Entry find_long(uint64_t bits) const;
+
+  std::span<const Meaning> meanings_;
   std::array<uint8_t, kMostSymbols> lengths_;
-  std::array<uint16_t, kLongest + 1> counts_;          // By length.
-  std::array<uint16_t, kMostSymbols> codes_;           // As they are written.
-  std::array<uint16_t, kMostSymbols> sorted_;          // The symbols, by their codes.
-  std::array<uint16_t, 1 << kShortBits> short_codes_;  // 16 times the symbol, plus the length.
+  std::array<uint16_t, kLongest + 1> counts_;  // By length.
+  std::array<uint16_t, kMostSymbols> codes_;   // As they are written.
+  std::array<uint16_t, kMostSymbols> sorted_;  // The symbols, by their codes.
+  std::array<Entry, 1 << kShortBits> short_codes_;
 };
 
 }  // namespace varve::fold

@@ -92,7 +92,8 @@ class Lz4Predictor final : public PredictorOf<Lz4Predictor> {
 
 }  // namespace
 
-[[gnu::flatten]] size_t parse_lz4(ByteView input, uint32_t length, Lz4Length kind, Expansion& block) {
+[[gnu::flatten]] size_t parse_lz4(ByteView input, uint32_t length, Lz4Length kind,
+                                  Expansion& __restrict block) {
   if (length > kMaxText || (kind == Lz4Length::kOfBlock && length > input.size())) return 0;
   if (kind == Lz4Length::kOfBlock) input = input.first(length);
   block.begin(kind == Lz4Length::kOfText ? length : kMaxText);

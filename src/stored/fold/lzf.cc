@@ -96,7 +96,7 @@ class LzfPredictor final : public PredictorOf<LzfPredictor> {
 
 }  // namespace
 
-[[gnu::flatten]] size_t parse_lzf(ByteView input, Expansion& block) {
+[[gnu::flatten]] size_t parse_lzf(ByteView input, Expansion& __restrict block) {
   size_t at = 1;
   uint32_t size = 0;
   uint32_t length = 0;

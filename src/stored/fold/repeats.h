@@ -66,7 +66,7 @@ class Expansion {
     limit_ = std::min(limit, ceiling_);
     size_ = 0;
     decoded_ = 0;
-    repeats_.clear();
+    count_ = 0;
     layout_.clear();
     add_literals(window);
   }
@@ -95,25 +95,35 @@ class Expansion {
     if (distance == 0 || distance > size_ || length > limit_ - size_) return false;
     uint8_t* to = text_.data() + size_;
     if (distance >= kStride) {
-      for (uint32_t done = 0; done < length; done += kStride)
+      std::memcpy(to, to - distance, kStride);
+#pragma nounroll
+      for (size_t done = kStride; done < length; done += kStride)
         std::memcpy(to + done, to + done - distance, kStride);
     } else if (length <= distance) {
       std::memmove(to, to - distance, kStride);
     } else {
       for (const uint8_t* end = to + length; to < end; ++to) *to = *(to - distance);
     }
-    repeats_.push_back({size_, length, distance});
+    if (count_ == room_.size()) [[unlikely]]
+      room_ = grow(*repeats_);
+    room_[count_++] = {size_, length, distance};
     size_ += length;
     return true;
   }
 
   // For a codec that writes a long repeat as several.
   void join_last_repeats() {
-    if (repeats_.size() < 2) return;
-    Repeat& before = repeats_[repeats_.size() - 2];
-    if (before.end() != repeats_.back().start || before.distance != repeats_.back().distance) return;
-    before.length += repeats_.back().length;
-    repeats_.pop_back();
+    if (count_ < 2) return;
+    Repeat& before = room_[count_ - 2];
+    const Repeat& last = room_[count_ - 1];
+    if (before.distance != last.distance || before.end() != last.start) return;
+    before.length += last.length;
+    --count_;
+  }
+
+  void shorten(uint32_t size, size_t repeats) {
+    size_ = size;
+    count_ = repeats;
   }
 
   // For symbols that are decoded before it is known whether they make any text.
@@ -122,7 +132,7 @@ class Expansion {
 
   uint32_t size() const { return size_; }
   ByteView text() const { return {start_, size_}; }
-  Repeats repeats() const { return repeats_; }
+  Repeats repeats() const { return room_.first(count_); }
 
   // What else the codec's writer needs.
   VarintWriter& layout() { return layout_; }
@@ -131,13 +141,21 @@ class Expansion {
  private:
   static constexpr uint32_t kStride = 32;
 
+  // Like the vector, it is apart from the rest so that a parser can keep that in registers.
+  [[gnu::noinline]] static std::span<Repeat> grow(std::vector<Repeat>& repeats) {
+    repeats.resize(repeats.size() + kKiB);
+    return repeats;
+  }
+
   Buffer text_{kMaxText + kStride};
   const uint8_t* start_ = text_.data();
   uint32_t size_ = 0;
   uint32_t limit_ = 0;
   uint32_t ceiling_ = kMaxText;
   size_t decoded_ = 0;
-  std::vector<Repeat> repeats_;
+  std::unique_ptr<std::vector<Repeat>> repeats_ = std::make_unique<std::vector<Repeat>>();
+  std::span<Repeat> room_;
+  size_t count_ = 0;
   VarintWriter layout_;
 };
 

@@ -124,7 +124,7 @@ class SnappyPredictor final : public PredictorOf<SnappyPredictor> {
 
 }  // namespace
 
-[[gnu::flatten]] size_t parse_snappy(ByteView input, Expansion& block) {
+[[gnu::flatten]] size_t parse_snappy(ByteView input, Expansion& __restrict block) {
   uint32_t length = 0;
   size_t at = parse_text_length(input, length);
   if (at == 0 || (input[at] & 3) != kLiterals) return 0;

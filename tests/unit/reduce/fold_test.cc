@@ -206,6 +206,50 @@ size_t content_of(const std::vector<FoundFold>& folds) {
   return size;
 }
 
+size_t covered_by(const std::vector<FoundFold>& folds) {
+  size_t size = 0;
+  for (const FoundFold& fold : folds) {
+    for (const Cover& cover : fold.covers) size += cover.length;
+  }
+  return size;
+}
+
+// Behind each cluster lies another of the same files, with nearly the same codes.
+TEST_F(Folds, GzipFilesAreFollowedThroughClustersThatLieAndComeInAnyOrder) {
+  world_.run([&]() -> Task<> {
+    for (const size_t cluster : {16 * kKiB, 64 * kKiB}) {
+      std::vector<HostWrite> writes;
+      size_t size = 0;
+      for (const uint64_t seed : {1, 2}) {
+        const Content file = deflated(kGzip, 6)(rows(24 * cluster, seed));
+        size += file.size();
+        std::ranges::move(writes_of(file, 0, cluster), std::back_inserter(writes));
+      }
+      std::mt19937 random(1);
+      std::ranges::shuffle(writes, random);
+      for (size_t i = 0; i < writes.size(); ++i) writes[i].offset = i * cluster;
+      std::ranges::shuffle(writes, random);
+      EXPECT_GT(covered_by(co_await Unfolder(kGiB).unfold(writes, {})), size * 95 / 100) << cluster;
+      co_await expect_exact(co_await ship(*start_node(nullptr), writes));
+    }
+  });
+}
+
+TEST_F(Folds, AGzipFileIsFollowedThroughBatchesThatAreUnfoldedAtOnce) {
+  sim::SimDisk disk(world_);
+  world_.run([&]() -> Task<> {
+    const Content file = deflated(kGzip, 6)(rows(3 * kMiB, 3));
+    const std::vector<HostWrite> parts = writes_of(file, 0, 128 * kKiB);
+    Unfolder unfolder(kGiB, &disk);
+    size_t followed = 0;
+    co_await parallel_for(parts.size(), parts.size(), [&](size_t i) -> Task<> {
+      const std::vector<FoundFold> folds = co_await unfolder.unfold({&parts[i], 1}, {});
+      for (const FoundFold& fold : folds) followed += fold.unfolded.length;
+    });
+    EXPECT_GT(followed, file.size() - 20);
+  });
+}
+
 TEST_F(Folds, BombsExpandOnlySoFar) {
   world_.run([&]() -> Task<> {
     const Content zeros(2'000'000);
@@ -246,7 +290,13 @@ TEST_F(Folds, WritesThatWereBeingUnfoldedAtACrashAreStoredAsTheyCameAndNoOthers)
       return writes_of(table_of(rows(64 * kKiB, seed), 4100, encoders::snappy), 0, 4 * kKiB);
     };
     EXPECT_FALSE((co_await Unfolder(kGiB, &disk).unfold(batch(1), {})).empty());
-    for (const uint64_t seed : {2, 3}) co_await Suspects(&disk).admit(batch(seed));
+    for (const uint64_t seed : {2, 3}) {
+      Suspects suspects(&disk);
+      const std::vector<HostWrite> fatal = batch(seed);
+      Scope process;
+      process.spawn(suspects.watch(fatal, [](const auto&) { return sleep_for(1h); }));
+      co_await suspects.watch(batch(4), [](const auto&) { return sleep_for(1s); });
+    }
 
     Unfolder restarted(kGiB, &disk);
     for (const uint64_t seed : {1, 2, 3, 4, 2})
@@ -288,7 +338,9 @@ TEST_F(Folds, UnderLoadTheVolumeThatSavesMostIsServedFirst) {
     EXPECT_GE((co_await unfolder.unfold(writes, 1)).size(), writes.size());
     unfolder.saved(volume_key(writes.back()), kMiB);
     const auto folds = co_await unfolder.unfold(writes, 1e-4);
-    EXPECT_LT(folds.size(), writes.size() / 2);
+    std::set<size_t> served;
+    for (const FoundFold& fold : folds) served.insert(fold.covers.at(0).write);
+    EXPECT_LE(served.size(), 2);  // One takes just over half of the allowance.
     EXPECT_EQ(folds.at(0).covers.at(0).write, writes.size() - 1);
   });
 }
