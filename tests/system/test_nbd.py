@@ -155,6 +155,21 @@ def test_block_status_and_allocation(shared_lab, host):
     assert client.pread(4 * MiB, 0) == bytes(4 * MiB)
 
 
+def test_extents_asked_for_one_at_a_time_are_whole(host):
+    client = connect(host.uri("g/b"), add_meta_context="base:allocation")
+    client.trim(SIZE, 0)
+    expected, at = [], 0
+    for hole, data in (4, 4), (64, 64), (512, 4), (4, 1024), (60, 68):
+        client.pwrite(b"x" * data * KiB, at + hole * KiB)
+        expected += [hole * KiB, 3, data * KiB, 0]
+        at += (hole + data) * KiB
+
+    found = []
+    while (told := sum(found[::2])) < SIZE:
+        client.block_status(SIZE - told, told, lambda *reply: found.extend(reply[2]), nbd.CMD_FLAG_REQ_ONE)
+    assert found == [*expected, SIZE - at, 3]
+
+
 def test_writes_sent_before_a_disconnect_are_carried_out(host):
     client = connect(host.uri("g/a"))
     data = random.randbytes(64 * KiB)

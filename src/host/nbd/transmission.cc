@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kMaxRefusedPayload = 4 * kMaxPayload;
 constexpr size_t kMaxExtents = 4096;
 constexpr size_t kMaxStatusSize = sizeof kAllocationContext + (kMaxExtents * 8);
+constexpr uint64_t kLeastSearch = 64 * kKiB;
+constexpr uint64_t kSearchGrowth = 8;
 
 // A client that has left this many replies unread must read some before more of its requests are taken.
 constexpr size_t kMaxUnsentReplies = 4096;
@@ -248,10 +250,21 @@ Task<> Transmission::perform(Request request, Buffer memory) {
   replies_->send_answers();
 }
 
-Task<Bytes> Transmission::block_status(const Request& request) {
+// QEMU asks for one extent of all the rest of a disk. So the search widens only until that one ends in it.
+Task<std::vector<Extent>> Transmission::find_extents(const Request& request) {
   Export& device = *terms_.chosen;
-  std::vector<Extent> extents = in_whole_sectors(co_await device.extents(request.offset, request.length),
-                                                 request, device.sector_size());
+  if ((request.flags & kOneExtent) == 0) co_return co_await device.extents(request.offset, request.length);
+  for (uint64_t seen = last_extent_;;) {
+    const uint64_t span = std::min<uint64_t>(std::max(kLeastSearch, seen * kSearchGrowth), request.length);
+    std::vector<Extent> found = co_await device.extents(request.offset, span);
+    last_extent_ = seen = found.at(0).length;
+    if (seen < span || span == request.length) co_return found;
+  }
+}
+
+Task<Bytes> Transmission::block_status(const Request& request) {
+  const std::vector<Extent> exact = co_await find_extents(request);
+  std::vector<Extent> extents = in_whole_sectors(exact, request, terms_.chosen->sector_size());
   extents.resize(std::min(extents.size(), (request.flags & kOneExtent) != 0 ? 1 : kMaxExtents));
   std::string body = pack_fields(kAllocationContext);
   for (const Extent& extent : extents)

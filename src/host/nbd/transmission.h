@@ -44,6 +44,7 @@ class Transmission {
   bool begin_directly(Arrival& arrival);
   void pass_on();
   Task<> perform(Request request, Buffer memory);
+  Task<std::vector<Extent>> find_extents(const Request& request);
   Task<Bytes> block_status(const Request& request);
 
   Stream& stream_;
@@ -53,6 +54,7 @@ class Transmission {
   Roster::Seat seat_;
   std::optional<Arrival> arriving_;
   uint32_t dropped_;
+  uint64_t last_extent_ = 0;  // The length of the last that was asked for alone.
   bool has_ended_ = false;
   std::vector<ReadQueue::Read> reads_;  // These two wait for pass_on().
   bool has_refused_ = false;
