@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 #include <utility>
@@ -71,13 +72,18 @@ class Queue {
   aio_context_t context_ = 0;
 };
 
-void write_wave(const Descriptor& file, std::span<const DirectWrite> writes) {
+// Neighbours become one write, since the kernel spends more on a small one than on its bytes.
+void write_wave(const Descriptor& file, std::vector<DirectWrite> writes) {
+  std::ranges::sort(writes, {}, &DirectWrite::offset);
   Chain contents;
   for (const DirectWrite& write : writes) contents.push_back(write.content);
   const Bytes memory = aligned_copy(contents);
   std::vector<DirectWrite> aligned;
   for (size_t at = 0; const DirectWrite& write : writes) {
-    aligned.push_back({write.offset, memory.slice(at, write.content.size())});
+    if (aligned.empty() || aligned.back().offset + aligned.back().content.size() != write.offset)
+      aligned.push_back({write.offset});
+    Bytes& joined = aligned.back().content;
+    joined = memory.slice(at - joined.size(), joined.size() + write.content.size());
     at += write.content.size();
   }
   if (aligned.size() > 1) Queue().make(file, aligned);
@@ -102,7 +108,7 @@ void write_all_at_once(const Descriptor& file, std::span<const DirectWrite> writ
       room = kHugePage;
     }
   }
-  if (!wave.empty()) write_wave(file, wave);
+  if (!wave.empty()) write_wave(file, std::move(wave));
 }
 
 }  // namespace varve
