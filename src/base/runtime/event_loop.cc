@@ -185,7 +185,16 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  state.context.run();
+  constexpr Duration kPollFor = 300us;
+  while (state.context.run_one() > 0) {
+    for (Instant until = now() + kPollFor; now() < until && !state.context.stopped();) {
+      if (state.context.poll() > 0) {
+        until = now() + kPollFor;
+      } else {
+        sched_yield();
+      }
+    }
+  }
   if (failure) std::rethrow_exception(failure);
 }
 
