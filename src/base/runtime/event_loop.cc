@@ -185,16 +185,7 @@ void EventLoop::run(const std::function<Task<>()>& main) {
     }
     state.context.stop();
   });
-  constexpr Duration kPollFor = 300us;
-  while (state.context.run_one() > 0) {
-    for (Instant until = now() + kPollFor; now() < until && !state.context.stopped();) {
-      if (state.context.poll() > 0) {
-        until = now() + kPollFor;
-      } else {
-        sched_yield();
-      }
-    }
-  }
+  state.context.run();
   if (failure) std::rethrow_exception(failure);
 }
 
