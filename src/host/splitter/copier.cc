@@ -1,5 +1,7 @@
 #include "host/splitter/copier.h"
 
+#include <bit>
+
 namespace varve::splitter {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr uint64_t kPiece = 256 * kKiB;
 constexpr uint64_t kZeroUnit = 64 * kKiB;
 constexpr uint64_t kAllWindows = 16 * kMiB;
 constexpr Duration kBurst = 20ms;
+constexpr Duration kBetweenSweeps = 1s;
 
 // While journals are filling, a copy only trickles, so that it never gets live writes slowed.
 constexpr uint64_t kCrowdedRate = 1'000'000;
@@ -41,6 +44,8 @@ Task<> Copier::run() {
   is_long_ = throttle_.is_long(ledger_.dirty().dirty_bytes());
   while (ledger_.dirty().any()) {
     begin_pass();
+    Scope sweeping;
+    sweeping.spawn(deliver(pass_over_replaced(), Promise<>()));
     for (auto run = ledger_.dirty().next(0); run && !is_outdated();)
       run = ledger_.dirty().next(co_await copy_run(*run));
     co_await wait_for_room(0);
@@ -65,17 +70,43 @@ void Copier::begin_pass() {
   if (is_outdated()) throw Error(ErrorCode::kUnavailable, "writes are not being logged");
 }
 
+// What the host trims or overwrites is in the log, and need not be read. Small changes are left to the copy,
+// whose reads they would only cut up.
+Task<> Copier::pass_over_replaced() {
+  const Range volume{0, primary_.size()};
+  std::optional<WritePath::Watch> watch(std::in_place, path_, volume);
+  while (true) {
+    co_await sleep_for(kBetweenSweeps);
+    std::vector<Range> replaced;
+    if (!watch->overflowed()) replaced = gaps_between(watch->untouched_parts(volume), volume);
+    watch.emplace(path_, volume);
+    co_await log_.wait_until_saved(log_.last_appended());
+    if (is_outdated()) co_return;
+    for (const Range& range : replaced) {
+      if (range.length >= kPiece) ledger_.mark_copied(range);
+    }
+  }
+}
+
 // Returns where to go on. A piece that cannot be read stays dirty, and holds up no other.
 Task<uint64_t> Copier::copy_run(Range run) {
   uint64_t data_until = run.length <= kPiece ? run.end() : 0;
+  bool is_in_zeros = false;
   for (uint64_t reached = run.offset; reached < run.end() && !is_outdated();) {
     co_await wait_for_room(path_.is_idle() ? throttle_.window() : kPiece - 1);
+    if (cleans_ && !ledger_.dirty().touches({reached, 1})) co_return reached;
     uint64_t bytes = kKiB;
     if (reached < data_until) {
-      const Range piece = Range{reached, kPiece}.within({0, data_until});
-      if (!co_await copy_piece(piece)) co_return piece.end();
+      // A device does not tell its holes. They are crossed in long reads, unless a write would wait behind
+      // one.
+      const uint64_t stride = is_in_zeros && path_.is_idle() ? std::bit_floor(throttle_.window()) : 0;
+      const Range piece = Range{reached, std::max(kPiece, stride)}.within({0, data_until});
+      const std::optional<uint64_t> sent = co_await copy_piece(piece);
+      is_in_zeros = sent == 0;
+      if (!sent && piece.length > kPiece) continue;
+      if (!sent) co_return piece.end();
       reached = piece.end();
-      bytes = piece.length;
+      bytes = std::max(bytes, *sent);
     } else {
       co_await copy_holes(Range::between(reached, run.end()), reached, data_until);
     }
@@ -104,36 +135,42 @@ Task<> Copier::copy_holes(Range rest, uint64_t& reached, uint64_t& data_until) {
   }
 }
 
-Task<bool> Copier::copy_piece(Range piece) {
+// Returns the bytes of data that it sent, or nothing if it cannot be read. A long one is then tried in parts.
+Task<std::optional<uint64_t>> Copier::copy_piece(Range piece) {
   const WritePath::Watch watch(path_, piece);
   Bytes content;
   try {
-    content = co_await primary_.read(piece.offset, piece.length);
+    content = co_await primary_.scan(piece.offset, piece.length);
   } catch (const Error& error) {
-    if (!unreadable_) {
+    if (!unreadable_ && piece.length <= kPiece) {
       unreadable_ = Error(ErrorCode::kDamaged, "some of the {} bytes at offset {} cannot be read: {}",
                           piece.length, piece.offset, error.what());
     }
-    co_return false;
+    co_return std::nullopt;
   }
   require_whole(watch);
   const auto is_zeros_at = [&](size_t at) {
     return is_all_zero(content.view().subspan(at, std::min(kZeroUnit, content.size() - at)));
   };
+  uint64_t sent = 0;
   for (size_t begin = 0, end = 0; begin < content.size(); begin = end) {
     const bool zeros = is_zeros_at(begin);
     do {
       end = std::min(end + kZeroUnit, content.size());
-    } while (end < content.size() && is_zeros_at(end) == zeros);
+    } while (end < content.size() && is_zeros_at(end) == zeros && (zeros || end - begin < kPiece));
     const Range alike{piece.offset + begin, end - begin};
     if (zeros) {
       append_zeros(watch, alike);
       continue;
     }
-    for (const Range& part : watch.untouched_parts(alike))
-      append(make_write(part.offset, content.slice(part.offset - piece.offset, part.length)));
+    for (const Range& part : watch.untouched_parts(alike)) {
+      const Bytes data = content.slice(part.offset - piece.offset, part.length);
+      // A slice would keep all of a long read in memory until it is saved.
+      append(make_write(part.offset, piece.length > kPiece ? Bytes::copy_of(data) : data));
+      sent += part.length;
+    }
   }
-  co_return true;
+  co_return sent;
 }
 
 void Copier::append_zeros(const WritePath::Watch& watch, Range range) {

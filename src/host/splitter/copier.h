@@ -50,6 +50,7 @@ class CopyThrottle {
 
 // A copy leaves out every byte that a live change touched while it was being read. The log has those
 // bytes already, so no copy lands behind a newer write, and no write ever waits for a copy.
+// Only the data that it sends counts against its rate and its share of the uplink.
 class Copier {
  public:
   // Every change that has not ended must be in `log`.
@@ -78,7 +79,8 @@ class Copier {
   void begin_pass();
   Task<uint64_t> copy_run(Range run);
   Task<> copy_holes(Range rest, uint64_t& reached, uint64_t& data_until);
-  Task<bool> copy_piece(Range piece);
+  Task<std::optional<uint64_t>> copy_piece(Range piece);
+  Task<> pass_over_replaced();
   void append_zeros(const WritePath::Watch& watch, Range range);
   void append(Record record);
   Task<> wait_for_room(uint64_t allowed);

@@ -70,7 +70,7 @@ class Check {
     range = range.within({0, primary_.size()});
     if (range.empty()) co_return Bytes();
     try {
-      co_return co_await primary_.read(range.offset, range.length);
+      co_return co_await primary_.scan(range.offset, range.length);
     } catch (const Error&) {
       unread_ = hull_of(unread_, range);
     }

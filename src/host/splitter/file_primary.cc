@@ -27,6 +27,7 @@ class OpenPrimary : public nbd::Source {
     size_ = is_device_ ? std::min(real_size(), most) : real_size();
     // The client reads ahead for itself. Ours would cache in huge folios, where ext4 makes small writes dear.
     ::posix_fadvise(reader_.number(), 0, 0, POSIX_FADV_RANDOM);
+    ::fcntl(scanner_.number(), F_SETFL, O_DIRECT);  // Some file systems have no direct I/O.
   }
 
   const std::shared_ptr<Descriptor>& file() const { return shared_; }
@@ -68,6 +69,15 @@ class OpenPrimary : public nbd::Source {
     const size_t count = is_device_ ? copy_bytes(read_up_to({offset, room.size()}), room.data()) - room.data()
                                     : reader_.read_into(room, offset);
     if (count < room.size()) throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
+  }
+
+  Bytes scan(Range range) const {
+    // Direct I/O is in whole blocks, and a file may end inside one.
+    const bool is_cut = range.end() > size_ / kDirectAlignment * kDirectAlignment;
+    Bytes content =
+        is_device_ || is_cut ? read_up_to(range) : read_aligned(scanner_, range.offset, range.length);
+    if (content.size() < range.length) throw Error(ErrorCode::kFailed, "{} has been cut short", path_);
+    return content;
   }
 
   std::vector<nbd::Extent> extents(Range range, size_t at_most) const {
@@ -140,6 +150,7 @@ class OpenPrimary : public nbd::Source {
 
   // A file system drops its cached pages when a direct write ends. A device does so only when one begins.
   Descriptor reader_{own_path(), O_RDONLY | (is_device_ ? O_DIRECT : 0)};
+  Descriptor scanner_{own_path(), O_RDONLY};
   DurableEditor editor_{file_, is_device_ ? std::optional(sector_size_) : std::nullopt};
   std::atomic<uint64_t> size_ = 0;
 };
@@ -201,6 +212,10 @@ class ThreadedPrimary : public FilePrimary {
       open.read(offset, content.span());
       return content.share();
     });
+  }
+
+  Task<Bytes> scan(uint64_t offset, size_t length) override {
+    return on_worker(&OpenPrimary::scan, Range{offset, length});
   }
 
   Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) override {

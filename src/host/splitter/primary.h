@@ -51,6 +51,9 @@ class Primary {
   virtual Task<std::vector<nbd::Extent>> extents(Range range, size_t at_most) = 0;
   virtual std::shared_ptr<const nbd::Source> source() const { return nullptr; }
 
+  // As read(), for a pass over the whole volume: it adds nothing to the host's page cache.
+  virtual Task<Bytes> scan(uint64_t offset, size_t length) { return read(offset, length); }
+
   // Makes the edits as if in order, makes them durable, and then tells their line. Calls may be under way
   // together if their ranges do not overlap. Until it returns, or if it throws, any part may have been made.
   virtual Task<> apply(EditBatch batch) = 0;

@@ -54,6 +54,53 @@ TEST(FirstCopy, IsThrottledAndDoesNotHoldLiveWritesUp) {
   });
 }
 
+TEST(FirstCopy, ZerosThatAreNoHolesAreNotCharged) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 16 * kMiB);
+    host.primary->tamper(make_write(0, Bytes(std::vector<uint8_t>(16 * kMiB))));
+    host.primary->tamper(make_write((9 * kMiB) + 5, estate.noise(2 * kMiB)));
+    host.options.copy_rate = 100 * kKiB;
+    const Instant began = now();
+    co_await host.protect();
+    EXPECT_NEAR(to_seconds(now() - began), 22, 3);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(FirstCopy, DoesNotReadWhatTheHostHasTrimmed) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate, 16 * kMiB);
+    host.primary->tamper(make_write(0, estate.noise(16 * kMiB)));
+    host.options.copy_rate = 256 * kKiB;
+    co_await host.start();
+    co_await host.make(make_zero(kMiB + 5, 14 * kMiB));
+    co_await estate.wait_until_protected();
+    EXPECT_LT(host.primary->bytes_read, 5 * kMiB);
+    co_await host.expect_mirrored();
+  });
+}
+
+TEST(FirstCopy, DoesNotRelyOnATrimThatWasLostOrFailed) {
+  const auto body = [](Estate& estate) -> Task<> {
+    TestHost host(estate, 4 * kMiB);
+    host.primary->tamper(make_write(0, estate.noise(4 * kMiB)));
+    co_await host.primary->sync();
+    host.options.copy_rate = 128 * kKiB;
+    co_await host.start();
+    host.primary->failing_edits = runtime().random() % 2 == 0;
+    if (!host.primary->failing_edits) host.cut_off();
+    co_await race(deliver(host.make(make_zero(0, 4 * kMiB)), Promise<>()), sleep_for(2s));
+    co_await sleep_for(12s);
+    host.primary->failing_edits = false;
+    host.power_cut();
+    estate.network.reset_connections("host");
+    estate.network.heal();
+    co_await host.start();
+    co_await host.expect_mirrored();
+  };
+  simulate(body, {}, 8);
+}
+
 constexpr uint64_t kLongCopy = 40 * kMiB;
 constexpr double kThinUplink = 200e3;
 
