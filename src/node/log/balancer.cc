@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/shedding.h"
+
 namespace varve {
 namespace {
 
@@ -51,12 +53,6 @@ class Measure {
   double mean_ = 1;
 };
 
-size_t zones_of(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes) {
-  std::set<std::string> zones;
-  for (const NodeName& node : copies) zones.insert(nodes.at(node).zone);
-  return zones.size();
-}
-
 Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vector<GroupLoad>& groups) {
   const std::vector<NodeName> sample = context.directory.sample(kNodesToCompare);
   std::set<NodeName> names(sample.begin(), sample.end());
@@ -71,6 +67,22 @@ Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vecto
 
 }  // namespace
 
+bool are_all_among(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes) {
+  return std::ranges::all_of(copies, [&](const NodeName& node) { return nodes.contains(node); });
+}
+
+size_t zones_of(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes) {
+  std::set<std::string> zones;
+  for (const NodeName& node : copies) zones.insert(nodes.at(node).zone);
+  return zones.size();
+}
+
+std::vector<NodeName> with_copy_on(std::vector<NodeName> copies, size_t place, const NodeName& node) {
+  if (const auto held = std::ranges::find(copies, node); held != copies.end()) *held = copies[place];
+  copies[place] = node;
+  return copies;
+}
+
 std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
                                    const std::map<NodeName, NodeLoad>& nodes) {
   const Measure journalled(nodes, &NodeLoad::journalled);
@@ -78,19 +90,15 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
   std::optional<GroupLoad> best;
   double best_gain = 0;
   for (const GroupLoad& group : groups) {
-    if (!std::ranges::all_of(group.copies, [&](const NodeName& node) { return nodes.contains(node); }))
-      continue;
+    if (!are_all_among(group.copies, nodes)) continue;
     for (size_t place = 0; place < group.copies.size(); ++place) {
       const NodeLoad& from = nodes.at(group.copies[place]);
       for (const auto& [name, to] : nodes) {
         // Either the copy moves to that node, or the leader swaps with it.
-        std::vector<NodeName> copies = group.copies;
-        const auto held = std::ranges::find(copies, name);
-        const bool swaps = held != copies.end();
+        const bool swaps = std::ranges::count(group.copies, name) > 0;
         const bool has_room = to.fullness < std::max(kFilling, swaps ? 0 : from.fullness - kClearlyFuller);
         if (!to.takes_more || !has_room || (swaps && place != 0)) continue;
-        if (swaps) *held = copies[0];
-        copies[place] = name;
+        std::vector<NodeName> copies = with_copy_on(group.copies, place, name);
 
         const double copy_moved = swaps ? 0 : group.rate;
         const double lead_moved = place == 0 ? group.rate : 0;
@@ -107,21 +115,27 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
 }
 
 Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
+  Shedding shedding(context.self);
   co_await repeat("balancing load", kMeanInterval / 2, [&]() -> Task<> {
     co_await sleep_for(Duration(runtime().random() % kMeanInterval.count()));
     std::vector<GroupLoad> groups;
+    std::vector<GroupLoad> steady;
     for (const auto& leader : supervisor.leaders()) {
       if (leader->epoch_age() < kSettling || leader->write_rate() < kLeastLoad * kLeastRelief) continue;
+      groups.push_back({leader->group().id, leader->write_rate(), leader->placement().open.nodes()});
       const double recent = leader->recent_write_rate();
       if (recent < leader->write_rate() / kSteady || recent > leader->write_rate() * kSteady) continue;
-      groups.push_back({leader->group().id, leader->write_rate(), leader->placement().open.nodes()});
+      steady.push_back(groups.back());
     }
     if (groups.empty()) co_return;
-    const std::optional<GroupLoad> move = best_move(groups, co_await measure(context, groups));
+    std::map<NodeName, NodeLoad> nodes = co_await measure(context, groups);
+    shedding.observe(nodes);
+    const std::optional<GroupLoad> shed = shedding.next_move(groups, nodes);
+    const std::optional<GroupLoad> move = shed ? shed : best_move(steady, nodes);
     if (!move) co_return;
     const auto leader = supervisor.find(move->id).leader;
-    spdlog::info("{}: moving to {} to even out the load", leader->group().name,
-                 fmt::join(move->copies, ", "));
+    spdlog::info("{}: moving to {} {}", leader->group().name, fmt::join(move->copies, ", "),
+                 shed ? "since this journal fills ahead of the others" : "to even out the load");
     co_await supervisor.move(leader, move->copies);
   });
 }

@@ -22,6 +22,12 @@ struct NodeLoad {
   double fullness = 0;
 };
 
+bool are_all_among(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes);
+size_t zones_of(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes);
+
+// The copy at `place` moves to `node`. If that has one already, the two swap.
+std::vector<NodeName> with_copy_on(std::vector<NodeName> copies, size_t place, const NodeName& node);
+
 // The group with the new copies that would even out `nodes` most, if any is worth the trouble.
 std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
                                    const std::map<NodeName, NodeLoad>& nodes);

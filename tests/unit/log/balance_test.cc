@@ -96,6 +96,46 @@ TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
       1);
 }
 
+// Each of three nodes leads 1.2 MB/s. The first ships only half as much, and the others could ship more.
+TEST(Balance, ANodeThatShipsTooSlowlyGivesGroupsAwayAndGetsNoneBack) {
+  const auto body = [](LogCluster& cluster) -> Task<> {
+    co_await cluster.begin(3);
+    std::list<TestHost> hosts;
+    std::vector<std::string> groups;
+    for (size_t i = 0; i < 12; ++i) {
+      groups.push_back(fmt::format("g{}", i));
+      co_await cluster.add_group(groups.back());
+      const MoveLogRequest place{
+          .copies = {fmt::format("n{}", 1 + (i % 3)), fmt::format("n{}", 1 + ((i + 1 + i / 6) % 3))}};
+      co_await cluster.admin.call_leader(groups.back(), place, 5s);
+      co_await hosts.emplace_back(cluster, "host", groups.back()).attach();
+      hosts.back().keep_writing(200ms, 60'000);
+    }
+    Scope draining;
+    draining.spawn(repeat("draining", 1s, [&]() -> Task<> {
+      std::optional<LogStatus> longest;
+      for (const std::string& group : groups) {
+        const LogStatus log = co_await cluster.status(group);
+        if (log.leader != "n1") {
+          co_await cluster.drain(group);
+        } else if (!longest || log.backlog_bytes > longest->backlog_bytes) {
+          longest = log;
+        }
+      }
+      if (longest) co_await cluster.drain(longest->group.name, 700'000);
+    }));
+    co_await sleep_for(250s);
+    const uint64_t settled = co_await epochs(cluster, groups);
+    co_await sleep_for(250s);
+    EXPECT_EQ(co_await epochs(cluster, groups), settled);
+    const NodeHealth slow = co_await cluster.admin_rpc.call("n1:1", HealthRequest{}, 1s);
+    EXPECT_LT(slow.fullness(), 0.5);
+    EXPECT_GT(slow.led_rate, 200e3);
+    for (const TestHost& host : hosts) EXPECT_LT(host.longest_wait, 100ms);
+  };
+  simulate(body, 1, 128 * kMiB);
+}
+
 TEST(Balance, AMoveThatMeetsAReleaseIsStillQuick) {
   simulate([](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);
