@@ -26,7 +26,7 @@ constexpr size_t kMostToForget = 4096;
 
 // Batches that have a view of the cache. What leaves the cache stays in memory for the oldest of them.
 constexpr uint64_t kMostViews = 3;
-constexpr int kMostUnfolded = 3;  // Batches.
+constexpr int kMostUnfolded = 4;  // Batches.
 constexpr size_t kMostTextInBatch = 384 * kMiB;
 
 constexpr size_t kLeastLane = 4 * kMiB;
@@ -34,8 +34,8 @@ constexpr size_t kSlicesInJob = 256;
 
 }  // namespace
 
-// Batches take turns to be scanned and looked up, and again to have their bases recalled. Then their lanes
-// are matched side by side, also with those of other batches, and sealed.
+// Batches are scanned side by side. They take turns to be looked up, and again to have their bases recalled.
+// Then their lanes are matched side by side, also with those of other batches, and sealed.
 class Reducer::Pipeline {
  public:
   Pipeline(Bucket bucket, Index* index, ReducerOptions options)
@@ -45,7 +45,8 @@ class Reducer::Pipeline {
         cache_(options_.cache_size),
         dial_(options_.effort, options_.cores),
         load_(options_.uplink_is_full, options_.is_behind, [this](const Load& load) { dial_.follow(load); }),
-        unfolder_(std::min(options_.cache_size / 3, kMostTextInBatch), options_.disk_for_suspects) {
+        unfolder_(std::min(options_.cache_size / 3, kMostTextInBatch), options_.disk_for_suspects,
+                  options_.cores) {
     if (options_.disk != nullptr && options_.disk_cache_size > 0)
       disk_.emplace(*options_.disk, options_.disk_cache_size, options_.is_condemned);
     if (disk_ && options_.peers) peers_.emplace(*disk_, *options_.peers);
@@ -68,18 +69,12 @@ class Reducer::Pipeline {
         calls_.erase(place);
         turn_changed_.notify();
       });
-      std::unique_ptr<Batch> batch;
+      std::unique_ptr<Batch> batch = co_await scan(std::move(writes), call);
+      while (*std::ranges::find(calls_, false, &Call::is_looked_up) != &call) co_await turn_changed_.wait();
       Evidence evidence;
-      {
-        const auto turn = co_await looking_up_.acquire();
-        while (std::ranges::count_if(calls_, &Call::is_much_unfolded) >= kMostUnfolded)
-          co_await turn_changed_.wait();
-        batch = co_await scan(std::move(writes));
-        call.is_much_unfolded = batch->is_much_unfolded();
-        if (call.is_much_unfolded) load_.unfolded_much();
-        if (search == Search::kCluster)
-          evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
-      }
+      if (search == Search::kCluster)
+        evidence = co_await look_up(*batch, reduced.announcement.reservation, patience);
+      call.is_looked_up = true;
       last_looked_up_ = call.number;
       turn_changed_.notify();
       co_await drop_held(evidence);
@@ -147,7 +142,8 @@ class Reducer::Pipeline {
     Instant waits_until;         // For a disk cache that is behind.
     std::set<PackId> forgotten;  // Since it began: such a pack may have been fetched just before its sweep.
     std::vector<PackId> unreturned;
-    bool is_much_unfolded = false;
+    bool is_much_unfolded = false;  // Or may be, while it is scanned.
+    bool is_looked_up = false;
     bool has_lanes = false;
   };
 
@@ -164,7 +160,13 @@ class Reducer::Pipeline {
     co_await index_->release(announcement.reservation);
   }
 
-  Task<std::unique_ptr<Batch>> scan(std::vector<HostWrite> writes) {
+  Task<std::unique_ptr<Batch>> scan(std::vector<HostWrite> writes, Call& call) {
+    {
+      const auto turn = co_await entering_.acquire();
+      while (std::ranges::count_if(calls_, &Call::is_much_unfolded) >= kMostUnfolded)
+        co_await turn_changed_.wait();
+      call.is_much_unfolded = true;
+    }
     std::vector<FoundFold> folds;
     if (dial_.effort() > kLowestEffort)
       folds = co_await unfolder_.unfold(writes, dial_.cores_for_unfolding());
@@ -176,6 +178,9 @@ class Reducer::Pipeline {
     });
     const uint64_t thinning = dial_.remembers() ? 1 : kThinning;
     co_await spread(batch->shares(), [&](size_t share) { batch->scan(share, thinning); });
+    call.is_much_unfolded = batch->is_much_unfolded();
+    if (call.is_much_unfolded) load_.unfolded_much();
+    turn_changed_.notify();
     co_return batch;
   }
 
@@ -358,7 +363,7 @@ class Reducer::Pipeline {
   uint64_t last_looked_up_ = 0;
   std::list<Call*> calls_;  // Those that are not yet matched, oldest first.
   Signal turn_changed_;
-  Semaphore looking_up_{1};
+  Semaphore entering_{1};
   Semaphore recalling_{1};
   Semaphore sealing_{options_.cores};
   Scope announcements_;
