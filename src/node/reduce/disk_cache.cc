@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <ranges>
+#include <unordered_set>
 
 #include "base/runtime/offload.h"
 
@@ -16,6 +17,9 @@ constexpr size_t kMaxSkipped = 16 * kKiB;
 constexpr size_t kParallelLookups = 8;
 constexpr size_t kReadsInJob = 32;
 
+// Expanded. The size of a compressed one is not known before it is read.
+constexpr size_t kMeanSlice = kUsualSlice * 3 / 2;
+
 constexpr Duration kPatience = 2s;
 
 // While so many bytes of slices wait for their uploads, no more are cut.
@@ -24,13 +28,8 @@ constexpr size_t kMaxUnstored = 256 * kMiB;
 // One write of a database's log holds many pages, known and unknown.
 constexpr size_t kMissingUnit = 2 * kBytesPerMark;
 
-// A slice that is recalled from the oldest part of the file is written again, so what is in use stays.
-constexpr uint64_t kRenewedPart = 2;
-
-// The cache is in use when writes resemble this share of what it keeps. It has reach to spare when the oldest
-// quarter of the file gives less than the second share of that.
+// The cache is in use when writes resemble this share of what it keeps.
 constexpr double kShareInUse = 0.1;
-constexpr double kShareFromOldest = 0.01;
 
 // A volume whose pages never resemble their last versions still has a 64th of them looked for by address.
 constexpr size_t kGuessedShare = 4;
@@ -107,10 +106,6 @@ void DiskCache::forget(PackId pack) {
 
 bool DiskCache::is_in_use() const { return resembled_.rate() > kShareInUse * kept_.rate(); }
 
-bool DiskCache::has_reach_to_spare() const {
-  return recalled_from_oldest_.rate() <= kShareFromOldest * recalled_.rate();
-}
-
 Task<> DiskCache::warm_up() {
   if (!file_.is_ready()) co_await race(file_.wait_until_open(), sleep_for(kPatience));
 }
@@ -119,8 +114,9 @@ std::vector<DiskCache::Clue> DiskCache::look_up(const Block& block) const {
   std::vector<Clue> clues;
   for (const Anchor& anchor : block.anchors) file_.prefetch(anchor.key);
   for (const Anchor& anchor : block.anchors) {
-    if (const auto slice = file_.find(anchor.key))
-      clues.push_back({*slice, anchor.key, &block.content[anchor.offset]});
+    if (const auto marked = file_.find_held_or_watched(anchor.key))
+      clues.push_back(
+          {marked->slice, anchor.key, &block.content[anchor.offset], {}, marked->is_held, block.is_unfolded});
   }
   return clues;
 }
@@ -163,13 +159,36 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
     size_t bytes = 0;
     for (auto clue = lacking.begin(); clue != lacking.end() && bytes < budget; ++clue) {
       const auto [place, is_new] = chosen.try_emplace(clue->slice, *clue);
-      if (is_new) bytes += clue->slice.end - clue->slice.begin + FrameCache::kEntryOverhead;
+      if (is_new)
+        bytes +=
+            std::max<size_t>(clue->slice.end - clue->slice.begin, kMeanSlice) + FrameCache::kEntryOverhead;
       if (!clue->volume) place->second = *clue;
     }
     std::vector<Clue> clues;
     for (const auto& [slice, clue] : std::exchange(chosen, {})) clues.push_back(clue);
     return clues;
   });
+}
+
+// Tells the file what has come back, and drops the clues to slices that have left.
+Task<> DiskCache::note_uses(std::vector<std::vector<Clue>>& by_share, const CacheView& memory) {
+  std::map<uint64_t, Segments::Use> uses;
+  co_await offload(Pool::kCompute, [&] {
+    std::unordered_set<uint64_t> keys;
+    for (std::vector<Clue>& clues : by_share) {
+      for (const Clue& clue : clues) {
+        if (clue.volume || !keys.insert(clue.key).second) continue;
+        Segments::Use& use = uses[clue.slice.begin / kCacheSegment];
+        const uint32_t marks = clue.is_held ? 1 : SliceFile::kMarksForWatched;
+        use.seen += marks;
+        if (!memory.finds(clue.key, {clue.content, kAnchorSpan}) ||
+            memory.find(memory.anchors(), clue.key).frame->is_slice())
+          use.needed += marks;
+      }
+      std::erase_if(clues, [](const Clue& clue) { return !clue.is_held; });
+    }
+  });
+  for (const auto& [segment, use] : uses) file_.used(segment, use);
 }
 
 // Slices that lie close together share a read.
@@ -232,29 +251,44 @@ Task<std::vector<MarkedSlice>> DiskCache::with_marks(std::span<const Placed<OldF
   const auto turn = co_await file_.hold_marks();
   co_await offload(Pool::kCompute, [&] {
     for (const auto& [place, slice] : slices) {
+      const auto leads_there = [&, begin = place.begin](uint64_t key) {
+        const auto found = file_.find(key);
+        return found && found->begin == begin;
+      };
       std::vector<uint64_t>& marks = marked.emplace_back(slice).marks;
       for (const Anchor& anchor : slice.anchors) file_.prefetch(anchor.key);
       for (const Anchor& anchor : slice.anchors) {
-        if (file_.find(anchor.key) == place) marks.push_back(anchor.key);
+        if (leads_there(anchor.key)) marks.push_back(anchor.key);
       }
       for (const SlicePage& page : slice.frame->pages) {
-        if (file_.find(page.key) == place) marks.push_back(page.key);
+        if (leads_there(page.key)) marks.push_back(page.key);
       }
     }
   });
   co_return marked;
 }
 
+// No segment stays for ever, and a page that is in use would leave with its idle neighbours. Rows that come
+// back in a fold get new slices anyway.
+bool DiskCache::needs_renewal(const Clue& clue) const {
+  const Segments& segments = file_.segments();
+  const uint64_t age = (file_.extent().end - clue.slice.begin) / kCacheSegment;
+  const bool is_alone = segments.is_mostly_unused(clue.slice.begin / kCacheSegment) ||
+                        segments.is_mostly_unused((clue.slice.end - 1) / kCacheSegment);
+  return age > segments.slots() / 2 * (is_alone && !clue.is_unfolded ? 1 : Segments::kTurnoversKnown);
+}
+
 Task<> DiskCache::keep_again(std::span<const MarkedSlice> slices, SliceOrigin origin) {
   if (slices.empty() || !takes_more()) co_return;
-  file_.keep(co_await offload(Pool::kCompute, [&] { return wrap_again(slices, origin); }));
+  file_.keep(
+      co_await offload(Pool::kCompute, [&, how = packing()] { return wrap_again(slices, origin, how); }));
 }
 
 Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheView& memory, size_t budget,
                                               std::vector<OldFrame> lent) {
   std::vector<std::vector<Clue>> by_share(batch.shares());
   std::atomic<size_t> by_anchors = 0;
-  if (file_.is_ready() && held() > 0) {
+  if (file_.is_ready() && file_.extent().end > 0) {
     co_await for_each_block(batch, [&](size_t share, const Block& block, std::vector<Clue> clues) {
       by_anchors += clues.size();
       look_up_pages(block, clues);
@@ -262,6 +296,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
     });
   }
   resembled_.add(by_anchors * kBytesPerMark);
+  co_await note_uses(by_share, memory);
   std::vector<Span> slices;
   const std::vector<Clue> chosen = co_await choose(std::move(by_share), memory, budget);
   co_await offload(Pool::kCompute, [&] {
@@ -279,29 +314,29 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
   // Oldest first, so that the anchors of a newer version take the place of an older one's.
   std::vector<OldFrame> found = std::move(lent);
   if (!slices.empty()) {
-    const uint64_t end = file_.extent().end;
-    const uint64_t capacity = file_.capacity();
+    std::vector<bool> is_due;
+    for (const Clue& clue : chosen) is_due.push_back(needs_renewal(clue));
     const std::vector<Spans> reads = plan_reads(slices);
     std::vector<std::vector<OldFrame>> by_job(jobs_for(reads.size()));
     std::vector<std::vector<Placed<OldFrame>>> to_renew(by_job.size());
-    std::vector<std::vector<uint64_t>> guessed_right(by_job.size());
+    std::vector<std::vector<Clue>> guessed_right(by_job.size());
     co_await read_all(reads, [&](size_t job, Span place, const StoredSlice& slice) {
       OldFrame opened = open_slice(slice);
-      if (const Clue& clue = *std::ranges::lower_bound(chosen, place, {}, &Clue::slice); clue.volume) {
+      const Clue& clue = *std::ranges::lower_bound(chosen, place, {}, &Clue::slice);
+      if (clue.volume) {
         if (!is_version_of(*opened.frame, clue.key, clue.content)) return;
-        guessed_right[job].push_back(*clue.volume);
+        guessed_right[job].push_back(clue);
       }
       by_job[job].push_back(std::move(opened));
-      if (end - place.begin > capacity - capacity / kRenewedPart || slice.origin == SliceOrigin::kMirror)
+      if (is_due[&clue - chosen.data()] || slice.origin == SliceOrigin::kMirror)
         to_renew[job].emplace_back(place, by_job[job].back());
     });
-    const auto young =
-        std::ranges::lower_bound(slices, end - std::min(end, capacity / 4 * 3), {}, &Span::begin);
-    recalled_.add(slices.size() * kUsualSlice);
-    recalled_from_oldest_.add((young - slices.begin()) * kUsualSlice);
+    for (const Clue& clue : joined(guessed_right)) {
+      guesses_.earn(clue.volume.value_or(0), 0, kUsualSlice);
+      file_.used(clue.slice.begin / kCacheSegment, {.seen = 1, .needed = 1});
+    }
     const std::vector<Placed<OldFrame>> renewed = co_await offload(Pool::kCompute, [&] {
       std::ranges::move(joined(by_job), std::back_inserter(found));
-      for (const uint64_t volume : joined(guessed_right)) guesses_.earn(volume, 0, kUsualSlice);
       return joined(to_renew);
     });
     co_await keep_again(co_await with_marks(renewed), SliceOrigin::kOwn);
@@ -386,7 +421,6 @@ Task<std::vector<OldFrame>> DiskCache::take_in(std::vector<LentSlice> lent, Slic
     }
   });
   if (origin == SliceOrigin::kOwn && file_.is_ready()) {
-    recalled_.add(slices.size() * kUsualSlice);
     resembled_.add(slices.size() * kUsualSlice);
     // What this node has written since it took the group over is newer.
     const auto turn = co_await file_.hold_marks();
@@ -401,13 +435,11 @@ Task<std::vector<OldFrame>> DiskCache::take_in(std::vector<LentSlice> lent, Slic
 
 Task<std::vector<LentSlice>> DiskCache::next_to_mirror(uint64_t& position) {
   if (!file_.is_ready()) co_return std::vector<LentSlice>();
-  const Span held = file_.extent();
-  const Span wanted{std::max(position, held.begin),
-                    std::min(std::max(position, held.begin) + kMirrorRead, held.end)};
+  const Span wanted = file_.held_from(position, kMirrorRead);
   if (wanted.begin >= wanted.end) co_return std::vector<LentSlice>();
   const Bytes stored = co_await file_.read(wanted);
   // The next read takes the slice that this one has cut in two.
-  const size_t whole = wanted.end == held.end ? kMirrorRead : kMirrorRead - kMaxSliceSize;
+  const size_t whole = wanted.end - wanted.begin < kMirrorRead ? kMirrorRead : kMirrorRead - kMaxSliceSize;
   position = std::min(wanted.begin + whole, wanted.end);
   std::vector<Placed<StoredSlice>> mirrored;
   for (const StoredSlice& slice : co_await offload(Pool::kCompute, [&] { return split_slices(stored); })) {

@@ -46,13 +46,18 @@ class DiskCache {
   bool holds(FrameId id) const { return file_.holds(id); }
 
   // What it can take before it drops anything.
-  uint64_t room() const { return file_.is_ready() ? file_.capacity() - held() : 0; }
+  uint64_t room() const { return file_.is_ready() ? file_.segments().free_slots() * kCacheSegment : 0; }
+
+  // For new slices. Compression pays only while more room would save bytes.
+  SlicePacking packing() const {
+    return has_reach_to_spare() ? SlicePacking::kPlain : SlicePacking::kCompressed;
+  }
 
   // Waits briefly for what the last run left.
   Task<> warm_up();
 
   // Reads up to `budget` bytes of the slices that may share data with the batch, and that `memory` lacks.
-  // Those that would soon be overwritten are kept again. Of `lent`, the usable ones come back too.
+  // Those that may soon leave are kept again. Of `lent`, the usable ones come back too.
   Task<std::vector<OldFrame>> recall(const Batch& batch, const CacheView& memory, size_t budget,
                                      std::vector<OldFrame> lent);
 
@@ -74,8 +79,8 @@ class DiskCache {
   // Whether writes resemble its slices. Memory may serve them for now, but a successor would need those.
   bool is_in_use() const;
 
-  // Whether hardly any recalled slice is among the oldest, so that a shorter reach would cost nothing.
-  bool has_reach_to_spare() const;
+  // Whether hardly anything that it has dropped is missed.
+  bool has_reach_to_spare() const { return !file_.is_ready() || !file_.segments().is_short(); }
 
   // This node's own slices from `position` on, as lend() gives them. Moves `position` past them.
   Task<std::vector<LentSlice>> next_to_mirror(uint64_t& position);
@@ -92,11 +97,12 @@ class DiskCache {
     uint64_t key = 0;
     const uint8_t* content = nullptr;
     std::optional<uint64_t> volume;  // For a page.
+    bool is_held = true;
+    bool is_unfolded = false;
   };
   using Take = std::function<void(size_t job, Span place, const StoredSlice& slice)>;
   using Visit = std::function<void(size_t share, const Block& block, std::vector<Clue> clues)>;
 
-  uint64_t held() const { return file_.extent().end - file_.extent().begin; }
   void keep(std::vector<Parcel> parcels);
   std::vector<Parcel> take_unstored(PackId pack);
   bool is_usable(PackId pack) const { return !forgotten_.contains(pack) && !is_condemned_(pack); }
@@ -104,6 +110,7 @@ class DiskCache {
   std::vector<Clue> look_up(const Block& block) const;
   void look_up_pages(const Block& block, std::vector<Clue>& clues);
   Task<> for_each_block(const Batch& batch, Visit visit);
+  Task<> note_uses(std::vector<std::vector<Clue>>& by_share, const CacheView& memory);
   static Task<std::set<PackId>> packs_of(std::span<const OldFrame> slices);
   static Task<std::vector<Clue>> choose(std::vector<std::vector<Clue>> by_share, const CacheView& memory,
                                         size_t budget);
@@ -112,6 +119,7 @@ class DiskCache {
   Task<> drop_unusable(std::vector<OldFrame>& slices);
   Task<std::vector<MarkedSlice>> with_marks(std::span<const Placed<OldFrame>> slices);
   Task<std::vector<LentSlice>> to_lend(std::vector<Placed<StoredSlice>> slices);
+  bool needs_renewal(const Clue& clue) const;
   Task<> keep_again(std::span<const MarkedSlice> slices, SliceOrigin origin);
 
   SliceFile file_;
@@ -122,8 +130,6 @@ class DiskCache {
   Admission guesses_;  // Of reading slices for their addresses alone.
   RateMeter kept_{10min};
   RateMeter resembled_{10min};
-  RateMeter recalled_{10min};
-  RateMeter recalled_from_oldest_{10min};
 };
 
 }  // namespace varve

@@ -1,4 +1,4 @@
-// Finds the slice of the disk cache that was last given a mark. It answers wrongly about once in 8,000.
+// Finds the slice of the disk cache that was last given a mark. It answers wrongly about once in 4,000.
 #pragma once
 
 #include <algorithm>
@@ -8,44 +8,55 @@
 
 namespace varve {
 
-// A full row gives up its oldest entry.
 class MarkTable {
  public:
-  // Both count in kSliceAlignment. Positions grow for ever, and these are their low bits.
+  // Positions count in kSliceAlignment. They grow for ever, and these are their low bits.
   struct Entry {
-    uint64_t position : 38;
-    uint64_t size : 10;
+    uint64_t position : 40;
+    uint64_t size : 8;    // In kSizeUnit, rounded up.
     uint64_t check : 16;  // Zero if it is empty.
   };
-  static constexpr uint64_t kPositions = uint64_t{1} << 38;
+  static constexpr uint64_t kPositions = uint64_t{1} << 40;
+  static constexpr size_t kSizeUnit = 256;
+  static_assert(kMaxSliceSize <= UINT8_MAX * kSizeUnit);
+  static uint8_t size_in_units(size_t size) { return (size + kSizeUnit - 1) / kSizeUnit; }
 
   explicit MarkTable(size_t marks)
       : memory_((marks / kRowSize + 1) * sizeof(Row)),
         rows_(reinterpret_cast<Row*>(memory_.data()), marks / kRowSize + 1) {}
 
-  void prefetch(uint64_t key) const { __builtin_prefetch(&row_of(key)); }
-
-  void put(uint64_t key, uint64_t position, uint64_t size) {
-    Row& row = row_of(key);
-    const Entry* same = find(key);
-    const auto moved = same != nullptr ? same - row.data() : std::ssize(row) - 1;
-    std::copy_backward(row.begin(), row.begin() + moved, row.begin() + moved + 1);
-    row[0] = {position, size, check(key)};
+  void prefetch(uint64_t key) const {
+    __builtin_prefetch(&row_of(key).front());
+    __builtin_prefetch(&row_of(key).back());
   }
 
-  const Entry* find(uint64_t key) const {
-    for (const Entry& entry : row_of(key)) {
+  // The key's own entry, or else the one that it would replace: the first with the highest `staleness`.
+  Entry& place_for(uint64_t key, const auto& staleness) {
+    if (Entry* own = find(key)) return *own;
+    Entry* stalest = row_of(key).data();
+    uint64_t highest = 0;
+    for (Entry& entry : row_of(key)) {
+      const uint64_t stale = entry.check == 0 ? UINT64_MAX : staleness(entry);
+      if (stale == UINT64_MAX) return entry;
+      if (stale > highest) std::tie(stalest, highest) = std::pair(&entry, stale);
+    }
+    return *stalest;
+  }
+
+  Entry* find(uint64_t key) const {
+    for (Entry& entry : row_of(key)) {
       if (entry.check == check(key)) return &entry;
     }
     return nullptr;
   }
 
+  static uint16_t check(uint64_t key) { return std::max<uint16_t>(static_cast<uint16_t>(key >> 16), 1); }
+
  private:
-  static constexpr size_t kRowSize = 8;
-  using Row = std::array<Entry, kRowSize>;  // Newest first.
+  static constexpr size_t kRowSize = 16;
+  using Row = std::array<Entry, kRowSize>;
 
   Row& row_of(uint64_t key) const { return rows_[(key >> 32) * rows_.size() >> 32]; }
-  static uint16_t check(uint64_t key) { return std::max<uint16_t>(static_cast<uint16_t>(key >> 16), 1); }
 
   HugeBuffer memory_;
   std::span<Row> rows_;

@@ -250,11 +250,12 @@ class Reducer::Pipeline {
     if (borrowed.empty() && slices.empty()) co_return;
     std::vector<Parcel> parcels;
     const bool keeps_borrowed = uses_disk() && disk_->takes_more();
+    const SlicePacking packing = keeps_borrowed ? disk_->packing() : SlicePacking::kPlain;
     std::vector<std::vector<OldFrame>> jobs;
     co_await offload(Pool::kCompute, [&] {
       for (const OldFrame& old : std::exchange(borrowed, {})) {
         view.adopt(old);
-        if (keeps_borrowed) std::ranges::move(cut_literals(view, old), std::back_inserter(parcels));
+        if (keeps_borrowed) std::ranges::move(cut_literals(view, old, packing), std::back_inserter(parcels));
       }
       for (OldFrame& slice : std::exchange(slices, {})) {
         if (!view.adopt(slice) || !refines) continue;
@@ -308,7 +309,8 @@ class Reducer::Pipeline {
 
   Task<> cut_slices(PackId pack, std::vector<BuiltFrame>& frames) {
     std::vector<std::vector<Parcel>> parcels(frames.size());
-    co_await spread(frames.size(), [&](size_t i) { parcels[i] = frames[i].cutter->finish(); });
+    const SlicePacking packing = disk_->packing();
+    co_await spread(frames.size(), [&](size_t i) { parcels[i] = frames[i].cutter->finish(packing); });
     for (std::vector<Parcel>& some : parcels) disk_->keep_once_stored(pack, std::move(some));
   }
 

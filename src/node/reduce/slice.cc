@@ -3,13 +3,24 @@
 #include <cstring>
 
 #include "base/io/aligned.h"
+#include "base/util/zstd_result.h"
 
 namespace varve {
 namespace {
 
 constexpr int kMaxTripsOfRun = kMaxDepth - kTripsToAnotherPack;
 
-// Then come the names, the runs, the pages and the content.
+// A slice that compresses well saves little, and gets fewer marks. That bounds the memory for them.
+constexpr size_t kStoredForMark = 1536;
+constexpr size_t kFewestMarks = 2;
+
+// Of slices that were not cut from this node's writes. The volumes' follow.
+constexpr SliceKind kFetchedKind = 0;
+constexpr SliceKind kRenewedKind = 1;
+constexpr SliceKind kMirrorKind = 2;
+constexpr uint64_t kVolumesToldApart = 2039;
+
+// Then comes the body: the names, the runs, the pages and the content.
 struct Head {
   uint64_t checksum = 0;
   uint32_t names = 0;
@@ -17,6 +28,11 @@ struct Head {
   uint32_t length = 0;
   uint16_t pages = 0;
   uint16_t is_mirror = 0;
+  uint64_t compressed = 0;  // The size of the body as a zstd frame, or zero if it is plain.
+
+  size_t body_size() const {
+    return names * sizeof(FrameName) + runs * sizeof(Run) + pages * sizeof(SlicePage) + length;
+  }
 };
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
@@ -36,62 +52,92 @@ std::vector<Item> take(ByteView& rest, size_t count) {
   return items;
 }
 
-size_t stored_size(size_t names, size_t runs, size_t pages, size_t length) {
-  return round_up(
-      sizeof(Head) + names * sizeof(FrameName) + runs * sizeof(Run) + pages * sizeof(SlicePage) + length,
-      kSliceAlignment);
+size_t stored_size(const Head& head) {
+  return round_up(sizeof head + (head.compressed != 0 ? head.compressed : head.body_size()), kSliceAlignment);
 }
 
-size_t stored_size(const SliceDraft& draft) {
-  return stored_size(draft.names.size(), draft.runs.size(), draft.pages.size(), draft.length);
+// Returns the new size, or zero if it would be no smaller.
+uint32_t compress_in_place(std::span<uint8_t> body) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext(
+      unless_out_of_memory(ZSTD_createCCtx()), ZSTD_freeCCtx);
+  Buffer out(body.size() - 1);
+  const size_t size = unless_out_of_memory(
+      ZSTD_compressCCtx(kContext.get(), out.data(), out.size(), body.data(), body.size(), 1));
+  if (ZSTD_isError(size) != 0) return 0;
+  std::copy_n(out.data(), size, body.data());
+  return size;
 }
 
-void store(const SliceDraft& draft, SliceOrigin origin, std::span<uint8_t> slice) {
-  Head head{0,
-            static_cast<uint32_t>(draft.names.size()),
-            static_cast<uint32_t>(draft.runs.size()),
-            draft.length,
-            static_cast<uint16_t>(draft.pages.size()),
-            origin == SliceOrigin::kMirror};
-  uint8_t* out =
-      put(put(put(slice.data(), std::span(&head, 1)), std::span(draft.names)), std::span(draft.runs));
-  out = put(out, std::span(draft.pages));
+std::optional<Bytes> expand(ByteView compressed, size_t size) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(
+      unless_out_of_memory(ZSTD_createDCtx()), ZSTD_freeDCtx);
+  Buffer body(size);
+  if (ZSTD_decompressDCtx(kContext.get(), body.data(), size, compressed.data(), compressed.size()) != size)
+    return std::nullopt;
+  return body.share();
+}
+
+Head head_of(const SliceDraft& draft, SliceOrigin origin) {
+  return {.names = static_cast<uint32_t>(draft.names.size()),
+          .runs = static_cast<uint32_t>(draft.runs.size()),
+          .length = draft.length,
+          .pages = static_cast<uint16_t>(draft.pages.size()),
+          .is_mirror = origin == SliceOrigin::kMirror};
+}
+
+// `slice` has room for kMaxSliceSize. Returns how much of it is used.
+uint32_t store(const SliceDraft& draft, Head head, SlicePacking packing, uint8_t* slice) {
+  uint8_t* body = slice + sizeof head;
+  uint8_t* out = put(put(put(body, std::span(draft.names)), std::span(draft.runs)), std::span(draft.pages));
   for (const ByteView part : draft.content) out = put(out, part);
-  std::fill(out, slice.data() + slice.size(), 0);
-  head.checksum = checksum_of(slice);
-  put(slice.data(), std::span(&head, 1));
+  if (packing == SlicePacking::kCompressed) head.compressed = compress_in_place({body, out});
+  const size_t size = stored_size(head);
+  std::fill(head.compressed != 0 ? body + head.compressed : out, slice + size, 0);
+  put(slice, std::span(&head, 1));
+  head.checksum = checksum_of({slice, size});
+  put(slice, std::span(&head, 1));
+  return size;
 }
 
-Parcel wrap(std::span<const SliceDraft> drafts, size_t size, SliceOrigin origin) {
-  Buffer stored(round_up(size, kDirectAlignment));
-  std::ranges::fill(stored.span().subspan(size), 0);
-  Parcel parcel{.stored = stored.share()};
-  uint32_t offset = 0;
-  for (const SliceDraft& draft : drafts) {
-    const uint32_t length = stored_size(draft);
-    store(draft, origin, stored.span().subspan(offset, length));
-    for (const uint64_t key : draft.keys) parcel.marks.push_back({key, offset, length});
-    offset += length;
-    if (origin != SliceOrigin::kMirror) continue;
-    for (const FrameName& name : draft.names) parcel.frames.insert(name.id);
+void add_marks(SliceDraft& draft, uint32_t offset, uint32_t size, std::vector<SliceMark>& marks) {
+  std::ranges::sort(draft.keys, {}, [](uint64_t key) { return std::rotr(key, 16); });
+  size_t anchors = 0;
+  for (const uint64_t key : draft.keys) {
+    const bool is_page = std::ranges::find(draft.pages, key, &SlicePage::key) != draft.pages.end();
+    if (is_page || anchors++ < std::max(kFewestMarks, size / kStoredForMark))
+      marks.push_back({key, offset, size, is_page});
   }
-  return parcel;
 }
 
-std::vector<Parcel> wrap_all(std::vector<SliceDraft> drafts, SliceOrigin origin) {
-  std::erase_if(drafts, [](const SliceDraft& draft) {
-    return draft.keys.empty() || stored_size(draft) > kMaxSliceSize;
+std::vector<Parcel> wrap_all(std::vector<SliceDraft> drafts, SliceOrigin origin, SlicePacking packing) {
+  std::erase_if(drafts, [&](const SliceDraft& draft) {
+    return draft.keys.empty() || stored_size(head_of(draft, origin)) > kMaxSliceSize;
   });
   std::vector<Parcel> parcels;
-  for (auto first = drafts.begin(), last = first; first != drafts.end(); first = last) {
+  for (auto draft = drafts.begin(); draft != drafts.end();) {
+    Parcel& parcel = parcels.emplace_back(Parcel{.kind = draft->kind});
+    Buffer stored(kMaxParcelSize);
     size_t size = 0;
-    while (last != drafts.end() && size + stored_size(*last) <= kMaxParcelSize) size += stored_size(*last++);
-    parcels.push_back(wrap({first, last}, size, origin));
+    for (; draft != drafts.end() && draft->kind == parcel.kind && size + kMaxSliceSize <= stored.size();
+         ++draft) {
+      const uint32_t length = store(*draft, head_of(*draft, origin), packing, stored.data() + size);
+      add_marks(*draft, std::exchange(size, size + length), length, parcel.marks);
+      if (origin != SliceOrigin::kMirror) continue;
+      for (const FrameName& name : draft->names) parcel.frames.insert(name.id);
+    }
+    std::fill(stored.data() + size, stored.data() + round_up(size, kDirectAlignment), 0);
+    parcel.stored = stored.share(0, round_up(size, kDirectAlignment));
+    // Parcels that wait are counted by their size.
+    if (size + kMaxSliceSize <= stored.size()) parcel.stored = Bytes::copy_of(parcel.stored);
   }
   return parcels;
 }
 
 }  // namespace
+
+SliceKind kind_of(const Block& block) {
+  return kMirrorKind + 1 + block.volume % kVolumesToldApart * 2 + (block.is_unfolded ? 1 : 0);
+}
 
 // Each window's lowest anchor, so that like data tends to get the same marks, and none goes without.
 void SliceDraft::offer_mark(uint64_t key, size_t offset) {
@@ -157,12 +203,14 @@ void SliceCutter::trace(CachedFrame& frame, uint32_t offset, uint32_t length, Ho
 
 void SliceCutter::add(uint32_t start, ByteView content, std::span<const Anchor> anchors, uint32_t origin,
                       const Block* block) {
-  parts_.push_back({start, content, anchors, origin, block});
+  parts_.push_back(
+      {start, content, anchors, origin, block, block != nullptr ? kind_of(*block) : kFetchedKind});
 }
 
 void SliceCutter::draft(const Part& part) {
-  const auto& [start, content, anchors, origin, block] = part;
-  if (drafts_.empty() || drafts_.back().length >= kUsualSlice) drafts_.emplace_back();
+  const auto& [start, content, anchors, origin, block, kind] = part;
+  if (drafts_.empty() || drafts_.back().length >= kUsualSlice || drafts_.back().kind != kind)
+    drafts_.push_back({.kind = kind});
   SliceDraft& draft = drafts_.back();
   trace(frame_, start, content.size(), {});
   for (auto anchor = std::ranges::lower_bound(anchors, start - origin, {}, &Anchor::offset);
@@ -182,16 +230,17 @@ void SliceCutter::draft(const Part& part) {
   draft.length += content.size();
 }
 
-std::vector<Parcel> SliceCutter::finish() {
+std::vector<Parcel> SliceCutter::finish(SlicePacking packing) {
+  std::ranges::stable_sort(parts_, {}, &Part::kind);
   for (const Part& part : parts_) draft(part);
   for (SliceDraft& draft : drafts_)
     std::ranges::transform(draft.pages, std::back_inserter(draft.keys), &SlicePage::key);
-  std::vector<Parcel> parcels = wrap_all(std::move(drafts_), SliceOrigin::kOwn);
+  std::vector<Parcel> parcels = wrap_all(std::move(drafts_), SliceOrigin::kOwn, packing);
   for (Parcel& parcel : parcels) parcel.frames = {frame_.name.id};
   return parcels;
 }
 
-std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old) {
+std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old, SlicePacking packing) {
   SliceCutter cutter(cache, *old.frame);
   const Frame& frame = old.frame->frame;
   for (const Step& step : frame.steps) {
@@ -201,29 +250,36 @@ std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old) {
       cutter.add(step.start + at, frame.literals.subspan(step.from + at, size), old.anchors, 0);
     }
   }
-  return cutter.finish();
+  return cutter.finish(packing);
 }
 
-std::vector<Parcel> wrap_again(std::span<const MarkedSlice> slices, SliceOrigin origin) {
+std::vector<Parcel> wrap_again(std::span<const MarkedSlice> slices, SliceOrigin origin,
+                               SlicePacking packing) {
+  const SliceKind kind = origin == SliceOrigin::kMirror ? kMirrorKind : kRenewedKind;
   std::vector<SliceDraft> drafts;
   for (const auto& [old, marks] : slices) {
     const CachedFrame& slice = *old.frame;
     drafts.push_back(
-        {{slice.frame.literals}, slice.frame.length(), slice.names, slice.runs, slice.pages, marks});
+        {{slice.frame.literals}, slice.frame.length(), slice.names, slice.runs, slice.pages, marks, kind});
   }
-  return wrap_all(std::move(drafts), origin);
+  return wrap_all(std::move(drafts), origin, packing);
 }
 
 std::optional<StoredSlice> first_slice(const Bytes& bytes) {
   if (bytes.size() < sizeof(Head)) return std::nullopt;
   ByteView rest = bytes;
   const Head head = take<Head>(rest, 1).front();
-  const size_t size = stored_size(head.names, head.runs, head.pages, head.length);
-  if (head.runs == 0 || size > std::min(bytes.size(), kMaxSliceSize) ||
+  const size_t size = stored_size(head);
+  if (head.runs == 0 || size > bytes.size() || std::max(head.compressed, head.body_size()) > kMaxSliceSize ||
       head.checksum != checksum_of(bytes.view().first(size)))
     return std::nullopt;
+  const std::optional<Bytes> body = head.compressed != 0
+                                        ? expand(rest.first(head.compressed), head.body_size())
+                                        : Bytes::copy_of(rest.first(head.body_size()));
+  if (!body) return std::nullopt;
+  rest = *body;
   return StoredSlice{bytes.slice(0, size), head.is_mirror != 0 ? SliceOrigin::kMirror : SliceOrigin::kOwn,
-                     take<FrameName>(rest, head.names)};
+                     take<FrameName>(rest, head.names), *body};
 }
 
 std::vector<StoredSlice> split_slices(const Bytes& bytes) {
@@ -239,11 +295,12 @@ std::vector<StoredSlice> split_slices(const Bytes& bytes) {
 OldFrame open_slice(const StoredSlice& stored) {
   ByteView rest = stored.stored;
   const Head head = take<Head>(rest, 1).front();
+  rest = stored.body;
   const auto slice = std::make_shared<CachedFrame>();
   slice->names = take<FrameName>(rest, head.names);
   slice->runs = take<Run>(rest, head.runs);
   slice->pages = take<SlicePage>(rest, head.pages);
-  const auto content = std::make_shared<Bytes>(Bytes::copy_of(rest.first(head.length)));
+  const auto content = std::make_shared<Bytes>(stored.body.slice(stored.body.size() - head.length));
   Frame& frame = slice->frame = {.literals = *content, .literals_owner = content};
   for (size_t i = 0; i < slice->runs.size(); ++i) {
     const Run& run = slice->runs[i];

@@ -7,16 +7,17 @@
 
 #include "node/reduce/block.h"
 #include "node/reduce/cache_view.h"
+#include "node/reduce/segments.h"
 
 namespace varve {
 
 // One for its directory, and one for the frame.
 constexpr int kTripsToAnotherPack = 2;
 
-constexpr uint32_t kSliceVersion = 3;  // Slices of another fail their checksums.
+constexpr uint32_t kSliceVersion = 4;  // Slices of another fail their checksums.
 constexpr size_t kSliceAlignment = 64;
 constexpr uint32_t kUsualSlice = 8 * kKiB;  // Short writes share one.
-constexpr size_t kMaxSliceSize = 1023 * kSliceAlignment;
+constexpr size_t kMaxSliceSize = 1020 * kSliceAlignment;
 constexpr size_t kMaxParcelSize = 512 * kKiB;
 constexpr size_t kBytesPerMark = 2 * kKiB;
 
@@ -25,16 +26,24 @@ struct SliceMark {
   uint64_t key = 0;
   uint32_t offset = 0;  // Of the slice, in its parcel.
   uint32_t size = 0;
+  bool is_page = false;
 };
 
 // A mirror is kept for another node, and is not mirrored further.
 enum class SliceOrigin : uint8_t { kOwn, kMirror };
+
+// Compressing takes about 3 CPU s/GB, and the disk then holds two or three times as much.
+enum class SlicePacking : uint8_t { kPlain, kCompressed };
+
+// A volume has two: what it wrote, and what that unfolded to.
+SliceKind kind_of(const Block& block);
 
 // Slices for one write to the disk.
 struct Parcel {
   std::set<FrameId> frames;  // That they stand for.
   Bytes stored;
   std::vector<SliceMark> marks;
+  SliceKind kind = 0;
 };
 
 struct SliceDraft {
@@ -44,6 +53,7 @@ struct SliceDraft {
   std::vector<Run> runs;
   std::vector<SlicePage> pages;  // Each is a mark too.
   std::vector<uint64_t> keys;
+  SliceKind kind = 0;
   size_t window = SIZE_MAX;  // Of the last key.
 
   // Takes the anchor at this offset as a mark, if it is the lowest of its window so far.
@@ -63,7 +73,7 @@ class SliceCutter {
 
   // Does nearly all the work. The frame must be whole by now. It only reads the cache, so many may run side
   // by side.
-  std::vector<Parcel> finish();
+  std::vector<Parcel> finish(SlicePacking packing);
 
  private:
   struct Part {
@@ -72,6 +82,7 @@ class SliceCutter {
     std::span<const Anchor> anchors;
     uint32_t origin = 0;
     const Block* block = nullptr;
+    SliceKind kind = 0;
   };
 
   struct Home {
@@ -93,7 +104,7 @@ class SliceCutter {
 };
 
 // The literals of a frame that came from the store.
-std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old);
+std::vector<Parcel> cut_literals(const CacheView& cache, const OldFrame& old, SlicePacking packing);
 
 // An open slice, with the marks that still lead to it. Its other anchors belong to newer slices by now.
 struct MarkedSlice {
@@ -102,7 +113,7 @@ struct MarkedSlice {
 };
 
 // Wraps them to be written once more.
-std::vector<Parcel> wrap_again(std::span<const MarkedSlice> slices, SliceOrigin origin);
+std::vector<Parcel> wrap_again(std::span<const MarkedSlice> slices, SliceOrigin origin, SlicePacking packing);
 
 // A mark is the lowest of about seven anchors, so these are hardly ever one.
 inline bool is_unlikely_mark(uint64_t key) { return static_cast<uint16_t>(key) > UINT16_MAX / 2; }
@@ -111,6 +122,7 @@ struct StoredSlice {
   Bytes stored;
   SliceOrigin origin = SliceOrigin::kOwn;
   std::vector<FrameName> names;
+  Bytes body;  // Expanded.
 };
 
 // The slice that `bytes` begins with. Nothing if it is damaged or cut short.

@@ -13,25 +13,24 @@ constexpr size_t kMaxWaitingParcels = 256;
 constexpr Duration kRestAfterFailure = 10s;
 
 // Bounds the memory for a long row of small frames.
-constexpr size_t kLeastMeanFrame = 256 * kKiB;
+constexpr size_t kFramesForSlot = 2;
 constexpr size_t kFewFrames = 4096;
 
-// The log has room for twice the marks of the slices, so a mark outlasts its slice.
-constexpr uint64_t kLogShare = kBytesPerMark / sizeof(CacheNote) / 2;
+// A segment has up to two thirds as many marks, which leaves room for those that are only watched.
+constexpr size_t kBytesForEntry = kKiB;
+
+constexpr size_t kFewestSlots = 2;
+constexpr size_t kPagesInRead = 64;
 
 // The default size follows the disk's free space. Within a tenth, the last run's stands.
 constexpr uint64_t kSizeTolerance = 10;
-
-constexpr int kSizeBits = 10;
-static_assert(kMaxSliceSize / kSliceAlignment < 1 << kSizeBits);
-constexpr int kFrameBits = 8;
 
 constexpr SealedKind kLayoutKind{"varve cache", kSliceVersion};
 constexpr const char* kLayoutName = "cache.layout";
 
 struct Layout {
   uint64_t size = 0;
-  uint64_t seed = 0;  // Of the log's checksums. A new one empties the cache.
+  uint64_t seed = 0;  // Of the notes' checksums. A new one empties the cache.
 };
 
 Task<Layout> load_layout(Disk& disk, uint64_t size) {
@@ -53,9 +52,13 @@ Task<Layout> load_layout(Disk& disk, uint64_t size) {
   co_return layout;
 }
 
+uint32_t count_anchors(const SegmentNotes& notes) {
+  return std::ranges::count(notes.marks, false, &SliceMark::is_page);
+}
+
 }  // namespace
 
-SliceFile::SliceFile(Disk& disk, uint64_t size) : disk_(disk), size_(size), marks_(size / kBytesPerMark) {
+SliceFile::SliceFile(Disk& disk, uint64_t size) : disk_(disk), size_(size), marks_(size / kBytesForEntry) {
   tasks_.spawn(write_waiting());
 }
 
@@ -74,21 +77,87 @@ void SliceFile::keep(std::vector<Parcel> parcels) {
   has_work_.notify();
 }
 
-std::optional<SliceFile::Span> SliceFile::find(uint64_t key) const {
+bool SliceFile::holds(FrameId id) const {
+  return is_open_ && frames_.contains(id) && segments_->slot_of(frames_.at(id));
+}
+
+uint64_t SliceFile::age_of(const MarkTable::Entry& entry) const {
+  return (end_ / kSliceAlignment - entry.position) % MarkTable::kPositions * kSliceAlignment;
+}
+
+std::optional<SliceFile::Marked> SliceFile::slice_of(const MarkTable::Entry& entry) const {
+  if (age_of(entry) > end_ - extent().begin) return std::nullopt;
+  const uint64_t begin = end_ - age_of(entry);
+  const bool is_held = segments_->slot_of(begin / kCacheSegment).has_value();
+  if (!is_held && entry.check % kMarksForWatched != 0) return std::nullopt;
+  return Marked{{begin, std::min(begin + entry.size * MarkTable::kSizeUnit, end_)}, is_held};
+}
+
+std::optional<SliceFile::Marked> SliceFile::find_held_or_watched(uint64_t key) const {
   const MarkTable::Entry* entry = marks_.find(key);
-  if (entry == nullptr) return std::nullopt;
-  const uint64_t age = (end_ / kSliceAlignment - entry->position) % MarkTable::kPositions * kSliceAlignment;
-  if (age > std::min(end_, capacity())) return std::nullopt;
-  return Span{end_ - age, end_ - age + entry->size * kSliceAlignment};
+  return entry == nullptr ? std::nullopt : slice_of(*entry);
+}
+
+std::optional<SliceFile::Span> SliceFile::find(uint64_t key) const {
+  const auto marked = find_held_or_watched(key);
+  if (!marked || !marked->is_held) return std::nullopt;
+  return marked->slice;
+}
+
+SliceFile::Span SliceFile::held_from(uint64_t position, size_t most) const {
+  const auto skip = [&](uint64_t at, uint64_t limit, bool held) {
+    while (at < limit && segments_->slot_of(at / kCacheSegment).has_value() == held)
+      at += kCacheSegment - at % kCacheSegment;
+    return std::min(at, limit);
+  };
+  const uint64_t begin = skip(std::max(position, extent().begin), end_, false);
+  return {begin, skip(begin, std::min(begin + most, end_), true)};
+}
+
+Task<Bytes> SliceFile::read(Span span) {
+  Chain parts;
+  for (uint64_t at = span.begin; at < span.end; at += parts.back().size()) {
+    const auto slot = segments_->slot_of(at / kCacheSegment);
+    if (!slot) break;
+    const size_t size = std::min(span.end - at, kCacheSegment - at % kCacheSegment);
+    parts.push_back(co_await file_->read({*slot * kCacheSegment + at % kCacheSegment, size}));
+    if (parts.back().size() < size) break;
+  }
+  co_return parts.size() == 1 ? parts.front() : flatten(parts);
+}
+
+// `visit` runs off the loop.
+Task<> SliceFile::for_each_saved(std::function<void(uint32_t slot, const SegmentNotes&)> visit) {
+  constexpr size_t kPage = SegmentNotes::kPage;
+  for (size_t first = 0; first < segments_->slots(); first += kPagesInRead) {
+    const size_t count = std::min(kPagesInRead, segments_->slots() - first);
+    const Bytes pages = co_await notes_file_->read({first * kPage, count * kPage});
+    if (pages.empty()) break;
+    co_await offload(Pool::kCompute, [&] {
+      for (size_t i = 0; i < pages.size() / kPage; ++i) {
+        if (const auto notes = SegmentNotes::from_page(pages.view().subspan(i * kPage), seed_))
+          visit(first + i, *notes);
+      }
+    });
+  }
 }
 
 Task<> SliceFile::open() {
   const Layout layout = co_await load_layout(disk_, size_);
-  const uint64_t log_size = layout.size / kLogShare;
-  log_.emplace(disk_, log_size, layout.seed);
-  file_.emplace(disk_, "cache",
-                std::max((layout.size - log_size) / kMaxParcelSize, uint64_t{1}) * kMaxParcelSize);
-  co_await log_->replay([this](std::span<const CacheNote> notes) { return apply(notes); });
+  const size_t slots = std::max(layout.size / (kCacheSegment + SegmentNotes::kPage), kFewestSlots);
+  seed_ = layout.seed;
+  segments_ = std::make_unique<Segments>(slots);
+  file_ = std::make_unique<CircularFile>(disk_, "cache", slots * kCacheSegment);
+  notes_file_ = std::make_unique<CircularFile>(disk_, "cache.notes", slots * SegmentNotes::kPage);
+  co_await notes_file_->reopen();
+  co_await for_each_saved([&](uint32_t slot, const SegmentNotes& notes) {
+    end_ = std::max(end_, (notes.number + 1) * kCacheSegment);
+    segments_->restore(notes.number, slot);
+    segments_->describe(notes.number, notes.kind, count_anchors(notes));
+    note_frames(notes.frames, notes.number);
+    put_marks(notes.marks, notes.number * kCacheSegment);
+  });
+  segments_->restored();
   if (end_ > 0) co_await file_->reopen();
   is_open_ = true;
   opened_.notify();
@@ -100,51 +169,90 @@ Task<> SliceFile::write_waiting() {
     if (is_ready()) co_await write(waiting_.front());
     waiting_.pop_front();
     wrote_.notify();
-    co_await log_->save(waiting_.empty());
+    if (waiting_.empty()) co_await save_notes();
   }
+}
+
+Task<> SliceFile::save_notes() {
+  if (const auto slot = segments_->slot_of(notes_.number); slot && !filled_by_.empty())
+    co_await notes_file_->write(*slot * SegmentNotes::kPage, notes_.to_page(seed_));
+}
+
+// `part` lies within one segment.
+Task<bool> SliceFile::append(Bytes part) {
+  const uint64_t number = end_ / kCacheSegment;
+  for (std::optional<uint32_t> slot; !slot;) {
+    slot = segments_->slot_of(number);
+    if (!slot) {
+      const auto turn = co_await using_marks_.acquire();
+      slot = segments_->add(number);
+    }
+    if (!co_await file_->write(*slot * kCacheSegment + end_ % kCacheSegment, part)) co_return false;
+    const auto turn = co_await using_marks_.acquire();
+    // A disk that has filled up may have had no room for this slot.
+    if (const size_t slots = file_->capacity() / kCacheSegment; slots < segments_->slots())
+      segments_->shrink_to(std::max<size_t>(slots, 1));
+    slot = segments_->slot_of(number);
+    if (slot) end_ += part.size();
+  }
+  co_return true;
 }
 
 Task<> SliceFile::write(const Parcel& parcel) {
   const uint64_t begin = end_;
-  if (!co_await file_->write(begin, parcel.stored)) {
-    resting_until_ = now() + kRestAfterFailure;
-    co_return;
+  auto mark = parcel.marks.begin();
+  while (end_ < begin + parcel.stored.size()) {
+    const uint64_t number = end_ / kCacheSegment;
+    if (number != notes_.number) {
+      co_await save_notes();
+      notes_ = {number};
+      filled_by_.clear();
+    }
+    const size_t size = std::min(begin + parcel.stored.size(), (number + 1) * kCacheSegment) - end_;
+    if (!co_await append(parcel.stored.slice(end_ - begin, size))) {
+      resting_until_ = now() + kRestAfterFailure;
+      co_return;
+    }
+    for (; mark != parcel.marks.end() && begin + mark->offset < end_; ++mark)
+      notes_.marks.emplace_back(*mark).offset = (begin + mark->offset) % kCacheSegment;
+    notes_.frames.insert(parcel.frames.begin(), parcel.frames.end());
+    filled_by_[parcel.kind] += size;
+    if (filled_by_[parcel.kind] > filled_by_[notes_.kind]) notes_.kind = parcel.kind;
+    segments_->describe(number, notes_.kind, count_anchors(notes_));
   }
-  std::vector<CacheNote> notes;
-  for (const FrameId id : parcel.frames)
-    notes.push_back({id.pack.writer, (uint64_t{id.pack.serial} << kFrameBits) | id.frame, CacheNote::kFrame});
-  notes.push_back({begin + parcel.stored.size(), 0, CacheNote::kEnd});
-  for (const SliceMark& mark : parcel.marks) {
-    const uint64_t position = (begin + mark.offset) / kSliceAlignment % MarkTable::kPositions;
-    notes.push_back({mark.key, (position << kSizeBits) | (mark.size / kSliceAlignment), CacheNote::kMark});
-  }
-  for (const CacheNote& note : notes) log_->add(note);
-  co_await apply(notes);
+  note_frames(parcel.frames, notes_.number);
+  const auto turn = co_await using_marks_.acquire();
+  const auto losses = co_await offload(Pool::kCompute, [&] { return put_marks(parcel.marks, begin); });
+  for (const auto& [segment, use] : losses) segments_->used(segment, use);
 }
 
-Task<> SliceFile::apply(std::span<const CacheNote> notes) {
-  const auto turn = co_await using_marks_.acquire();
-  for (const CacheNote& note : notes) {
-    if (note.kind == CacheNote::kEnd) {
-      end_ = note.first;
-    } else if (note.kind == CacheNote::kFrame) {
-      const FrameId id{{note.first, static_cast<uint32_t>(note.second >> kFrameBits)},
-                       static_cast<uint8_t>(note.second)};
-      if (frames_.insert(id).second) by_age_.emplace_back(end_, id);
-    }
+void SliceFile::note_frames(const std::set<FrameId>& frames, uint64_t segment) {
+  for (const FrameId id : frames) {
+    if (frames_.insert_or_assign(id, segment).second) by_age_.push_back(id);
   }
-  while (!by_age_.empty() && (by_age_.front().first + capacity() < end_ ||
-                              by_age_.size() > kFewFrames + capacity() / kLeastMeanFrame)) {
-    frames_.erase(by_age_.front().second);
-    by_age_.pop_front();
-  }
-  co_await offload(Pool::kCompute, [&] {
-    for (const CacheNote& note : notes) marks_.prefetch(note.first);
-    for (const CacheNote& note : notes) {
-      if (note.kind == CacheNote::kMark)
-        marks_.put(note.first, note.second >> kSizeBits, note.second % (1 << kSizeBits));
+  for (; by_age_.size() > kFewFrames + kFramesForSlot * segments_->slots(); by_age_.pop_front())
+    frames_.erase(by_age_.front());
+}
+
+// Returns what older segments have lost to them.
+std::map<uint64_t, Segments::Use> SliceFile::put_marks(std::span<const SliceMark> marks, uint64_t origin) {
+  const auto staleness = [&](const MarkTable::Entry& entry) {
+    return slice_of(entry) ? age_of(entry) : UINT64_MAX;
+  };
+  std::map<uint64_t, Segments::Use> losses;
+  for (const SliceMark& mark : marks) marks_.prefetch(mark.key);
+  for (const SliceMark& mark : marks) {
+    const uint64_t position = origin + mark.offset;
+    MarkTable::Entry& entry = marks_.place_for(mark.key, staleness);
+    if (const auto last = entry.check == MarkTable::check(mark.key) ? slice_of(entry) : std::nullopt) {
+      if (last->slice.begin > position) continue;
+      if (!mark.is_page)
+        losses[last->slice.begin / kCacheSegment].lost += last->is_held ? 1 : kMarksForWatched;
     }
-  });
+    entry = {position / kSliceAlignment % MarkTable::kPositions, MarkTable::size_in_units(mark.size),
+             MarkTable::check(mark.key)};
+  }
+  return losses;
 }
 
 }  // namespace varve

@@ -1,24 +1,34 @@
 // The disk cache's slices on disk, and the table that finds them by their marks. Both survive a restart.
+// Slices form one stream, which is cut into segments. The file keeps the segments that are worth most.
 #pragma once
 
 #include <deque>
 
+#include "base/io/circular_file.h"
 #include "base/runtime/scope.h"
-#include "node/reduce/cache_log.h"
 #include "node/reduce/mark_table.h"
+#include "node/reduce/segment_notes.h"
 
 namespace varve {
 
 class SliceFile {
  public:
-  // Positions count all the bytes that were ever written.
+  // Positions count all the bytes that were ever written. A slice's span may reach a little past its end.
   struct Span {
     uint64_t begin = 0;
     uint64_t end = 0;
     auto operator<=>(const Span&) const = default;
   };
 
-  // Its files grow to `size`. Its memory is 0.4% of that.
+  struct Marked {
+    Span slice;
+    bool is_held = false;
+  };
+
+  // One in so many marks is kept after its slice has left.
+  static constexpr uint32_t kMarksForWatched = 16;
+
+  // Its files grow to `size`. Its memory is 0.8% of that.
   SliceFile(Disk& disk, uint64_t size);
 
   // False while it reads what the last run left, and while the disk is failing.
@@ -33,28 +43,42 @@ class SliceFile {
   // Writes in the background.
   void keep(std::vector<Parcel> parcels);
 
-  bool holds(FrameId id) const { return frames_.contains(id); }
+  bool holds(FrameId id) const;
 
-  // These need is_ready().
-  uint64_t capacity() const { return file_->capacity(); }
-  Span extent() const { return {end_ - std::min(end_, capacity()), end_}; }
-  Task<Bytes> read(Span span) { return file_->read({span.begin, span.end - span.begin}); }
+  // The rest needs is_ready().
+  const Segments& segments() const { return *segments_; }
+  void used(uint64_t segment, Segments::Use use) { segments_->used(segment, use); }
+  Span extent() const { return {segments_->oldest_known() * kCacheSegment, end_}; }
 
-  // Any thread may use the next two while this permit is held.
+  // The first stretch from `position` on that the file holds without a break, up to `most` bytes.
+  Span held_from(uint64_t position, size_t most) const;
+
+  // Shorter if a part has left. A slot that is taken meanwhile gives other bytes, so check them.
+  Task<Bytes> read(Span span);
+
+  // Any thread may use the next three while this permit is held.
   Task<Semaphore::Permit> hold_marks() { return using_marks_.acquire(); }
   void prefetch(uint64_t key) const { marks_.prefetch(key); }
   std::optional<Span> find(uint64_t key) const;
+  std::optional<Marked> find_held_or_watched(uint64_t key) const;
 
  private:
+  uint64_t age_of(const MarkTable::Entry& entry) const;
+  std::optional<Marked> slice_of(const MarkTable::Entry& entry) const;
   Task<> open();
+  Task<> for_each_saved(std::function<void(uint32_t slot, const SegmentNotes&)> visit);
   Task<> write_waiting();
   Task<> write(const Parcel& parcel);
-  Task<> apply(std::span<const CacheNote> notes);
+  Task<bool> append(Bytes part);
+  Task<> save_notes();
+  void note_frames(const std::set<FrameId>& frames, uint64_t segment);
+  std::map<uint64_t, Segments::Use> put_marks(std::span<const SliceMark> marks, uint64_t origin);
 
   Disk& disk_;
   uint64_t size_;
-  std::optional<CircularFile> file_;
-  std::optional<CacheLog> log_;
+  uint64_t seed_ = 0;
+  std::unique_ptr<CircularFile> file_;
+  std::unique_ptr<CircularFile> notes_file_;
   bool is_open_ = false;
   Signal opened_;
   Instant resting_until_;
@@ -62,13 +86,16 @@ class SliceFile {
   std::deque<Parcel> waiting_;
   Signal has_work_;
   Signal wrote_;
+  SegmentNotes notes_;  // Of the segment that is being filled.
+  std::map<SliceKind, size_t> filled_by_;
 
-  Semaphore using_marks_{1};  // For the next two, which other threads read.
+  Semaphore using_marks_{1};  // For the next three, which other threads read.
   uint64_t end_ = 0;
   MarkTable marks_;
+  std::unique_ptr<Segments> segments_;
 
-  std::set<FrameId> frames_;
-  std::deque<std::pair<uint64_t, FrameId>> by_age_;  // With the position of its first slice.
+  std::map<FrameId, uint64_t> frames_;  // With the last segment that has its slices.
+  std::deque<FrameId> by_age_;
 
   Scope tasks_;
 };

@@ -1,0 +1,25 @@
+// What the disk cache knows about one segment. Each slot has a page for it in a second file, so that it
+// survives a restart. A page that is lost costs only its segment.
+#pragma once
+
+#include "node/reduce/slice.h"
+
+namespace varve {
+
+constexpr size_t kCacheSegment = 256 * kKiB;
+
+struct SegmentNotes {
+  static constexpr size_t kPage = 4 * kKiB;
+
+  uint64_t number = 0;
+  SliceKind kind = 0;
+  std::set<FrameId> frames;
+  std::vector<SliceMark> marks;  // Of the slices that begin in it.
+
+  // Leaves out what does not fit, and the bits of a key that MarkTable ignores. `seed` goes into the
+  // checksum.
+  Bytes to_page(uint64_t seed) const;
+  static std::optional<SegmentNotes> from_page(ByteView page, uint64_t seed);
+};
+
+}  // namespace varve
