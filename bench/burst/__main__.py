@@ -10,6 +10,7 @@ At the end every volume is restored from the store alone, and compared with an i
 
 With --nodes 3 or more, all lead groups, and the busiest is killed halfway. --rate and --uplink are then for
 each survivor, and the lag is set beside that of `varve plan`.
+Programs before 0.4.0 need `--set node.cache_size=768MiB` with --warm, which is their default.
 """
 
 import math

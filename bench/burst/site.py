@@ -21,7 +21,7 @@ def flash_for(data: int, nodes: int) -> int:
 
 def cache_settings(data: int, args: Namespace) -> list[str]:
     if args.warm:
-        return ["node.disk_cache=32GiB"]  # what the default journal would give
+        return ["node.disk_cache=32GiB", "node.cache_size=auto"]  # as outside a lab
     flash = flash_for(data, args.nodes)
     caches = ("disk_cache", "cache_size", "index_memory")
     return [*(f"node.{cache}={flash // MiB}MiB" for cache in caches), "node.upload_cache=0"]

@@ -7,11 +7,9 @@
 namespace varve::cli {
 namespace {
 
-// Compression alone, as of a database's files. Writes reduce further, since they repeat what was there.
-constexpr double kUsualDataReduction = 2;
-
 struct Options {
   Workload workload;
+  NodeShape shape;
   PolicyChange change_policy;
   // Plans from real rates and reduction in place of guesses. Off, since it needs a running cluster. Use it
   // once a typical group is protected. The gain was not measured, and it has no journal entry.
@@ -45,7 +43,7 @@ Task<> measure(Invocation& invocation, Workload& workload) {
   }
 }
 
-Json describe(const Workload& workload, const Plan& plan) {
+Json describe(const Workload& workload, const NodeFigures& node, const Plan& plan) {
   Json result = {{"backlog_bytes", plan.backlog},
                  {"peak_lag_seconds", to_seconds(plan.peak_lag)},
                  {"drain_seconds", to_seconds(plan.drain_time)},
@@ -75,12 +73,15 @@ Json describe(const Workload& workload, const Plan& plan) {
                  {"reduction", workload.reduction},
                  {"data_reduction", workload.data_reduction},
                  {"nodes", workload.nodes},
+                 {"node_rate", workload.node_rate},
+                 {"node_flash", node.disk_cache},
+                 {"node_memory", node.memory},
                  {"groups", workload.groups},
                  {"data_bytes", workload.data}});
   return result;
 }
 
-std::string format_plan(const Workload& workload, const Plan& plan) {
+std::string format_plan(const Workload& workload, const NodeFigures& node, const Plan& plan) {
   Table rows = {{"Hosts write", format_rate(workload.rate)},
                 {"The uplink drains", fmt::format("{} of writes, at {:.1f} to 1",
                                                   format_rate(plan.uplink_rate), workload.reduction)},
@@ -99,12 +100,15 @@ std::string format_plan(const Workload& workload, const Plan& plan) {
   rows.push_back({"Peak lag", format_rough_duration(plan.peak_lag)});
   rows.push_back({"Journal size",
                   fmt::format("{} on each of {} nodes", format_size(plan.journal_size), workload.nodes)});
-  if (workload.data > 0)
+  if (workload.data > 0) {
     rows.push_back({"First copy", format_rough_duration(plan.first_copy_time) + ", beside live writes"});
+    rows.push_back({"A node uses", fmt::format("{} of memory, with a disk cache of {}",
+                                               format_size(node.memory), format_size(node.disk_cache))});
+  }
   if (workload.working_set > 0) {
     rows.push_back(
-        {"Disk cache", fmt::format("{} on each node, which takes {} of memory", format_size(plan.disk_cache),
-                                   format_size(plan.disk_cache_memory))});
+        {"The working set", fmt::format("fits a disk cache of {} on each node, which takes {} of memory",
+                                        format_size(plan.disk_cache), format_size(plan.disk_cache_memory))});
   }
   const StorePlan& store = plan.store;
   rows.push_back({"Store", fmt::format("{} a day, up to {}{}", format_size(store.stored_each_day),
@@ -129,12 +133,14 @@ Task<> run(Invocation& invocation, const Options& options) {
   Workload workload = options.workload;
   options.change_policy(workload.policy);
   if (options.measure) co_await measure(invocation, workload);
-  if (workload.nodes == 0) workload.nodes = std::max({3U, workload.policy.copies, least_nodes(workload)});
-  if (workload.groups == 0) workload.groups = workload.nodes;
-  if (workload.data_reduction == 0)
-    workload.data_reduction = std::min(workload.reduction, kUsualDataReduction);
+  const std::string caveat =
+      workload.reduction == 0
+          ? "\nThe reduction is that of a benchmark's mix. Give --reduction or --measure for your own data."
+          : "";
+  workload = with_defaults(workload, options.shape);
+  const NodeFigures node = figures_of(options.shape, workload.data / workload.nodes);
   const Plan plan = make_plan(workload);
-  invocation.print(describe(workload, plan), format_plan(workload, plan));
+  invocation.print(describe(workload, node, plan), format_plan(workload, node, plan) + caveat);
   if (plan.downloads_fit) co_return;
   if (plan.keeps_up) {
     throw Error(ErrorCode::kFailed,
@@ -160,12 +166,13 @@ const Registration kPlan([](CLI::App& varve) {
   add_rate(command, "--rate", workload.rate, "Sustained writes of all hosts");
   add_rate(command, "--burst-rate", workload.burst_rate, "Writes in the daily burst");
   add_duration(command, "--burst", workload.burst, "How long the burst lasts");
-  command.add_option("--reduction", workload.reduction, "Host bytes for each uploaded byte");
+  command.add_option("--reduction", workload.reduction, "Host bytes for each uploaded byte")
+      ->default_str("a benchmark's, by --flash");
   add_rate(command, "--uplink", workload.uplink, "What the link to the store carries");
   add_rate(command, "--downlink", workload.downlink, "What it carries back, if that is not as much");
   add_size(command, "--data", workload.data, "What the volumes hold");
   command.add_option("--data-reduction", workload.data_reduction, "How far that reduces by itself")
-      ->default_str("2, or --reduction if less");
+      ->default_str("a benchmark's; with --reduction, at most 2");
   add_size(command, "--working-set", workload.working_set,
            "The part of it that is rewritten again and again");
   add_duration(command, "--minimum-storage", workload.minimum_storage,
@@ -173,14 +180,23 @@ const Registration kPlan([](CLI::App& varve) {
   add_duration(command, "--lock", workload.lock, "The period of the bucket's Object Lock");
   command.add_option("--groups", workload.groups, "Groups that take writes")->default_str("as --nodes");
   command.add_option("--nodes", workload.nodes, "Appliance nodes")->default_str("3, or enough");
-  add_rate(command, "--node-rate", workload.node_rate, "The writes that one node's cores can ship");
+  command.add_option("--cores", options.shape.cores, "A node's cores")->capture_default_str();
+  const auto add_room = [&](const char* name, std::optional<uint64_t>& size, const char* help) {
+    const auto set = [&size](const std::string& text) { size = parse_size(text); };
+    command.add_option_function<std::string>(name, set, help)->type_name("SIZE");
+  };
+  add_room("--memory", options.shape.memory, "A node's memory [enough]");
+  add_room("--flash", options.shape.flash, "A node's disk cache [a fifteenth of its share of --data]");
+  add_rate(command, "--node-rate", workload.node_rate,
+           "The writes that one node can ship [a benchmark's, by --cores]");
   command.add_flag("--measure", options.measure,
                    "Take the rate, reduction, data, groups and nodes from the cluster");
   options.change_policy = add_policy_options(command);
   for (const char* unused : {"--on-overload", "--max-stall"}) command.get_option(unused)->group("");
-  add_examples(command, {"varve plan --rate 600MB/s --burst-rate 3GB/s --burst 20m --reduction 4 \\",
-                         "           --uplink 400MB/s --nodes 12 --groups 200 --data 180TB --working-set 9TB",
-                         "varve plan --measure --uplink 400MB/s"});
+  add_examples(command,
+               {"varve plan --rate 600MB/s --burst-rate 3GB/s --burst 20m --uplink 400MB/s \\",
+                "           --data 180TB --groups 200 --nodes 12 --cores 8 --memory 16GB --flash 1TB",
+                "varve plan --measure --uplink 400MB/s"});
 });
 
 }  // namespace

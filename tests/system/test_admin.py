@@ -162,8 +162,19 @@ def test_a_plan_says_when_the_uplink_cannot_keep_up(shared_lab):
     assert (short["keeps_up"], short["journal_size"], short["least_reduction"]) == (False, None, 6)
     assert "must be over 150 MB/s" in shared_lab.varve(*workload, "100MB/s", expect=1).stderr
     few = (*workload, "400MB/s", "--nodes", "3")
-    assert "it takes 10 nodes" in shared_lab.varve(*few, expect=1).stderr
+    assert "it takes 10 nodes" in shared_lab.varve(*few, "--node-rate", "70MB/s", expect=1).stderr
     assert shared_lab.json(*few, "--node-rate", "400MB/s")["drain_rate"] == 800e6
+
+
+def test_a_plan_goes_by_the_nodes_cores_memory_and_flash(shared_lab):
+    estate = ("plan", "--rate=60MB/s", "--uplink=400MB/s", "--data=18TB", "--nodes=12")
+    usual = shared_lab.json(*estate)
+    assert usual["node_flash"] == 100e9
+    assert shared_lab.json(*estate, "--cores=4")["node_rate"] == usual["node_rate"] // 2
+    assert shared_lab.json(*estate, "--flash=1TB")["reduction"] > usual["reduction"]
+    assert "--memory must be at least" in shared_lab.varve(*estate, "--memory=1GB", expect=2).stderr
+    assert shared_lab.json(*estate, "--flash=0")["reduction"] < usual["reduction"]
+    assert "lots" in shared_lab.varve(*estate, "--flash=lots", expect=2).stderr
 
 
 def test_uploads_stay_under_the_clusters_cap(make_lab):

@@ -16,7 +16,10 @@ constexpr double kJournalPadding = 1.15;  // Each sync is rounded up to whole bl
 constexpr double kSmallestJournal = 256 * kMiB;
 
 constexpr double kCachedTwice = 2;  // By a group's leader, and by the node that would take over.
-constexpr double kMemoryOfDiskCache = 0.004;
+constexpr uint32_t kMostNodes = 1'000'000;
+
+// Compression alone, as of a database's files. Writes reduce further, since they repeat what was there.
+constexpr double kUsualDataReduction = 2;
 
 Duration as_duration(double seconds) { return from_seconds(std::min(seconds, to_seconds(36500 * 24h))); }
 
@@ -27,7 +30,7 @@ void check(const Workload& workload) {
   require(workload.rate > 0 && workload.uplink > 0,
           "give --rate and --uplink, or take them from the cluster with --measure");
   require(std::isfinite(workload.reduction) && workload.reduction >= 0.5,
-          "give --reduction, such as 4 for 4 to 1");
+          "--reduction must be at least 0.5, such as 4 for 4 to 1");
   require((workload.burst_rate == 0) == (workload.burst == 0s), "--burst-rate and --burst go together");
   require(workload.burst < 24h, "--burst must be under a day");
   require(workload.burst_rate == 0 || workload.burst_rate >= workload.rate,
@@ -41,12 +44,37 @@ void check(const Workload& workload) {
   require(workload.nodes >= workload.policy.copies, "--nodes must be at least --copies");
 }
 
+// A figure that was given is for other data than was measured, so its first copy is not the measured one
+// either.
+Workload with_figures(Workload workload, uint32_t nodes, const NodeShape& shape) {
+  const NodeFigures figures = figures_of(shape, workload.data / nodes);
+  workload.nodes = nodes;
+  if (workload.groups == 0) workload.groups = nodes;
+  if (workload.data_reduction == 0) {
+    workload.data_reduction =
+        workload.reduction == 0 ? figures.data_reduction : std::min(workload.reduction, kUsualDataReduction);
+  }
+  if (workload.reduction == 0) workload.reduction = figures.reduction;
+  if (workload.node_rate == 0) {
+    workload.node_rate = as_count(figures.rate);
+    workload.node_copy_rate = as_count(figures.copy_rate);
+  }
+  return workload;
+}
+
 }  // namespace
 
+// A node's rate depends on its share of the data, and so on the number of nodes.
+Workload with_defaults(const Workload& given, const NodeShape& shape) {
+  if (given.nodes > 0) return with_figures(given, given.nodes, shape);
+  uint32_t nodes = std::max(3U, given.policy.copies);
+  while (nodes < least_nodes(with_figures(given, nodes, shape))) ++nodes;
+  return with_figures(given, nodes, shape);
+}
+
 uint32_t least_nodes(const Workload& workload) {
-  constexpr double kMostNodes = 1e6;
   const double busy = workload.mean_rate() / std::max(1.0, static_cast<double>(workload.node_rate));
-  return static_cast<uint32_t>(std::min(busy, kMostNodes)) + 2;
+  return static_cast<uint32_t>(std::min<double>(busy, kMostNodes)) + 2;
 }
 
 Plan make_plan(const Workload& workload) {
@@ -80,11 +108,13 @@ Plan make_plan(const Workload& workload) {
 
   // Data at rest has no earlier versions to lean on, so it takes more of the uplink than writes do.
   const double spare_uplink = workload.uplink - (mean_rate / workload.reduction);
-  const double copy_rate = std::min(spare_uplink * workload.data_reduction, plan.nodes_rate - mean_rate);
+  const double spare_nodes = shippers - (mean_rate / workload.node_rate);
+  const double of_node = workload.node_copy_rate == 0 ? workload.node_rate : workload.node_copy_rate;
+  const double copy_rate = std::min(spare_uplink * workload.data_reduction, spare_nodes * of_node);
   plan.first_copy_time = as_duration(workload.data / copy_rate);
   const double cache = kCachedTwice * static_cast<double>(workload.working_set) / survivors;
   plan.disk_cache = as_count(cache);
-  plan.disk_cache_memory = as_count(kMemoryOfDiskCache * cache);
+  plan.disk_cache_memory = memory_of_disk_cache(plan.disk_cache);
   plan.store = plan_store(workload);
   plan.download_rate = plan.store.downloaded_bytes / to_seconds(kBillingPeriod);
   plan.downloads_fit = plan.download_rate <= workload.download_limit();

@@ -1,6 +1,7 @@
 // Sizes a cluster for a workload with one burst a day. Writes are treated as a fluid, shipped oldest first.
 #pragma once
 
+#include "node/admin/node_shape.h"
 #include "node/admin/store_plan.h"
 
 namespace varve {
@@ -25,6 +26,9 @@ struct Plan {
   double download_rate = 0;  // Bytes a second, for upkeep.
   bool downloads_fit = false;
 };
+
+// Fills in what is zero: the nodes and groups, and what such nodes were measured to do.
+Workload with_defaults(const Workload& given, const NodeShape& shape);
 
 // The fewest that ship a day's writes in a day, while one is dead.
 uint32_t least_nodes(const Workload& workload);

@@ -96,7 +96,7 @@ TEST(Balance, UnevenGroupsSpreadOutAndThenStayPut) {
       1);
 }
 
-// Each of three nodes leads 1.2 MB/s. The first ships only half as much, and the others could ship more.
+// Each of three nodes leads 1.2 MB/s. The first ships only 0.7, and the others could ship more.
 TEST(Balance, ANodeThatShipsTooSlowlyGivesGroupsAwayAndGetsNoneBack) {
   const auto body = [](LogCluster& cluster) -> Task<> {
     co_await cluster.begin(3);

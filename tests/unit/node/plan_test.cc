@@ -31,7 +31,7 @@ TEST(Plan, ABurstThatOutrunsTheUplink) {
 
 TEST(Plan, TheNodesCoresLimitShippingAsTheUplinkDoes) {
   Workload workload = customer(10);
-  workload.node_rate = Workload().node_rate;
+  workload.node_rate = 70'000'000;
   const Plan plan = make_plan(workload);
   EXPECT_EQ(plan.drain_rate, 11 * 70e6);
   EXPECT_EQ(plan.backlog, (3000 - 770) * 1200 * 1'000'000ULL);
@@ -43,6 +43,46 @@ TEST(Plan, TheNodesCoresLimitShippingAsTheUplinkDoes) {
   workload.nodes = 100;
   workload.groups = 2;
   EXPECT_FALSE(make_plan(workload).keeps_up);
+}
+
+constexpr uint64_t kTB = 1'000'000'000'000;
+
+TEST(Plan, MoreFlashReducesFurtherUntilItHoldsAllOfTheData) {
+  const auto reduction = [](uint64_t flash) { return figures_of({.flash = flash}, 15 * kTB).reduction; };
+  EXPECT_DOUBLE_EQ(reduction(kTB), figures_of({}, 0).reduction);
+  EXPECT_LT(reduction(kTB / 2), reduction(kTB));
+  EXPECT_LT(reduction(kTB), reduction(4 * kTB));
+  EXPECT_LT(reduction(4 * kTB), reduction(15 * kTB));
+  EXPECT_DOUBLE_EQ(reduction(15 * kTB), reduction(100 * kTB));
+  EXPECT_THROW(figures_of({.flash = kTB}, 0), Error);
+}
+
+TEST(Plan, FlashCountsOnlyAsFarAsMemoryCanIndexIt) {
+  const NodeFigures small = figures_of({.flash = kTB}, 15 * kTB);
+  EXPECT_NEAR(figures_of({.memory = small.memory, .flash = 8 * kTB}, 15 * kTB).reduction, small.reduction,
+              0.01);
+  EXPECT_THROW(figures_of({.memory = 100'000'000}, 0), Error);
+}
+
+TEST(Plan, CoresCountOnlyAsFarAsTheyWereMeasured) {
+  const auto rate = [](uint32_t cores) { return figures_of({.cores = cores}, 0).rate; };
+  EXPECT_EQ(2 * rate(4), rate(8));
+  EXPECT_LE(rate(16), 2 * rate(8));
+  EXPECT_EQ(rate(64), rate(16));
+  EXPECT_THROW(rate(0), Error);
+}
+
+TEST(Plan, WhatIsGivenWinsOverTheBenchmark) {
+  Workload given{.rate = 600'000'000, .uplink = 400'000'000};
+  const Workload usual = with_defaults(given, {.cores = 2});
+  EXPECT_EQ(usual.reduction, figures_of({}, 0).reduction);
+  EXPECT_EQ(usual.nodes, least_nodes(usual));
+  given.reduction = 3;
+  given.node_rate = 100'000'000;
+  const Workload own = with_defaults(given, {.cores = 2});
+  EXPECT_EQ(own.reduction, 3);
+  EXPECT_EQ(own.data_reduction, 2);
+  EXPECT_EQ(own.nodes, 8U);
 }
 
 TEST(Plan, EnoughReductionLeavesNoBacklog) { EXPECT_EQ(make_plan(customer(7.5)).backlog, 0U); }

@@ -1,0 +1,31 @@
+# A first copy that pays only for data
+
+A model tester protected an empty device of 64 GiB. Its zeros went to the log as small records, but were charged to `--copy-rate` in full: 83 minutes
+for each terabyte. Trimming the whole export did not shorten that. And a copy or a comparison of a file left all of it in the host's page cache.
+
+## What limits a copy of data
+
+Not the copier. In `bench.burst --first-copy`, four hosts put 926 MB into the journal in the first 1.6 s, and then waited for a node that shipped 45 to 51 MB/s.
+At the 4.4 to 1 of those volumes, an uplink of 36 MB/s is full at 160 MB/s. So the reducer and then the link decide, and the copier's reads stayed one at a time.
+
+## Each change by itself
+
+| Change | Before | After |
+| --- | --- | --- |
+| Only data that is sent is charged, and zeros are crossed in reads of up to 4 MiB. An empty loop device of 4 GiB, on a busy machine | 24.4 s, and 11.8 s of the splitter's CPU | 1.8 s, and 0.7 s |
+| What live changes cover is not read. 16 MiB of data, of which 14 are trimmed | 16 MiB read | Under 5 MiB |
+| Both, on 64 GiB that are trimmed at once | 344 s at the default rate | Protected 1 s after the trim, with 2.9 GB read |
+| Copies and comparisons read a file directly | All of it is left in the page cache | None of 256 MiB |
+
+The costs: `--copy-rate` no longer bounds how fast zeros are read, so long reads are made only while no write is under way. A file that is cached is read from its disk.
+Each volume has one more descriptor, and during a copy each write is added to one more set of ranges.
+
+## What was not built
+
+| Option | Why not |
+| --- | --- |
+| Drop pages after reading them | It also drops those that the application had cached |
+| `RWF_DONTCACHE` | It needs Linux 6.14 |
+| One watch on the volume for the whole copy | After 50,000 scattered writes it forgets everything, the first trim too. A new one each second loses only that second |
+| Clean every granule that a write covers | Random writes would cut the copy into many small reads |
+| Ask a device for its holes | Linux has no such call for block devices |
