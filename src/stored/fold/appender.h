@@ -9,6 +9,8 @@ namespace varve::fold {
 // Appends a few bytes at a time, at less cost than the Output itself. Leave that alone until this has ended.
 class Appender {
  public:
+  static constexpr size_t kStride = 32;  // So many bytes cost no more than one.
+
   explicit Appender(Output& out) : out_(out), at_(out.data() + out.size()), end_(at_) {}
   ~Appender() { out_.resize(at_ - out_.data()); }
   Appender(const Appender&) = delete;
@@ -32,7 +34,6 @@ class Appender {
   }
 
  private:
-  static constexpr size_t kStride = 32;
   static constexpr size_t kGrowth = kKiB;
 
   void make_room(size_t count) {

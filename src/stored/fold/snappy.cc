@@ -15,16 +15,20 @@ constexpr uint32_t kLongestRepeat = 64;
 constexpr uint32_t kShortestRepeat = 4;
 constexpr uint32_t kFragment = 64 * kKiB;
 
-// Of the first `count` bytes, at most two.
-uint32_t little_endian(ByteView bytes, uint32_t count) {
-  const uint32_t two = bytes.size() >= 2 ? boost::endian::load_little_u16(bytes.data())
-                       : bytes.empty()   ? 0
-                                         : bytes[0];
-  return two & ((1U << (8 * count)) - 1);
+// A tag and what follows it. Past the end it reads zeros.
+uint32_t three_bytes(ByteView bytes) {
+  if (bytes.size() >= 4) [[likely]]
+    return load_little_u32(bytes.data()) & 0xffffff;
+  return bytes[0] | (bytes.size() > 1 ? bytes[1] << 8 : 0) | (bytes.size() > 2 ? bytes[2] << 16 : 0);
 }
 
 // No literals reach across the end of a fragment.
 void write_literals(ByteView text, uint32_t from, uint32_t until, Appender& out) {
+  if (until - from <= Appender::kStride && from / kFragment == until / kFragment) [[likely]] {
+    out.put((until - from - 1) << 2, from < until ? 1 : 0);
+    out.put_first(text.subspan(from), until - from);
+    return;
+  }
   while (from < until) {
     const uint32_t count = std::min(until - from, kFragment - (from % kFragment));
     const uint32_t extra = count <= kMostInTag ? 0 : (std::bit_width(count - 1) + 7) / 8;
@@ -131,21 +135,26 @@ class SnappyPredictor final : public PredictorOf<SnappyPredictor> {
   block.begin(length);
   while (block.size() < length) {
     if (at >= input.size()) return 0;
-    const uint8_t kind = input[at] & 3;
-    const uint32_t field = input[at++] >> 2;
-    const uint32_t extra = kind != kLiterals ? kind : field < kMostInTag ? 0 : field - kMostInTag + 1;
-    if (extra > 2 || extra > input.size() - at) return 0;
-    const uint32_t number = little_endian(input.subspan(at), extra);
-    at += extra;
+    const uint32_t word = three_bytes(input.subspan(at++));
+    const uint32_t kind = word & 3;
+    const uint32_t field = (word & 0xff) >> 2;
     if (kind == kLiterals) {
-      const uint32_t count = (extra == 0 ? field : number) + 1;
-      if (count > input.size() - at || !block.add_literals(input.subspan(at), count)) return 0;
+      uint32_t count = field + 1;
+      if (field >= kMostInTag) [[unlikely]] {
+        if (field > kMostInTag + 1) return 0;
+        count = ((word >> 8) & (field == kMostInTag ? 0xff : 0xffff)) + 1;
+        at += field - kMostInTag + 1;
+      }
+      if (at + count > input.size() || !block.add_literals(input.subspan(at), count)) return 0;
       at += count;
       continue;
     }
-    if (!(kind == kNearRepeat ? block.add_repeat((field & 7) + kShortestRepeat, field >> 3 << 8 | number)
-                              : block.add_repeat(field + 1, number)))
-      return 0;
+    // The two kinds come in no order, so a mask chooses between them.
+    const uint32_t if_near = kind - kRepeat;
+    const uint32_t count = (if_near & ((field & 7) + kShortestRepeat)) | (~if_near & (field + 1));
+    const uint32_t distance = (word >> 8 & ~(if_near << 8)) | (if_near & (field >> 3 << 8));
+    at += kind;
+    if (kind == kFarRepeat || at > input.size() || !block.add_repeat(count, distance)) return 0;
     block.join_last_repeats();
   }
   return at;
