@@ -134,7 +134,7 @@ DeflateFollower::Fit DeflateFollower::try_next(ByteView bytes) {
     stopped_short += count_stopped_short(stream_, judged);
     if (parsed == Parsed::kInvalid || stopped_short > kMostStoppedShort) return Fit::kWrong;
     if (stream_.repeats().size() - first_repeat >= kRepeatsToJudge) return Fit::kLikely;
-    if (parsed == Parsed::kWhole && reader.block().is_last) break;
+    if (parsed == Parsed::kWhole && reader.block().is_last) return Fit::kEndsEarly;
   }
   return Fit::kPossible;
 }

@@ -23,7 +23,8 @@ struct DeflateSection {
 
 class DeflateFollower {
  public:
-  enum class Fit : uint8_t { kWrong, kPossible, kLikely };
+  // Wrong bytes may end a stream by chance, before they have shown what they are.
+  enum class Fit : uint8_t { kWrong, kEndsEarly, kPossible, kLikely };
 
   // All its streams and trials together stop soon after `most_text`.
   explicit DeflateFollower(size_t most_text) : most_text_(most_text) {}

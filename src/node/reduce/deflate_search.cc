@@ -89,6 +89,10 @@ class DeflateSearch {
   DeflateFindings run(std::vector<DeflateCut> unfinished) {
     for (DeflateCut& cut : unfinished) {
       drop_rewritten(cut);
+      if (!may_go_on(cut)) {
+        found_.unfinished.cuts.push_back(std::move(cut));
+        continue;
+      }
       stream_.begin(cut);
       chase(0);
     }
@@ -117,6 +121,13 @@ class DeflateSearch {
       cut.rest.drop_last(end - cut.end_address);
       return;
     }
+  }
+
+  // Going on begins with reading a block again, which a small batch could not pay for.
+  bool may_go_on(const DeflateCut& cut) {
+    return !beginning_in({cut.end_address, 1}).empty() || std::ranges::any_of(extents_, [](Extent& extent) {
+      return extent.leg->write != Track::kEarlierBatch && extent.is_stray();
+    });
   }
 
   void search(size_t index) {
@@ -151,7 +162,7 @@ class DeflateSearch {
     for (Extent* extent : beginning_in({stream_.end_address(), 1})) {
       const Fit fit = extent->is_free() ? stream_.try_next(extent->leg->content) : Fit::kWrong;
       if (fit == Fit::kLikely || (fit == Fit::kPossible && extent->is_stray())) return extent;
-      if (fit == Fit::kPossible) possible = extent;
+      if (fit != Fit::kWrong) possible = extent;
       if (!spend(kBytesPerGuess)) break;
     }
     if (!stream_.is_credible()) return possible;

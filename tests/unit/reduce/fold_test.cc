@@ -250,6 +250,19 @@ TEST_F(Folds, AGzipFileIsFollowedThroughBatchesThatAreUnfoldedAtOnce) {
   });
 }
 
+TEST_F(Folds, AGzipFileWaitsThroughSmallBatchesOfOtherWrites) {
+  world_.run([&]() -> Task<> {
+    const Content file = deflated(kGzip, 6)(rows(kMiB, 3));
+    Unfolder unfolder(kGiB);
+    size_t followed = 0;
+    for (const HostWrite& part : writes_of(file, 0, 128 * kKiB)) {
+      for (const FoundFold& fold : co_await unfolder.unfold({&part, 1}, {})) followed += fold.unfolded.length;
+      co_await unfolder.unfold(writes_of(Content(64, 'x'), kGiB, kKiB), {});
+    }
+    EXPECT_GT(followed, file.size() - 20);
+  });
+}
+
 TEST_F(Folds, BombsExpandOnlySoFar) {
   world_.run([&]() -> Task<> {
     const Content zeros(2'000'000);
