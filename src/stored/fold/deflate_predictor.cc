@@ -1,6 +1,7 @@
 #include <array>
 #include <numeric>
 
+#include "base/util/range.h"
 #include "stored/fold/deflate.h"
 
 namespace varve::fold {
@@ -37,8 +38,7 @@ constexpr uint32_t kHashes = 1U << kHashBits;
 uint32_t hash_of(const uint8_t* three) { return (three[0] << 10 ^ three[1] << 5 ^ three[2]) % kHashes; }
 
 // The next two each list the earlier places whose first three bytes hash like those at one place, nearest
-// first. A walk ends after so many `tries`, before `too_far`, or once `visit` returns false, and returns how
-// many places it passed. It need not visit those that cannot beat the `best` length so far.
+// first. A walk ends before `too_far`, or once `visit` returns false.
 
 // Each place names the one before it.
 class Chains {
@@ -54,14 +54,10 @@ class Chains {
     entered_ = std::max(entered_, until);
   }
 
-  [[gnu::always_inline]] uint32_t walk(const Repeat& best, uint32_t too_far, uint32_t tries,
-                                       const auto& visit) {
-    enter_until(best.start + 1);
-    uint32_t tried = 0;
-    for (uint32_t from = older_[best.start % older_.size()]; tried < tries && from > too_far && visit(from);
-         ++tried)
+  [[gnu::always_inline]] void walk(uint32_t at, uint32_t too_far, const auto& visit) {
+    enter_until(at + 1);
+    for (uint32_t from = older_[at % older_.size()]; from > too_far && visit(from);)
       from = older_[from % older_.size()];
-    return tried;
   }
 
  private:
@@ -76,101 +72,52 @@ class Chains {
   std::array<uint32_t, 2 * kDeflateWindow> older_{};
 };
 
-// All the places of two stretches of the text, sorted by their hashes. Each has a tag, which rules most of
-// them out, many at once. This is far faster on a long text, but it can leave no place out.
+// All the places of a stretch of the text, sorted by their hashes. No step of a walk waits for the one before
+// it, so this is twice as fast on a long text. But it can leave no place out.
 class SortedPlaces {
  public:
   void begin(ByteView text) {
     text_ = text;
-    for (Stretch& stretch : stretches_) stretch.start = UINT32_MAX;
+    stretch_ = {};
   }
 
-  [[gnu::always_inline]] uint32_t walk(const Repeat& best, uint32_t too_far, uint32_t tries,
-                                       const auto& visit) {
-    const uint32_t at = best.start;
-    const Stretch& own = stretch_at(at);
-    const uint32_t hash = hash_of(&text_[at]);
-    const uint16_t tag = own.tags_in_order[at % kPlaces];
-    uint32_t tried = 0;
-    const auto walk_in = [&](const Stretch& stretch, uint32_t rank) __attribute__((always_inline)) {
-      const uint32_t count = std::min(stretch.first_ranks[hash + 1] - rank, tries - tried);
-      __builtin_prefetch(&stretch.places[rank]);
-      tried += count;
-      uint32_t done = 0;
-      do {
-        const uint16_t* tags = &stretch.tags[rank + done];
-        uint32_t length = best.length;
-        uint32_t alike =
-            find_alike(tags, tag, length) & ((uint64_t{1} << std::min(count - done, kAtOnce)) - 1);
-        while (alike != 0) {
-          const uint32_t from = stretch.start + stretch.places[rank + done + std::countr_zero(alike)];
-          if (from <= too_far || !visit(from)) return false;
-          alike &= alike - 1;
-          if (std::exchange(length, best.length) != best.length) alike &= find_alike(tags, tag, length);
-        }
-      } while ((done += kAtOnce) < count);
-      return true;
-    };
-    if (walk_in(own, own.ranks[at % kPlaces] + 1) && at >= kPlaces) {
-      const Stretch& before = stretch_at(at - kPlaces);
-      walk_in(before, before.first_ranks[hash]);
+  [[gnu::always_inline]] void walk(uint32_t at, uint32_t too_far, const auto& visit) {
+    if (at >= stretch_.end() || too_far < stretch_.offset) [[unlikely]]
+      sort_from(std::max(at, kDeflateWindow) - kDeflateWindow);
+    const uint32_t* rank = &ranks_[at - stretch_.offset];
+    const uint32_t* key = &keys_[*rank];
+    __builtin_prefetch(&keys_[rank[kAhead]]);
+    const uint32_t shift = (*key / kPlaces * kPlaces) - stretch_.offset;
+    for (--key; *key > too_far + shift; --key) {
+      if (!visit(*key - shift)) break;
     }
-    return tried;
   }
 
  private:
-  static constexpr uint32_t kPlaces = kDeflateWindow;
-  static constexpr uint32_t kAtOnce = 32;
+  static constexpr uint32_t kPlaces = 1U << (32 - kHashBits);
+  static constexpr size_t kAhead = 2;
 
-  struct Stretch {
-    uint32_t start = 0;
-    std::array<uint16_t, kHashes + 1> first_ranks{};
-    std::array<uint16_t, kPlaces> ranks{};
-    std::array<uint16_t, kPlaces> tags_in_order{};
-    std::array<uint16_t, kPlaces + kAtOnce> places{};  // By rank,
-    std::array<uint16_t, kPlaces + kAtOnce> tags{};    // as are these.
-  };
-
-  static uint16_t tag_of(const uint8_t* six) {
-    const uint8_t three = ((six[0] >> 5) + six[1] + (six[2] >> 5)) & 15;
-    return three | ((six[3] ^ six[3] >> 2) & 31) << 4 | (six[4] & 15) << 9 | six[5] << 13;
-  }
-
-  // Bit i is set if tags[i] allows a repeat of more than `length`.
-  [[gnu::always_inline]] static uint32_t find_alike(const uint16_t* tags, uint16_t tag, uint32_t length) {
-    static constexpr std::array<uint16_t, 6> kMasks{0, 0, 0xf, 0x1ff, 0x1fff, 0xffff};
-    using Bits = bool __attribute__((ext_vector_type(kAtOnce)));
-    [[gnu::vector_size(2 * kAtOnce)]] uint16_t others;
-    std::memcpy(&others, tags, sizeof others);
-    return __builtin_bit_cast(
-        uint32_t, __builtin_convertvector(((others ^ tag) & kMasks[std::min(length, 5U)]) == 0, Bits));
-  }
-
-  [[gnu::always_inline]] const Stretch& stretch_at(uint32_t at) {
-    Stretch& stretch = stretches_[at / kPlaces % stretches_.size()];
-    if (stretch.start != at / kPlaces * kPlaces) [[unlikely]]
-      sort(at / kPlaces * kPlaces, stretch);
-    return stretch;
-  }
-
-  [[gnu::noinline]] void sort(uint32_t start, Stretch& __restrict stretch) const {
+  [[gnu::noinline]] void sort_from(uint32_t start) {
     const size_t count = std::min<size_t>(kPlaces, text_.size() + 1 - kShortestRepeat - start);
-    std::array<uint8_t, kPlaces + 8> text{};
-    copy_bytes(text_.subspan(start, std::min(text.size(), text_.size() - start)), text.data());
-    stretch.start = start;
-    for (size_t i = 0; i < count; ++i) stretch.ranks[i] = hash_of(&text[i]);
-    for (size_t i = 0; i < count; ++i) stretch.tags_in_order[i] = tag_of(&text[i]);
-    auto& ends = stretch.first_ranks;
-    ends.fill(0);
-    for (size_t i = 0; i < count; ++i) ++ends[stretch.ranks[i]];
-    std::partial_sum(ends.begin(), ends.end(), ends.begin());
-    for (size_t i = 0; i < count; ++i) stretch.ranks[i] = --ends[stretch.ranks[i]];
-    for (size_t i = 0; i < count; ++i) stretch.places[stretch.ranks[i]] = i;
-    for (size_t i = 0; i < count; ++i) stretch.tags[stretch.ranks[i]] = stretch.tags_in_order[i];
+    stretch_ = {start, count};
+    const uint8_t* text = &text_[start];
+    uint32_t* ranks = ranks_.data();
+    uint32_t* keys = keys_.data();
+    for (size_t i = 0; i < count; ++i) ranks[i] = hash_of(text + i);
+    next_ranks_.fill(0);
+    for (size_t i = 0; i < count; ++i) ++next_ranks_[ranks[i] % kHashes];
+    std::exclusive_scan(next_ranks_.begin(), next_ranks_.end(), next_ranks_.begin(), 1U);
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t hash = ranks[i] % kHashes;
+      keys[ranks[i] = next_ranks_[hash]++] = (hash * kPlaces) + i;
+    }
   }
 
   ByteView text_;
-  std::array<Stretch, 2> stretches_;
+  Range stretch_;
+  std::array<uint32_t, 1 + kPlaces> keys_{};        // A hash, and a place in the stretch. The first is 0.
+  std::array<uint32_t, kPlaces + kAhead> ranks_{};  // Of each place's key.
+  std::array<uint32_t, kHashes> next_ranks_{};
 };
 
 class DeflatePredictor final : public PredictorOf<DeflatePredictor> {
@@ -222,26 +169,26 @@ class DeflatePredictor final : public PredictorOf<DeflatePredictor> {
     const uint32_t nice = std::min(level_.nice, end - at);
     const uint32_t tries = beaten >= level_.good ? level_.tries / 4 : level_.tries;
     const uint8_t* text = text_.data();
+    uint32_t left = tries;
     uint32_t words = 0;
     // A longer repeat ends in the same four bytes. Of the shortest, the first of those lies before it.
     uint32_t last_four = beaten - 3;
     uint32_t mask = beaten < kShortestRepeat ? ~0xffU : ~0U;
     uint32_t wanted = load_little_u32(text + (at + last_four));
-    const uint32_t tried = places.walk(
-        best, std::max(at, kFarthest) - kFarthest, tries, [&](uint32_t from) __attribute__((always_inline)) {
-          if (((load_little_u32(text + (from + last_four)) ^ wanted) & mask) != 0) return true;
-          const uint32_t length = repeat_length(text, at, at - from, end);
-          words += length / 16;
-          if (length > best.length) {
-            best = {at, length, at - from};
-            if (length >= nice) return false;
-            last_four = length - 3;
-            mask = ~0U;
-            wanted = load_little_u32(text + (at + last_four));
-          }
-          return true;
-        });
-    comparisons_ += tried + words;
+    places.walk(at, std::max(at, kFarthest) - kFarthest, [&](uint32_t from) {
+      if (((load_little_u32(text + (from + last_four)) ^ wanted) & mask) != 0) return --left > 0;
+      const uint32_t length = repeat_length(text, at, at - from, end);
+      words += length / 16;
+      if (length > best.length) {
+        best = {at, length, at - from};
+        if (length >= nice) return false;
+        last_four = length - 3;
+        mask = ~0U;
+        wanted = load_little_u32(text + (at + last_four));
+      }
+      return --left > 0;
+    });
+    comparisons_ += tries - left + words;
     return best;
   }
 
