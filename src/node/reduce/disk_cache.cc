@@ -172,13 +172,13 @@ Task<std::vector<DiskCache::Clue>> DiskCache::choose(std::vector<std::vector<Clu
 
 // Tells the file what has come back, and drops the clues to slices that have left.
 Task<> DiskCache::note_uses(std::vector<std::vector<Clue>>& by_share, const CacheView& memory) {
-  std::map<uint64_t, Segments::Use> uses;
+  std::map<uint64_t, Zones::Use> uses;
   co_await offload(Pool::kCompute, [&] {
     std::unordered_set<uint64_t> keys;
     for (std::vector<Clue>& clues : by_share) {
       for (const Clue& clue : clues) {
         if (clue.volume || !keys.insert(clue.key).second) continue;
-        Segments::Use& use = uses[clue.slice.begin / kCacheSegment];
+        Zones::Use& use = uses[clue.slice.begin / kZoneSize];
         const uint32_t marks = clue.is_held ? 1 : SliceFile::kMarksForWatched;
         use.seen += marks;
         if (!memory.finds(clue.key, {clue.content, kAnchorSpan}) ||
@@ -188,7 +188,7 @@ Task<> DiskCache::note_uses(std::vector<std::vector<Clue>>& by_share, const Cach
       std::erase_if(clues, [](const Clue& clue) { return !clue.is_held; });
     }
   });
-  for (const auto& [segment, use] : uses) file_.used(segment, use);
+  for (const auto& [zone, use] : uses) file_.used(zone, use);
 }
 
 // Slices that lie close together share a read.
@@ -268,14 +268,14 @@ Task<std::vector<MarkedSlice>> DiskCache::with_marks(std::span<const Placed<OldF
   co_return marked;
 }
 
-// No segment stays for ever, and a page that is in use would leave with its idle neighbours. Rows that come
+// No zone stays for ever, and a page that is in use would leave with its idle neighbours. Rows that come
 // back in a fold get new slices anyway.
 bool DiskCache::needs_renewal(const Clue& clue) const {
-  const Segments& segments = file_.segments();
-  const uint64_t age = (file_.extent().end - clue.slice.begin) / kCacheSegment;
-  const bool is_alone = segments.is_mostly_unused(clue.slice.begin / kCacheSegment) ||
-                        segments.is_mostly_unused((clue.slice.end - 1) / kCacheSegment);
-  return age > segments.slots() / 2 * (is_alone && !clue.is_unfolded ? 1 : Segments::kTurnoversKnown);
+  const Zones& zones = file_.zones();
+  const uint64_t age = (file_.extent().end - clue.slice.begin) / kZoneSize;
+  const bool is_alone = zones.is_mostly_unused(clue.slice.begin / kZoneSize) ||
+                        zones.is_mostly_unused((clue.slice.end - 1) / kZoneSize);
+  return age > zones.slots() / 2 * (is_alone && !clue.is_unfolded ? 1 : Zones::kTurnoversKnown);
 }
 
 Task<> DiskCache::keep_again(std::span<const MarkedSlice> slices, SliceOrigin origin) {
@@ -333,7 +333,7 @@ Task<std::vector<OldFrame>> DiskCache::recall(const Batch& batch, const CacheVie
     });
     for (const Clue& clue : joined(guessed_right)) {
       guesses_.earn(clue.volume.value_or(0), 0, kUsualSlice);
-      file_.used(clue.slice.begin / kCacheSegment, {.seen = 1, .needed = 1});
+      file_.used(clue.slice.begin / kZoneSize, {.seen = 1, .needed = 1});
     }
     const std::vector<Placed<OldFrame>> renewed = co_await offload(Pool::kCompute, [&] {
       std::ranges::move(joined(by_job), std::back_inserter(found));

@@ -1,4 +1,4 @@
-// What this node wrote or used last, as slices on its own disk. It reaches much further back than memory,
+// What this node expects to see again, as slices on its own disk. It reaches much further back than memory,
 // and gives back only the slices that a batch resembles.
 //
 // A node that goes back to a snapshot with its memory builds other bytes under a name that it has used. So a
@@ -46,11 +46,11 @@ class DiskCache {
   bool holds(FrameId id) const { return file_.holds(id); }
 
   // What it can take before it drops anything.
-  uint64_t room() const { return file_.is_ready() ? file_.segments().free_slots() * kCacheSegment : 0; }
+  uint64_t room() const { return file_.is_ready() ? file_.zones().free_slots() * kZoneSize : 0; }
 
   // For new slices. Compression pays only while more room would save bytes.
   SlicePacking packing() const {
-    return has_reach_to_spare() ? SlicePacking::kPlain : SlicePacking::kCompressed;
+    return file_.is_ready() && file_.zones().is_short() ? SlicePacking::kCompressed : SlicePacking::kPlain;
   }
 
   // Waits briefly for what the last run left.
@@ -80,7 +80,7 @@ class DiskCache {
   bool is_in_use() const;
 
   // Whether hardly anything that it has dropped is missed.
-  bool has_reach_to_spare() const { return !file_.is_ready() || !file_.segments().is_short(); }
+  bool has_reach_to_spare() const { return !file_.is_ready() || !file_.zones().misses(); }
 
   // This node's own slices from `position` on, as lend() gives them. Moves `position` past them.
   Task<std::vector<LentSlice>> next_to_mirror(uint64_t& position);

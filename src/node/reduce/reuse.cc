@@ -10,7 +10,7 @@ namespace {
 constexpr float kShortTime = 1.F / 16;
 float start_of(int age) { return (std::exp2(static_cast<float>(age) / 2) - 1) * kShortTime; }
 
-// As if so many more segments had waited in vain, so that one lucky segment proves little.
+// As if so many more zones had waited in vain, so that one lucky zone proves little.
 constexpr float kDoubt = 2;
 
 }  // namespace
@@ -21,7 +21,7 @@ Reuse::State Reuse::state_of(uint32_t quarters, float turnovers) {
 }
 
 void Reuse::learn(float kept) {
-  struct Outlook {  // Of a segment that reaches an age.
+  struct Outlook {  // Of a zone that reaches an age.
     float time = 0;
     float gain = 0;
     float stays = 0;

@@ -13,7 +13,7 @@ class Reuse {
   static constexpr int kStages = 4;
   static constexpr int kAges = 15;
 
-  // A segment enters a stage whenever another quarter of it has come back. Its age counts from then.
+  // A zone enters a stage whenever another quarter of it has come back. Its age counts from then.
   struct State {
     uint8_t stage = 0;
     uint8_t age = 0;
@@ -22,13 +22,13 @@ class Reuse {
   static State state_of(uint32_t quarters, float turnovers);
 
   void waited(State state, float turnovers) { cell(state).waited += turnovers; }
-  void gained(State state, float segments) { cell(state).gained += segments; }
+  void gained(State state, float zones) { cell(state).gained += zones; }
   void left(State state) { ++cell(state).left; }
 
   // Brings worth() up to date. The past then counts for `kept` of what it did.
   void learn(float kept);
 
-  // The share of a segment that it will save in each turnover, if it is kept for the best length of time.
+  // The share of a zone that it will save in each turnover, if it is kept for the best length of time.
   float worth(State state) const { return cells_[state.stage][state.age].worth; }
 
  private:

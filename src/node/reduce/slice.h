@@ -7,7 +7,7 @@
 
 #include "node/reduce/block.h"
 #include "node/reduce/cache_view.h"
-#include "node/reduce/segments.h"
+#include "node/reduce/zones.h"
 
 namespace varve {
 

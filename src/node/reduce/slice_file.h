@@ -1,5 +1,5 @@
 // The disk cache's slices on disk, and the table that finds them by their marks. Both survive a restart.
-// Slices form one stream, which is cut into segments. The file keeps the segments that are worth most.
+// Slices form one stream, which is cut into zones. The file keeps the zones that are worth most.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 #include "base/io/circular_file.h"
 #include "base/runtime/scope.h"
 #include "node/reduce/mark_table.h"
-#include "node/reduce/segment_notes.h"
+#include "node/reduce/zone_notes.h"
 
 namespace varve {
 
@@ -46,9 +46,9 @@ class SliceFile {
   bool holds(FrameId id) const;
 
   // The rest needs is_ready().
-  const Segments& segments() const { return *segments_; }
-  void used(uint64_t segment, Segments::Use use) { segments_->used(segment, use); }
-  Span extent() const { return {segments_->oldest_known() * kCacheSegment, end_}; }
+  const Zones& zones() const { return *zones_; }
+  void used(uint64_t zone, Zones::Use use) { zones_->used(zone, use); }
+  Span extent() const { return {zones_->oldest_known() * kZoneSize, end_}; }
 
   // The first stretch from `position` on that the file holds without a break, up to `most` bytes.
   Span held_from(uint64_t position, size_t most) const;
@@ -66,13 +66,13 @@ class SliceFile {
   uint64_t age_of(const MarkTable::Entry& entry) const;
   std::optional<Marked> slice_of(const MarkTable::Entry& entry) const;
   Task<> open();
-  Task<> for_each_saved(std::function<void(uint32_t slot, const SegmentNotes&)> visit);
+  Task<> for_each_saved(std::function<void(uint32_t slot, const ZoneNotes&)> visit);
   Task<> write_waiting();
   Task<> write(const Parcel& parcel);
   Task<bool> append(Bytes part);
   Task<> save_notes();
-  void note_frames(const std::set<FrameId>& frames, uint64_t segment);
-  std::map<uint64_t, Segments::Use> put_marks(std::span<const SliceMark> marks, uint64_t origin);
+  void note_frames(const std::set<FrameId>& frames, uint64_t zone);
+  std::map<uint64_t, Zones::Use> put_marks(std::span<const SliceMark> marks, uint64_t origin);
 
   Disk& disk_;
   uint64_t size_;
@@ -86,15 +86,15 @@ class SliceFile {
   std::deque<Parcel> waiting_;
   Signal has_work_;
   Signal wrote_;
-  SegmentNotes notes_;  // Of the segment that is being filled.
+  ZoneNotes notes_;  // Of the zone that is being filled.
   std::map<SliceKind, size_t> filled_by_;
 
   Semaphore using_marks_{1};  // For the next three, which other threads read.
   uint64_t end_ = 0;
   MarkTable marks_;
-  std::unique_ptr<Segments> segments_;
+  std::unique_ptr<Zones> zones_;
 
-  std::map<FrameId, uint64_t> frames_;  // With the last segment that has its slices.
+  std::map<FrameId, uint64_t> frames_;  // With the last zone that has its slices.
   std::deque<FrameId> by_age_;
 
   Scope tasks_;

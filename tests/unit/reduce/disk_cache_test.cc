@@ -198,6 +198,26 @@ TEST_F(DiskCacheTest, WhatIsInUseStaysWhileOtherDataPassesThrough) {
   });
 }
 
+TEST_F(DiskCacheTest, TextThatIsLargerThanTheCacheIsFoundAfterARestart) {
+  run([&]() -> Task<> {
+    start(12 * kMiB);
+    std::vector<Content> files;
+    for (int i = 0; i < 13; ++i) {
+      for (uint8_t& byte : files.emplace_back(noise(kMiB, world_.random()))) byte = 'a' + byte % 4;
+      co_await ship(*node_, {write_at(i * kMiB, files.back())});
+      co_await sleep_for(1s);
+    }
+    node_.reset();
+    start(12 * kMiB);
+    for (const Content& file : files) {
+      const std::vector writes{write_at(kGiB, file)};
+      const Shipped shipped = co_await ship(*node_, writes);
+      co_await expect_exact_from_what_it_names(shipped);
+      EXPECT_LT(shipped.uploaded, file.size() / 50);
+    }
+  });
+}
+
 TEST_F(DiskCacheTest, ItKeepsToItsSizeAndToTheDisks) {
   for (const uint64_t space : {kGiB, 70 * kMiB, uint64_t{0}}) {
     run([&]() -> Task<> {

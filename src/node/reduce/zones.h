@@ -1,7 +1,7 @@
-// Which segments of the disk cache stay, and in which slots of its file they lie. Segments are numbered as
+// Which zones of the disk cache stay, and in which slots of its file they lie. Zones are numbered as
 // they are written. A new one takes the slot of one that is expected to save least for its time there.
 //
-// Segments that have left are watched for a while too, so that data which comes back late is noticed.
+// Zones that have left are watched for a while too, so that data which comes back late is noticed.
 #pragma once
 
 #include <map>
@@ -16,25 +16,25 @@ namespace varve {
 // Data that is expected to come back alike. A clash costs bytes only.
 using SliceKind = uint16_t;
 
-class Segments {
+class Zones {
  public:
-  static constexpr uint64_t kTurnoversKnown = 8;  // No segment stays longer.
+  static constexpr uint64_t kTurnoversKnown = 8;  // No zone stays longer.
 
-  // In a segment's marks.
+  // In a zone's marks.
   struct Use {
     uint32_t seen = 0;    // In new writes.
     uint32_t needed = 0;  // Of those, the ones that memory would not have had.
     uint32_t lost = 0;    // To newer slices.
   };
 
-  explicit Segments(size_t slots);
+  explicit Zones(size_t slots);
 
   size_t slots() const { return occupants_.size(); }
   size_t free_slots() const { return free_.size(); }
   uint64_t oldest_known() const { return next_ - std::min<uint64_t>(next_, known_.size()); }
   std::optional<uint32_t> slot_of(uint64_t number) const;
 
-  // For a segment of the last run, in any order. Call restored() after the last.
+  // For a zone of the last run, in any order. Call restored() after the last.
   void restore(uint64_t number, uint32_t slot);
   void restored();
 
@@ -48,16 +48,19 @@ class Segments {
   void used(uint64_t number, Use use);
   bool is_mostly_unused(uint64_t number) const { return known_[number % known_.size()].quarters() == 0; }
 
+  // Whether zones that have left are missed.
+  bool misses() const;
+
   // Whether more room would save bytes. A cache that is filling up assumes so, until it knows better.
   bool is_short() const;
 
  private:
   static constexpr uint64_t kNone = UINT64_MAX;
 
-  struct Segment {
+  struct Zone {
     uint64_t number = kNone;
     uint32_t slot = 0;   // It is still there if it is that slot's occupant.
-    uint32_t since = 0;  // How many segments later it entered its stage.
+    uint32_t since = 0;  // How many zones later it entered its stage.
     uint32_t seen = 0;
     uint16_t lost = 0;
     uint16_t marks = 1;
@@ -67,14 +70,14 @@ class Segments {
     uint32_t quarters() const;
   };
 
-  Segment& entry(uint64_t number) { return known_[number % known_.size()]; }
-  float turnovers(uint64_t segments) const;
-  Reuse::State state_of(const Segment& segment) const;
-  float worth_of(const Segment& segment);
+  Zone& entry(uint64_t number) { return known_[number % known_.size()]; }
+  float turnovers(uint64_t zones) const;
+  Reuse::State state_of(const Zone& zone) const;
+  float worth_of(const Zone& zone);
   uint32_t least_worthy_slot();
   void watch();
 
-  std::vector<Segment> known_;
+  std::vector<Zone> known_;
   std::vector<uint64_t> occupants_;
   std::vector<uint32_t> free_;  // The lowest is last, so the file grows only as it fills.
   uint64_t next_ = 0;

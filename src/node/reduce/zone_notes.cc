@@ -1,4 +1,4 @@
-#include "node/reduce/segment_notes.h"
+#include "node/reduce/zone_notes.h"
 
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
@@ -37,7 +37,7 @@ constexpr int kIgnoredBits = 16;
 
 }  // namespace
 
-Bytes SegmentNotes::to_page(uint64_t seed) const {
+Bytes ZoneNotes::to_page(uint64_t seed) const {
   Buffer page(kPage);
   std::ranges::fill(page.span(), 0);
   PageHead head{0, number, kind, 0, 0};
@@ -67,7 +67,7 @@ Bytes SegmentNotes::to_page(uint64_t seed) const {
   return page.share();
 }
 
-std::optional<SegmentNotes> SegmentNotes::from_page(ByteView page, uint64_t seed) {
+std::optional<ZoneNotes> ZoneNotes::from_page(ByteView page, uint64_t seed) {
   if (page.size() < kPage) return std::nullopt;
   ByteView rest = page.first(kPage);
   const auto take = [&](auto& note) {
@@ -78,7 +78,7 @@ std::optional<SegmentNotes> SegmentNotes::from_page(ByteView page, uint64_t seed
   PageHead head{};
   take(head);
   if (head.checksum != checksum(page.first(kPage).subspan(sizeof head.checksum), seed)) return std::nullopt;
-  SegmentNotes notes{head.number, head.kind};
+  ZoneNotes notes{head.number, head.kind};
   FrameNote frame{};
   for (size_t i = 0; i < head.frames && take(frame); ++i)
     notes.frames.insert({{frame.writer, frame.serial}, frame.frame});
