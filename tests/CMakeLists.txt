@@ -53,6 +53,7 @@ if(VARVE_SANITIZE MATCHES address)
        ../src/host/nbd/negotiation.cc
        ../src/host/nbd/transmission.cc
        ../src/node/reduce/*_search.cc
+       ../src/node/reduce/deflate_follower.cc
        ../src/node/reduce/track.cc
        ../src/stored/fold/*.cc
        ../src/stored/pack/block_sums.cc
