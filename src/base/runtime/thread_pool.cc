@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kStuck = 200ms;
 constexpr size_t kMostThreadsWhenStuck = 4096;
 
+// Waking a thread takes microseconds, and hosts wait for a loop that submits dozens of jobs at once. So it
+// wakes only so many, and they wake the others.
+constexpr size_t kMostWaking = 2;
+
 }  // namespace
 
 ThreadPool::ThreadPool(std::string name, size_t max_threads, int niceness, Jobs jobs)
@@ -28,18 +32,24 @@ void ThreadPool::submit(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (jobs_.empty()) waiting_since_ = Instant::clock::now();
   jobs_.push_back(std::move(job));
-  if (!idle_.empty()) {
-    Idler& idler = *idle_.back();
-    idle_.pop_back();
-    idler.is_wanted = true;
-    lock.unlock();
-    idler.wanted.notify_one();
-  } else if (threads_.size() < max_threads_) {
+  const bool needs_thread = jobs_.size() > idle_.size() + waking_;
+  if (needs_thread && threads_.size() < max_threads_) {
     start_thread();
-  } else if (kind_ == Jobs::kMayStall && Instant::clock::now() - waiting_since_ > kStuck) {
+  } else if (needs_thread && kind_ == Jobs::kMayStall && Instant::clock::now() - waiting_since_ > kStuck) {
     waiting_since_ = Instant::clock::now();
     for (size_t i = 0; i < jobs_.size() && threads_.size() < kMostThreadsWhenStuck; ++i) start_thread();
   }
+  unlock_and_wake(lock);
+}
+
+void ThreadPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
+  if (idle_.empty() || waking_ >= std::min(jobs_.size(), kMostWaking)) return lock.unlock();
+  Idler& idler = *idle_.back();
+  idle_.pop_back();
+  idler.is_wanted = true;
+  ++waking_;
+  lock.unlock();
+  idler.wanted.notify_one();
 }
 
 bool ThreadPool::is_idle() {
@@ -60,12 +70,13 @@ void ThreadPool::work(Idler& self) {
       self.is_wanted = false;
       idle_.push_back(&self);
       self.wanted.wait(lock, [&] { return stopping_ || self.is_wanted; });
+      if (self.is_wanted) --waking_;
       continue;
     }
     auto job = std::move(jobs_.front());
     jobs_.pop_front();
     if (!jobs_.empty()) waiting_since_ = Instant::clock::now();
-    lock.unlock();
+    unlock_and_wake(lock);
     job();
     job = nullptr;
     lock.lock();

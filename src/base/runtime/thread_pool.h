@@ -32,6 +32,7 @@ class ThreadPool {
   };
 
   void start_thread();
+  void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   void work(Idler& self);
 
   const std::string name_;
@@ -42,6 +43,7 @@ class ThreadPool {
   std::deque<std::function<void()>> jobs_;
   std::deque<Idler> idlers_;  // One for each thread.
   std::vector<Idler*> idle_;  // The last to rest is woken first, while its caches are warm.
+  size_t waking_ = 0;         // Threads that were woken, and have not run yet.
   Instant waiting_since_;     // Since when jobs have waited, and none has begun.
   bool stopping_ = false;
   std::vector<std::thread> threads_;
