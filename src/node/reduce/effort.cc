@@ -9,11 +9,11 @@
 namespace varve {
 namespace {
 
-constexpr std::array<int, kHighestEffort> kLevels{-5, 1, 3, 6, 16};
+constexpr std::array<int, kHighestEffort> kLevels{-5, 1, 4, 6, 16};
 
 int level_of(int effort) { return kLevels.at(effort - kLowestEffort); }
 
-// Up to the thrifty effort, a CPU second saves 6 MB or more. The step to the usual one saves 1 or 2.
+// Up to the thrifty effort, a CPU second saves 5 MB or more. The step to the usual one saves 1 or 2.
 constexpr int kThriftyEffort = 3;
 constexpr int kUsualEffort = 4;
 
