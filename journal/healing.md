@@ -120,3 +120,11 @@ The costs: a lightly used journal's files now grow to that bound, and until then
 Neither was timed. The manifest has one more field, so an earlier release refuses a journal that this one has opened.
 
 The four `SalvageTest`s fail without it. Tests that restarted the nodes to put a pack beyond healing now also spoil the released segments.
+
+## Two more ways to miss the journals
+
+A model tester found both.
+
+A check that had failed to rebuild a pack never tried again, since time was thought only to take writes away. But it may have run while the nodes that have them were down. Each check now tries.
+
+A pack that already has a second version is not rebuilt at all, since a rebuild can only make version 1. That is open.

@@ -254,3 +254,6 @@ A model that had written none of these read them. The simulator's `give-up` befo
 | A gap may reach back over moments that the log called unproven, also after a failover with one silent copy | Wider, since such a failover now leaves doubt. A moment that was served as exact still may not be taken back |
 
 Nobody else has read this one: `test_collection_runs_by_itself...` waits 120 s, and not 60. It failed once in nine runs, when two hollowings each waited 30 s for a listing.
+
+`Proof.APrimaryThatAloneWentBack...` failed in about one seed of seven, whenever the log had heard of writes that the power cut took from the state directory. The start then cannot judge its pages, and the comparison finds the revert.
+It now runs twice: with those writes noted, and the old assertions at once; and as before, with the same assertions after the comparison. The second is looser. The log could keep those ranges longer, but each catalogue would then carry thousands.

@@ -549,7 +549,7 @@ def test_a_cluster_that_has_stopped_switches_by_itself_with_its_unshipped_writes
 
 
 def test_a_point_that_the_old_release_spoiled_is_whole_once_its_objects_are_back(make_site):
-    """With a segment away for 384 commits, and then the newest too, it made a checkpoint without a fallback."""
+    """With a segment away for 384 commits, and then the newest, it made a checkpoint without a fallback."""
     site = make_site(
         store_latency="1ms-5ms", store_errors=0, store_list_delay="0s", set="node.upload_cache=0"
     )

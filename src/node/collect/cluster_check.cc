@@ -187,12 +187,10 @@ class ClusterCheck {
   }
   bool is_back(PackId object) { return is_sound(object) && checker_.needed().contains(object); }
 
-  // Stores the object again, if the cluster still has what that takes. Time only makes that less likely,
-  // unless another object that it takes has come back.
+  // Stores the object again, if the cluster still has what that takes. Each check tries, since a node that
+  // has it may have been away.
   Task<bool> cure(PackId id, Damage& damage, const std::map<PackId, Damage>& known) {
-    const bool was_tried = known.contains(id) && known.at(id).is_checked && !after_repair_;
     if (id == kLostPack) co_return co_await link(damage);
-    if (was_tried && !rebuilt_.contains(id)) co_return false;
     if (co_await put_back_from_nodes(parts_, id, damage.key)) {
       damage.cure = "It was stored again from a node's copy, so no point is spoiled.";
     } else if (damage.key == pack_key(id) && co_await rebuild(id, known)) {

@@ -4,6 +4,7 @@
 #include "stored/timeline/objects.h"
 #include "unit/collect/flapping_disk.h"
 #include "unit/collect/packs.h"
+#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -55,6 +56,46 @@ TEST(Rebuild, APackWithFoldsIsStoredAgainAndSoIsWhatCopiesFromTheirText) {
       EXPECT_TRUE((co_await site.check()).damage.empty());
     });
   }
+}
+
+TEST(Rebuild, IsTriedAgainOnceTheNodesWithThoseWritesAreBack) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World& world) -> Task<> {
+    co_await site.create("g");
+    co_await site.write("g", 0, noise(64 * kKiB, 1));
+    const KnownPoint point = co_await site.point("g");
+    const Objects packs = co_await added_by(site.ship("g"), store, "packs/");
+    co_await sleep_for(10s);
+    site.machines.try_emplace("n4", world, "n4");
+    site.start("n4");
+    std::array<std::string, 2> holders;
+    for (std::string& name : holders) {
+      name = co_await site.leader("g");
+      site.kill(name);
+      co_await sleep_for(1min);
+    }
+    take_away(store, packs);
+    const CheckReport without_them = co_await site.check();
+    EXPECT_TRUE(without_them.damage.at(0).cure.empty());
+    for (const std::string& name : holders) site.start(name);
+    co_await sleep_for(10s);
+    co_await site.check();
+    co_await site.expect_exact(point);
+  });
+}
+
+TEST(KnownIssue, RewrittenPackIsNotStoredAgainFromTheJournals) {
+  expect_known_issue("it was not stored again", [](bool is_lost_twice) {
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      co_await site.create("g");
+      co_await site.fill("g", 1);
+      for (int loss = 0; loss < (is_lost_twice ? 2 : 1); ++loss) {
+        co_await site.restart_each();
+        std::erase_if(store.objects(), [](const auto& object) { return object.first.starts_with("packs/"); });
+        const CheckReport report = co_await site.check();
+        EXPECT_FALSE(report.damage.at(0).cure.empty()) << "it was not stored again";
+      }
+    });
+  });
 }
 
 void rebuild_pack_whose_text_many_copy(bool fit_at_once, bool is_store_slow) {

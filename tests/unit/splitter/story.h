@@ -33,7 +33,7 @@ struct Story {
   }
 
   // The primary has just been changed, and no splitter runs. `is_dated` if a file's time tells when.
-  Task<> expect_start_inside_a_gap(bool is_dated = false) {
+  Task<> expect_start_inside_a_gap(bool is_dated = false, Duration time_to_compare = {}) {
     const Bytes changed = host.primary->content();
     const Timestamp meanwhile = co_await Estate::moment();
     const Bytes history = co_await estate.restore(meanwhile);
@@ -41,6 +41,7 @@ struct Story {
     co_await host.start();
     EXPECT_TRUE(host.primary->content() == changed) << "the primary was overwritten";
     if (is_dated && kind == Kind::kFile) co_return co_await expect_gap_at(meanwhile);
+    if (time_to_compare > 0s) co_await sleep_for(time_to_compare);
     co_await host.expect_mirrored();
     const GroupState state = co_await estate.state();
     EXPECT_TRUE(!state.gaps.empty() && state.gaps.back().from > meanwhile + 5s);

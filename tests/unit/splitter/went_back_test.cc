@@ -4,21 +4,25 @@
 namespace varve::splitter {
 namespace {
 
+// A state directory that lacks the last writes cannot judge its pages, so only the comparison finds it then.
 TEST(Proof, APrimaryThatAloneWentBackIsKeptThoughItsLastPagesWereWrittenAgain) {
-  tell([](Story& story) -> Task<> {
-    const auto snapshot = story.host.primary->take_copy();
-    co_await story.write(kCold);
-    for (int i = 0; i < 300; ++i) {
-      co_await story.write(kHot + (i % 20 * 4 * kKiB));
-      co_await sleep_for(80ms);
-    }
-    co_await story.remember();
-    for (int i = 0; i < 20; ++i) co_await story.host.volume().zero(kHot + (i * 4 * kKiB), 4 * kKiB, false);
-    story.host.power_cut();
-    story.host.primary->put_back(snapshot);
-    co_await sleep_for(1s);
-    co_await story.expect_start_inside_a_gap();
-  });
+  for (const bool is_noted : {true, false}) {
+    tell([&](Story& story) -> Task<> {
+      const auto snapshot = story.host.primary->take_copy();
+      co_await story.write(kCold);
+      for (int i = 0; i < 300; ++i) {
+        co_await story.write(kHot + (i % 20 * 4 * kKiB));
+        co_await sleep_for(80ms);
+      }
+      co_await story.remember();
+      for (int i = 0; i < 20; ++i) co_await story.host.volume().zero(kHot + (i * 4 * kKiB), 4 * kKiB, false);
+      if (is_noted) co_await sleep_for(1200ms);
+      story.host.power_cut();
+      story.host.primary->put_back(snapshot);
+      co_await sleep_for(1s);
+      co_await story.expect_start_inside_a_gap(false, is_noted ? 0s : 30s);
+    });
+  }
 }
 
 TEST(Proof, APrimaryThatLacksTheLastWriteIsKept) {
