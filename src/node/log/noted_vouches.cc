@@ -77,7 +77,7 @@ void add_vouches(GroupState& state, const Placement& placement, Position from) {
     // The session has ended in an epoch that did not ask whether it had gone alone. It cannot have, if its
     // request was so late that the next session had begun.
     const bool was_late =
-        volume != nullptr && volume->session != Session{} && volume->session_began <= vouch.noted;
+        volume != nullptr && volume->session != Session{} && volume->session_began < vouch.noted;
     if (!is_last_session && !was_late && vouch.until + 1ns < state.time)
       insert_stretch(state.gaps, {vouch.until, state.time});
   }
