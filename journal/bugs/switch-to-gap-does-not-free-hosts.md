@@ -36,3 +36,8 @@ and a catalogue that ends in it. The simulator now changes a policy to `gap` whi
 A vouch that takes going alone back may be unsaved when the leader is lost. It could be saved after the one in etcd, and undo it. Such a splitter has to attach anew, as above, and so needs a leader.
 It sends that vouch after a change to `slow`, and after a recovery. `KnownIssue.SwitchToGapDoesNotFreeAHostThatHasJustPromisedToStay` shows the wait.
 A fix would have the log ignore vouches up to a write id, which the one in etcd would name.
+
+## A leader on an island
+
+A model tester cut a log's two nodes off from everything but the operator. The host vouched in etcd and wrote alone, and that leader went on serving moments without its writes, as unproven.
+A reader whose leader has no etcd now asks the other nodes for such vouches, and refuses what comes after one. If it reaches no node that has etcd, only the warning is left.

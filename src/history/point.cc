@@ -457,7 +457,8 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
     caveats.is_unproven = true;
     caveats.warnings.push_back(fmt::format(
         "{}@{} is unproven: it has every write that the journals hold, but etcd does not answer, so "
-        "nothing shows that they have lost none. Restore it again once etcd is back to be sure",
+        "nothing shows that they have lost none, or that no host has gone on alone. Restore it again once "
+        "etcd is back to be sure",
         source.group(), format_time(time)));
   }
   if (const Outage* stretch = find_outage(state.suspect, time)) {

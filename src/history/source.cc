@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/deleted_groups.h"
+#include "protocol/new_vouches.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -22,15 +23,35 @@ constexpr Duration kLastLookPatience = 3s;
 
 constexpr Duration kMemoryPatience = 1s;
 
-// A node that knows that the group has been deleted, if one answers.
-Task<std::optional<Address>> find_witness_of_deletion(ClusterClient& cluster, GroupInfo group) {
+Task<std::vector<Address>> nodes_to_ask(ClusterClient& cluster, std::string group) {
   std::set<Address> known(cluster.nodes().begin(), cluster.nodes().end());
   try {
-    const Location hints = co_await cluster.call_any(LocateRequest{group.name}, kMemoryPatience);
+    const Location hints = co_await cluster.call_any(LocateRequest{group}, kMemoryPatience);
     known.insert(hints.nodes.begin(), hints.nodes.end());
   } catch (const Error&) {  // The nodes of the configuration will do.
   }
-  const std::vector nodes(known.begin(), known.end());
+  co_return std::vector(known.begin(), known.end());
+}
+
+// A leader without etcd does not hear that a host may write alone, but another node may.
+Task<> add_new_vouches(ClusterClient& cluster, LogStatus& status) {
+  const std::vector<Address> nodes = co_await nodes_to_ask(cluster, status.group.name);
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      const NewVouchesRequest request{status.group.id};
+      const auto vouches = co_await cluster.rpc().call(nodes[index], request, kMemoryPatience);
+      for (auto& [id, volume] : status.state.volumes) {
+        if (const auto until = vouches.find(id); until != vouches.end())
+          volume.vouched_until = std::min(volume.vouched_until.value_or(status.state.time), until->second);
+      }
+    } catch (const Error&) {  // It is down, or has no etcd either.
+    }
+  });
+}
+
+// A node that knows that the group has been deleted, if one answers.
+Task<std::optional<Address>> find_witness_of_deletion(ClusterClient& cluster, GroupInfo group) {
+  const std::vector<Address> nodes = co_await nodes_to_ask(cluster, group.name);
   std::optional<Address> witness;
   co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
     try {
@@ -245,6 +266,7 @@ Task<> Source::look_once_more() {
 Task<LogStatus> Source::status() {
   LogStatus status = co_await ask_status({.to_read = true});
   has_missed_note_ = has_missed_note_ || !status.is_noted;
+  if (!status.is_noted) co_await add_new_vouches(*cluster_, status);
   if (status.is_noted) noted_until_ = std::max(noted_until_, status.state.time);
   note(status);
   co_return status;

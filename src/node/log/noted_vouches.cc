@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/log/log_notes.h"
+#include "protocol/new_vouches.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -49,9 +50,21 @@ Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequ
   throw Error(ErrorCode::kUnavailable, "the placement keeps changing");
 }
 
+Task<NewVouchesRequest::Reply> load_new_vouches(Kv& kv, GroupId group) {
+  const Placement placement = (co_await load<Placement>(kv, placement_key(group))).value;
+  NewVouchesRequest::Reply found;
+  for (const NotedVouch& vouch : placement.vouches) {
+    if (is_new(vouch)) found[vouch.volume] = vouch.until;
+  }
+  co_return found;
+}
+
 }  // namespace
 
 void serve_vouches(LogContext& context, RpcServer& server) {
+  server.handle<NewVouchesRequest>(kViewersAndUp, [&context](const Identity&, NewVouchesRequest request) {
+    return load_new_vouches(context.kv, request.group);
+  });
   server.handle<NoteVouchRequest>(
       {Role::kHost}, [&context](Identity host, NoteVouchRequest request) -> Task<std::optional<Duration>> {
         // Every stalled volume of a `slow` group keeps asking, which must not load etcd.

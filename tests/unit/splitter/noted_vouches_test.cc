@@ -54,6 +54,28 @@ TEST(NotedVouches, ACatalogueThatEndsInTheOldEpochSettlesNothingAfterTheVouch) {
   });
 }
 
+TEST(NotedVouches, AReaderHearsOfOneFromAnotherNodeIfTheLeaderHasNoEtcd) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await estate.ship();
+    UnknownVouch vouch(estate);
+    co_await vouch.save();
+    estate.etcd.heal();
+    for (const NodeName& copy : vouch.log.copies) {
+      estate.etcd.cut(copy);
+      for (const auto& [other, machine] : estate.machines) {
+        if (std::ranges::count(vouch.log.copies, other) > 0) continue;
+        estate.network.cut(copy, other);
+        estate.network.cut(other, copy);
+      }
+    }
+    co_await sleep_for(3s);
+    const Timestamp later = co_await Estate::moment();
+    EXPECT_EQ(co_await failure_of(estate.restore(later)), ErrorCode::kInGap);
+  });
+}
+
 // Its note lets it start alone, though the epoch that took its clean stop does not think so.
 TEST(NotedVouches, ASplitterThatStopsInTheOldEpochIsStillAwaited) {
   simulate([](Estate& estate) -> Task<> {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+
+#include "base/util/ids.h"
+#include "base/util/time.h"
+
+namespace varve {
+
+// The vouches in etcd that the open epoch does not know of. After its time, a volume may have been written
+// alone. kUnavailable from a node without etcd.
+struct NewVouchesRequest {
+  static constexpr std::string_view kMethod = "log.new_vouches";
+  using Reply = std::map<VolumeId, Timestamp>;
+  GroupId group;
+};
+
+}  // namespace varve
