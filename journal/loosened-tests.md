@@ -257,3 +257,5 @@ Nobody else has read this one: `test_collection_runs_by_itself...` waits 120 s, 
 
 `Proof.APrimaryThatAloneWentBack...` failed in about one seed of seven, whenever the log had heard of writes that the power cut took from the state directory. The start then cannot judge its pages, and the comparison finds the revert.
 It now runs twice: with those writes noted, and the old assertions at once; and as before, with the same assertions after the comparison. The second is looser. The log could keep those ranges longer, but each catalogue would then carry thousands.
+
+`Folds.UnderLoadTheVolumeThatSavesMostIsServedFirst` counts the volumes that are served, and not their folds. A second model read it: that is looser by one fold, bears only on CPU time, and still asks for the order.
