@@ -51,9 +51,11 @@ class Run {
     restart();
   }
 
+  // The disk cache may still have slices of an earlier run, whose store is gone.
   void restart() {
     reducer_.emplace(store, key_, index_,
                      ReducerOptions{.next_pack = [this] { return PackId{writer_, ++serial_}; },
+                                    .is_condemned = [this](PackId pack) { return pack.writer != writer_; },
                                     .cache_size = options_.cache * kMiB,
                                     .cores = usable_cores(),
                                     .effort = options_.effort,

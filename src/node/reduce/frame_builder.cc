@@ -242,7 +242,8 @@ void FrameBuilder::add(const Block& block) {
   }
   add_new(block.content.subspan(done));
   built_->inputs.push_back({start, block.content});
-  matcher_.remember(block, {built_.get(), start});
+  // A volume that never matches would only push the others' rows out of the table.
+  matcher_.remember(block, {built_.get(), start}, plan_.admission.has_credit(block.volume));
   note_hooks(block, start);
   if (stored_.cutter) cut_slices(block, start, matches);
 }

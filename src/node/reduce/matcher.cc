@@ -254,6 +254,11 @@ void Matcher::try_fine_anchors(ByteView content) {
   try_anchors(content, fine_anchors_, place_of, kFineAnchorSpan, runs_.size());
 }
 
+// A long write that resembles nothing.
+bool Matcher::is_new_file(const Block& block) const {
+  return !block.is_unfolded && block.content.size() == kMaxBlock && chosen_.empty();
+}
+
 std::span<const Match> Matcher::match(const Block& block) {
   runs_.clear();
   chosen_.clear();
@@ -276,8 +281,8 @@ std::span<const Match> Matcher::match(const Block& block) {
   if (block.early_matches) take_up(block);
   choose(block.content, false);
 
-  // A long write that resembles nothing is a new file, whose lines zstd finds at less cost.
-  if (refines_ && (block.is_unfolded || block.content.size() < kMaxBlock || !chosen_.empty())) {
+  // zstd finds the lines that a new file repeats at less cost.
+  if (refines_ && !is_new_file(block)) {
     try_fine_anchors(block.content);
     choose(block.content, true);
   }
@@ -297,7 +302,9 @@ void Matcher::match_early(Block& block) {
   block.early_matches = std::move(found);
 }
 
-void Matcher::remember(const Block& block, Place place) {
+void Matcher::remember(const Block& block, Place place, bool with_new_rows) {
+  if (with_new_rows && refines_ && fine_anchors_.empty() && is_new_file(block))
+    find_fine_anchors(block.content, 0, fine_anchors_);
   if (block.stand_in) {
     block.stand_in->home = place.frame->self;
     block.stand_in->start = place.offset;

@@ -40,8 +40,9 @@ class Matcher {
   // so many matchers may do this side by side, before the lane's first frame is begun.
   void match_early(Block& block);
 
-  // Lets later blocks find this one.
-  void remember(const Block& block, Place place);
+  // Lets later blocks find the one that was matched last. With `with_new_rows`, they find single rows even
+  // of a long write that resembled nothing, such as a log whose rows a snapshot will repeat.
+  void remember(const Block& block, Place place, bool with_new_rows);
 
   // Bytes, in all its calls. Whatever the blocks hold, they stay in proportion to the blocks' length.
   uint64_t compared() const { return compared_; }
@@ -54,6 +55,7 @@ class Matcher {
     uint32_t worth = 0;
   };
 
+  bool is_new_file(const Block& block) const;
   void take_up(const Block& block);
   void try_previous_versions(const Block& block);
   void try_anchors(ByteView content, std::span<const Anchor> anchors, const auto& place_of, size_t span,

@@ -81,6 +81,23 @@ TEST_F(ReducerTest, BorrowingWaitsForARestoreWhileLagIsShort) {
   });
 }
 
+TEST_F(ReducerTest, SingleRowsOfALongNewWriteAreFoundInAnotherOrder) {
+  world_.run([&]() -> Task<> {
+    constexpr size_t kRow = 200;
+    const auto node = start_node(nullptr);
+    const Content log = noise(kMiB, 1);
+    Content rows;
+    for (size_t at = 0; at + kRow < log.size(); at += 20 * kRow)
+      rows.insert(rows.begin(), &log[at], &log[at + kRow]);
+    const std::vector first{write_at(0, log)};
+    const std::vector second{write_at(kGiB, rows)};
+    co_await ship(*node, first);
+    const Shipped shipped = co_await ship(*node, second);
+    EXPECT_LT(shipped.uploaded, rows.size() / 4);
+    co_await expect_exact(shipped);
+  });
+}
+
 TEST_F(ReducerTest, AWrongIndexCostsBytesOnly) {
   world_.run([&]() -> Task<> {
     const auto first = start_node(&index_);
