@@ -21,7 +21,7 @@ constexpr uint64_t kMemory = 4'900'000'000;  // The highest peak of those.
 
 constexpr double kMeasuredCores = 8;
 constexpr double kDataForFlash = 15;
-constexpr double kMemoryOfDiskCache = 0.004;
+constexpr double kMemoryOfDiskCache = 0.008;
 
 // Compression alone. No run has less flash than a fifteenth, so the plan falls towards this.
 constexpr double kReductionWithoutBases = 2;

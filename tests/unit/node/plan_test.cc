@@ -180,7 +180,7 @@ TEST(Plan, TheDiskCachesHoldTheWorkingSetTwiceWithANodeDown) {
   workload.working_set = 11'000'000'000'000;
   const Plan plan = make_plan(workload);
   EXPECT_EQ(plan.disk_cache, 2'000'000'000'000U);
-  EXPECT_NEAR(plan.disk_cache_memory, 8e9, 1);
+  EXPECT_NEAR(plan.disk_cache_memory, 16e9, 1);
   workload.working_set = workload.data + 1;
   EXPECT_THROW(make_plan(workload), Error);
 }
