@@ -48,6 +48,7 @@ add_test(NAME simulator_replays COMMAND sh -c "a=$($0 -vv --count 3 2>&1) && b=$
 if(VARVE_SANITIZE MATCHES address)
   file(GLOB fuzzed CONFIGURE_DEPENDS fuzz/*.cc
        ../src/base/util/codec.cc
+       ../src/node/reduce/zone_notes.cc
        ../src/base/util/units.cc
        ../src/node/journal/*.cc
        ../src/host/nbd/negotiation.cc
