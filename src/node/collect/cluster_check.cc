@@ -219,7 +219,9 @@ class ClusterCheck {
   }
 
   Task<bool> rebuild(PackId pack, const std::map<PackId, Damage>& known) {
-    if (!rebuilt_.contains(pack) && ++rebuilds_ <= kMaxRebuilds) {
+    // Counted apart, so that packs which are lost for good take no new loss's turn.
+    size_t& count = known.contains(pack) && known.at(pack).is_checked ? retries_ : rebuilds_;
+    if (!rebuilt_.contains(pack) && ++count <= kMaxRebuilds) {
       ObjectSet long_lost;
       for (const auto& [object, damage] : known) {
         if (damage.is_checked) long_lost.add(object);
@@ -241,6 +243,7 @@ class ClusterCheck {
   std::vector<Catalogue> catalogues_;
   std::vector<Damage> damaged_catalogues_;
   size_t rebuilds_ = 0;
+  size_t retries_ = 0;
   ObjectSet rebuilt_;
   Replacements replacements_{parts_.bucket};
   bool has_uncovered_more_ = false;
