@@ -5,7 +5,7 @@
 A burst brings a node 273 MB/s, and one of 8 cores shipped 77, with half of its cores idle. Probes showed one turn taking 85% of the wall time:
 it recalled a batch's slices, matched it, built its frames and cut its slices, for all groups, because the frame cache was not thread-safe.
 
-All figures are single runs on the tuning capture, and speeds are on 8 cores of their own, in a machine that was busy otherwise. Each was read back and compared.
+All figures are single runs on the tuning capture, and speeds are on 8 cores of their own, in a machine that was busy otherwise. Each was read back and compared, unless it says otherwise.
 "The mix" is the first 35% of PostgreSQL, LevelDB, Redis and logs. `reducer-bench` ran at effort 4, with batches of 128 MiB and 3,000 MiB of disk cache in memory.
 
 ## The roofline
@@ -48,6 +48,9 @@ A view keeps what it has seen, so a batch no longer makes room beforehand, and t
 | Lanes, and threads and cache sized from the machine | 222 | 6.75 | 28.1 | 4.3 GB |
 | Also the new dial and unfolder; 45% of the streams | 244, which fills the uplink | 7.24 | 24.9 | 4.9 GB |
 | The same programs, one volume of LevelDB, no cap | 213 | 10.27 | 23.5 | 3.9 GB |
+
+With all changes, the new disk cache and the whole streams, a run gave 274.7 MB/s, which fills the uplink, at 7.63, 22.6 s/GB and 6.3 GB. A time limit cut its restore short, so it alone was not compared.
+A quiet group's p99 rose from 7 ms to 439 in that run, and by 10 to 13 ms in the other three with lanes. The cause was not found: the disk was shared, and the journal was filling.
 
 ## What it costs
 
