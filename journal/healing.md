@@ -127,4 +127,31 @@ A model tester found both.
 
 A check that had failed to rebuild a pack never tried again, since time was thought only to take writes away. But it may have run while the nodes that have them were down. Each check now tries.
 
-A pack that already has a second version is not rebuilt at all, since a rebuild can only make version 1. That is open.
+A pack that had been hollowed or healed was not rebuilt at all, since a rebuild could only make version 1. It now takes the next version from the allotment that hollowing uses.
+
+We guessed that one call would do. But hollowing dropped its allotment once the version was stored, as the store then showed it. If that version is lost, nothing says that its key was used, and it may come back.
+
+| Where to find the last version | |
+| --- | --- |
+| The ledger | It may be stale or lost, and a check does not write it |
+| A note in the bucket for each version | It is written within seconds of that version, so the two may well be away together |
+| Keep each allotment | A key in etcd for each hollowed pack, and each collection lists them all |
+| **One value in etcd for each 1,024 serials** | Built. A few bytes for each hollowed pack, and two more reads and a write for each hollowing. Not timed |
+
+Four things had leant on the old version being 0:
+
+| | Now |
+| --- | --- |
+| A collection keeps a lower version that is longer than a rebuilt one. But it read whichever version readers take, so it would have compared 2 with itself, and deleted 1 | It reads the lower one by its key |
+| Replacing a version deleted all below it, unseen | It deletes the one that it read. The others wait for that comparison |
+| A readable directory proved the pack's length | Only that of version 0 does. Otherwise the timelines are surveyed |
+| The ledger heard of a rebuilt version only when it tried to hollow the old one | It also reads a pack's directory again when a listing shows a later version |
+
+The `RebuildVersions` tests lose or spoil a hollowed and a healed pack, bring old versions back, and watch that no key is written twice.
+
+What is left:
+
+- Healing and hollowing share seven versions, and an upload that fails uses one up. After the last, damage is reported, and only the present is healed, from the primary.
+- Only segments say where a write lay in a pack. Once thinning has dropped them, the journals are of no use, whether the pack was hollowed or not. This is by reading.
+- If an earlier release or cluster hollowed the pack and every version is lost, only the note is left, so the rebuild takes version 7. That key was used only if all seven were. Either content then serves every point.
+- A pack may be rebuilt without its end, once a timeline object has been lost for two checks. If both come back, readers still take the higher version, unless the lower is 0. A check rebuilds it again if it can, and `gc` says which to delete.

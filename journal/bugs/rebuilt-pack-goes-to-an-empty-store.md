@@ -20,4 +20,4 @@ If either version is missing, the whole check fails. To go on would store the lo
 ## Test and cost
 
 `Rebuild.AVersionThatWentToAnEmptyStoreReplacesNothing`, which loses the pack without the fix. `Rebuild.LosesNothingHoweverOftenTheStoreLosesAndRegainsItsDisk` shows the second loss. One LIST for each version that a rebuild deletes.
-The version that went astray stays allotted, so that pack is not rebuilt again.
+The version that went astray stays allotted, so the next rebuild takes the one after it.

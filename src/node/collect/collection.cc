@@ -122,7 +122,7 @@ Task<Roots> Collection::current_roots() {
 
 Task<> Collection::examine() {
   if (settings_.kind == kRoutine || settings_.kind == kOrdered) co_await dispatcher_.hear_news();
-  co_await reenter_outdated();
+  co_await reenter(dispatcher_.outdated());
   const CandidateRules rules{
       .is_open =
           [&](PackId pack) {
@@ -138,10 +138,11 @@ Task<> Collection::examine() {
   co_await needs_.examine(std::move(candidates.packs));
 }
 
-// Another collection has heard that these were hollowed, and did not live to say so.
-Task<> Collection::reenter_outdated() {
-  if (dispatcher_.outdated().size() == 0) co_return;
-  const Described described = co_await answer_describe(parts_.bucket, {dispatcher_.outdated().encode()});
+// A check has rebuilt these, or another collection has heard that they were hollowed and did not live to say
+// so.
+Task<> Collection::reenter(const ObjectSet& outdated) {
+  if (outdated.size() == 0) co_return;
+  const Described described = co_await answer_describe(parts_.bucket, {outdated.encode()});
   for (const auto& [pack, description] : described.packs) {
     if (PackFacts* facts = ledger_.table.find(pack)) {
       *facts = description.facts;
@@ -165,6 +166,7 @@ Task<> Collection::take_stock(const CondemnedObjects& condemned_before) {
     co_await stock_.list_around(condemned_before.spared(stock_.unneeded(known, open_)), known);
   }
   has_more_ = has_more_ || stock_.has_more();
+  co_await reenter(stock_.rewritten());
   co_await ask_open_objects();  // A node may have started since.
   held_ = co_await hold();
   doomed_ = stock_.unneeded(known, open_);
@@ -253,7 +255,7 @@ Task<> Collection::tidy(const Roots& roots, std::set<uint64_t> enrolled, Collect
     co_await dispatcher_.wait_until_hollowed();
     // A pack that was already being hollowed has kept what an earlier collection needed of it.
     has_more_ = has_more_ || (met_earlier_jobs_ && dispatcher_.pending().size() == 0);
-    co_await reenter_outdated();
+    co_await reenter(dispatcher_.outdated());
   } else {
     co_await dispatcher_.scrub(settings_.scrub_share, status.scrubbed_until, damage);
   }

@@ -53,7 +53,7 @@ class Collection {
   std::vector<HollowJob> plan_hollowing();
   Task<> sweep(Roots roots, const CondemnedObjects& condemned_before);
   Task<> tidy(const Roots& roots, std::set<uint64_t> enrolled, CollectorStatus& status);
-  Task<> reenter_outdated();
+  Task<> reenter(const ObjectSet& outdated);
   Task<std::map<PackId, Damage>> compare_listing(ObjectSet expected);
   Task<> record_damage(std::map<PackId, Damage> found);
   void report_totals();

@@ -87,9 +87,7 @@ Task<bool> delete_replaced(Bucket bucket, PackId pack, uint32_t old, uint32_t ma
     if (shows_both) break;
     co_await sleep_for(pause);
   }
-  std::vector<std::string> older;
-  for (uint32_t version = 0; version < made; ++version) older.push_back(pack_key(pack, version));
-  co_await bucket.store.remove(std::move(older));
+  co_await bucket.store.remove({pack_key(pack, old)});
   co_return true;
 }
 

@@ -52,6 +52,7 @@ class Rebuild {
     PackId pack;
     Chain object;
     uint64_t bytes = 0;
+    uint32_t used = 0;  // The highest version that it may have had.
   };
 
   // Returns whether it has stored them all. A level waits until the old versions below it are gone.
@@ -61,7 +62,7 @@ class Rebuild {
       if (stored_.size() > 0) co_await replacements_.wait();
       bool has_all = true;
       co_await parallel_for(packs.size(), kPacksAtOnce, [&](size_t index) -> Task<> {
-        if (co_await store(packs[index].pack, packs[index].object)) {
+        if (co_await store(packs[index])) {
           stored_.add(packs[index].pack);
           bytes_ -= packs[index].bytes;
         } else {
@@ -90,7 +91,8 @@ class Rebuild {
       co_return true;
     }
     if (!co_await make_room()) co_return false;
-    if (co_await parts_.bucket.store.get(hollow_note_key(id), Urgency::kMetadata)) co_return false;
+    const uint32_t used = co_await highest_version(id);
+    if (used >= kMaxPackVersion) co_return false;
     co_await Condemned(parts_.kv).add(planned_);  // So these roots show all that will ever lean on it.
     const Roots roots = co_await load_roots(parts_.kv);
     SalvagedPack pack(parts_, id);
@@ -99,7 +101,8 @@ class Rebuild {
     const uint64_t bytes = pack.bytes();
     bytes_ += bytes;
     std::set<PackId> leaning;
-    const bool is_whole = co_await keep_own_frames(pack) && !pack.has_holes();
+    // A later version may itself have been rebuilt without its end.
+    const bool is_whole = co_await keep_own_frames(pack) && measured_.at(id) == 0 && !pack.has_holes();
     if (!is_whole && !co_await survey(pack, roots, leaning)) co_return false;
     size_t level = 0;
     for (const PackId other : leaning) {
@@ -108,9 +111,23 @@ class Rebuild {
     }
     std::optional<Chain> object = co_await offload(Pool::kCompute, [&] { return pack.assemble(); });
     if (!object) co_return false;
-    ready_[level].push_back({id, *std::move(object), bytes});
+    ready_[level].push_back({id, *std::move(object), bytes, used});
     levels_[id] = level;
     co_return true;
+  }
+
+  // Of all that it may ever have had, in the store now or not. If an earlier release or cluster hollowed the
+  // pack, only the note may be left. All versions but the last then count as used.
+  Task<uint32_t> highest_version(PackId pack) {
+    ObjectStore& store = parts_.bucket.store;
+    const bool has_note = (co_await store.get(hollow_note_key(pack), Urgency::kMetadata)).has_value();
+    uint32_t highest = co_await last_version(parts_.kv, pack);
+    co_await parallel_for(kMaxPackVersion, kMaxPackVersion, [&](size_t index) -> Task<> {
+      const auto version = static_cast<uint32_t>(index + 1);
+      if (co_await store.get_tail(pack_key(pack, version), 1, Urgency::kMetadata))
+        highest = std::max(highest, version);
+    });
+    co_return has_note&& highest == 0 ? kMaxPackVersion - 1 : highest;
   }
 
   // Returns whether its directory can be read. A refusal ends the rebuild: readers would go on asking for
@@ -119,12 +136,12 @@ class Rebuild {
     try {
       const auto tail = co_await frames_.tail(pack.id());
       for (const FrameEntry& entry : tail->directory.frames) pack.keep_frame(entry.content);
+      measured_[pack.id()] = tail->version;
     } catch (const PackRefused&) {
       throw;
     } catch (const PackError&) {
       co_return false;
     }
-    measured_.add(pack.id());
     co_return true;
   }
 
@@ -186,22 +203,26 @@ class Rebuild {
     co_return leans;
   }
 
-  // An old version of unknown length stays until a collection has seen both, unless its directory is damaged.
-  Task<bool> store(PackId pack, const Chain& object) {
-    if (!co_await allot_first_version(parts_.kv, pack)) co_return false;
+  // An old version of unknown length stays until a collection has seen both, unless readers would stop at it.
+  Task<bool> store(const Ready& ready) {
+    const PackId pack = ready.pack;
     ObjectStore& store = parts_.bucket.store;
+    // The note goes first, so a store that takes no writes uses up no versions.
     co_await store.put(hollow_note_key(pack), {}, Urgency::kMetadata);
-    co_await store.put(pack_key(pack, 1), object, Urgency::kData);
+    const uint32_t made = (co_await allot_version(parts_.kv, pack, ready.used)).version;
+    if (made > kMaxPackVersion) co_return false;
+    co_await store.put(pack_key(pack, made), ready.object, Urgency::kData);
+    if (measured_.contains(pack)) {
+      replacements_.begin(pack, measured_.at(pack), made);
+      co_return true;
+    }
     try {
-      if (!measured_.contains(pack)) {
-        co_await fetch_tail(parts_.bucket, pack, Urgency::kMetadata);
-        co_return true;
-      }
+      co_await fetch_tail(parts_.bucket, pack, Urgency::kMetadata);
     } catch (const PackRefused&) {
       co_return true;
-    } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there, and readers would stop at it.
+    } catch (const PackError&) {
+      replacements_.begin(pack, 0, made);  // Readers take no other in place of the highest.
     }
-    replacements_.begin(pack);
     co_return true;
   }
 
@@ -212,23 +233,26 @@ class Rebuild {
   ObjectSet planned_;
   std::map<PackId, size_t> levels_;  // Of those that are made. Each is above all that lean on its holes.
   ObjectSet stored_;
-  bool has_cycle_ = false;  // Unreadable packs may each be taken to lean on the other.
-  ObjectSet measured_;      // Those whose directories were read.
+  bool has_cycle_ = false;               // Unreadable packs may each be taken to lean on the other.
+  std::map<PackId, uint32_t> measured_;  // The versions whose directories were read.
   uint64_t bytes_ = 0;
   std::map<size_t, std::vector<Ready>> ready_;  // By level.
 };
 
 }  // namespace
 
-void Replacements::begin(PackId pack) { tasks_.spawn(deliver(replace(pack), outcomes_[pack])); }
+void Replacements::begin(PackId pack, uint32_t old, uint32_t made) {
+  tasks_.spawn(deliver(replace(pack, old, made), outcomes_[pack]));
+}
 
 Task<> Replacements::wait() {
   for (const auto& [pack, outcome] : outcomes_) co_await outcome.get();
 }
 
-Task<> Replacements::replace(PackId pack) {
-  if (!co_await delete_replaced(bucket_, pack, 0, 1))
-    throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version", pack_key(pack));
+Task<> Replacements::replace(PackId pack, uint32_t old, uint32_t made) {
+  if (!co_await delete_replaced(bucket_, pack, old, made))
+    throw Error(ErrorCode::kUnavailable, "the store does not list {} beside its new version",
+                pack_key(pack, old));
 }
 
 Task<ObjectSet> rebuild_from_journals(const Collector::Parts& parts, PackId pack, ObjectSet long_lost,

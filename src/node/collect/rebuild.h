@@ -15,14 +15,14 @@ class Replacements {
  public:
   explicit Replacements(Bucket bucket) : bucket_(bucket) {}
 
-  void begin(PackId pack);
+  void begin(PackId pack, uint32_t old, uint32_t made);
   bool has_begun(PackId pack) const { return outcomes_.contains(pack); }
 
   // For all that have begun. Throws if an old version had to stay.
   Task<> wait();
 
  private:
-  Task<> replace(PackId pack);
+  Task<> replace(PackId pack, uint32_t old, uint32_t made);
 
   Bucket bucket_;
   std::map<PackId, Promise<>> outcomes_;

@@ -40,9 +40,12 @@ std::optional<StoredObject> parse_object(const ListedObject& listed) {
 }
 
 // A pack that was rebuilt while it was away ends with the last write that was known then.
-Task<bool> is_longer(Bucket bucket, StoredObject lower, PackDirectory higher) {
+Task<bool> is_longer(Bucket bucket, StoredObject lower, PackDirectory higher, CollectReport& report) {
   try {
-    const PackTail tail = co_await fetch_tail(bucket, lower.id, Urgency::kBackground);
+    const std::optional<Bytes> object = co_await bucket.store.get(lower.key(), Urgency::kBackground);
+    if (!object) co_return false;
+    report.downloaded_bytes += object->size();
+    const PackTail tail = open_whole(bucket.key, lower.id, *object);
     co_return tail.directory.frames.back().content.end() > higher.frames.back().content.end();
   } catch (const PackRefused&) {
     throw;
@@ -92,9 +95,10 @@ Task<> Stocktake::list_prefix(std::string prefix, const ObjectSet& known) {
     if (!is_ours_[writer]) continue;
     listed_.add(object->id);
     const PackFacts* facts = object->is_pack ? table_.find(object->id) : nullptr;
-    if (facts != nullptr && !facts->is_unreadable && facts->version == object->version &&
-        facts->size != object->size)
-      resized_.add(object->id);
+    if (facts != nullptr && !facts->is_unreadable) {
+      if (facts->version == object->version && facts->size != object->size) resized_.add(object->id);
+      if (facts->version < object->version) rewritten_.add(object->id);
+    }
     if (!object->is_pack) timeline_bytes_ += object->size;
     if (previous.id == object->id && previous.version < object->version)
       superseded_.emplace_back(previous, *object);
@@ -178,13 +182,13 @@ Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report)
       if (!co_await bucket_.store.get_tail(lower.key(), 1, Urgency::kBackground)) co_return;
     } catch (const PackError&) {  // NOLINT(bugprone-empty-catch): it is there.
     }
-    const auto room = co_await memory.acquire(higher.size);
+    const auto room = co_await memory.acquire(lower.size + higher.size);
     try {
       const std::optional<Bytes> object = co_await bucket_.store.get(higher.key(), Urgency::kBackground);
       if (!object) co_return;
       report.downloaded_bytes += object->size();
       co_await verify_pack(bucket_.key, higher.id, *object);
-      if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory)) {
+      if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory, report)) {
         report.problems.push_back(fmt::format("{} lacks the end of {}, so both are kept: delete the first",
                                               higher.key(), lower.key()));
       } else {

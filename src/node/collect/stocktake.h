@@ -44,7 +44,8 @@ class Stocktake {
   Task<std::set<PackId>> find_missing(ObjectSet needed) const;
 
   const ObjectSet& listed() const { return listed_; }
-  const ObjectSet& resized() const { return resized_; }  // Packs whose size is not the table's.
+  const ObjectSet& resized() const { return resized_; }      // Packs whose size is not the table's.
+  const ObjectSet& rewritten() const { return rewritten_; }  // Those with a later version than the table's.
   uint64_t timeline_bytes() const { return timeline_bytes_; }
 
  private:
@@ -56,6 +57,7 @@ class Stocktake {
   std::map<PackId, StoredObject> unmarked_;
   ObjectSet listed_;
   ObjectSet resized_;
+  ObjectSet rewritten_;
   std::vector<std::pair<StoredObject, StoredObject>> superseded_;  // As listed, the lower first.
   std::map<uint64_t, bool> is_ours_;
   uint64_t timeline_bytes_ = 0;

@@ -1,25 +1,75 @@
 #include "node/collect/versions.h"
 
+#include "base/runtime/runtime.h"
+
 namespace varve {
 namespace {
 
 constexpr std::string_view kAllottedPrefix = "collection/allotted/";
+constexpr std::string_view kUsedPrefix = "collection/used/";
+constexpr uint32_t kSerialsInRow = 1024;
 
 // Only release 0.1.0 wrote these.
 constexpr std::array kOldKeys = {"collection/versions", "collection/unlisted"};
 
 using Allotted = std::pair<PackId, uint32_t>;
 
+// Millions of packs may have been hollowed, so neighbours share a key. Stored: fields may only be appended.
+struct UsedVersions {
+  uint64_t writer = 0;
+  std::map<uint32_t, uint32_t> highest;  // By serial.
+};
+
 std::string key_of(PackId pack) { return fmt::format("{}{}", kAllottedPrefix, pack); }
 
+std::string row_of(PackId pack) {
+  return fmt::format("{}{}", kUsedPrefix, PackId{pack.writer, pack.serial / kSerialsInRow * kSerialsInRow});
+}
+
+Task<uint32_t> highest_used(Kv& kv, PackId pack) {
+  Versioned<UsedVersions> row = co_await load<UsedVersions>(kv, row_of(pack));
+  co_return row.value.highest[pack.serial];
+}
+
+Task<> record_used(Kv& kv, PackId pack, uint32_t version) {
+  while (true) {
+    auto [row, revision] = co_await load<UsedVersions>(kv, row_of(pack));
+    row.writer = pack.writer;
+    row.highest[pack.serial] = std::max(row.highest[pack.serial], version);
+    if (co_await replace(kv, row_of(pack), revision, row)) co_return;
+  }
+}
+
+// A row that changes meanwhile is left for the next collection.
+Task<> drop_used(Kv& kv, const ObjectSet& doomed) {
+  const KvListing rows = co_await kv.list(std::string(kUsedPrefix));
+  for (const KvEntry& entry : rows.entries) {
+    co_await yield();
+    auto row = decode<UsedVersions>(entry.value);
+    const auto is_doomed = [&](const auto& used) { return doomed.contains({row.writer, used.first}); };
+    if (std::erase_if(row.highest, is_doomed) == 0) continue;
+    std::optional<Bytes> left;
+    if (!row.highest.empty()) left = encode(row);
+    co_await kv.commit({.expect = {{entry.key, entry.revision}}, .changes = {{entry.key, left}}});
+  }
+}
+
 }  // namespace
+
+// A version enters its row before its allotment goes, so these two read the row last.
+Task<uint32_t> last_version(Kv& kv, PackId pack) {
+  const uint32_t allotted = (co_await load<Allotted>(kv, key_of(pack))).value.second;
+  co_return std::max(allotted, co_await highest_used(kv, pack));
+}
 
 Task<Allotment> allot_version(Kv& kv, PackId pack, uint32_t stored) {
   while (true) {
     const auto [allotted, revision] = co_await load<Allotted>(kv, key_of(pack));
     const uint32_t version = std::max(stored, allotted.second) + 1;
-    if (const auto taken = co_await replace(kv, key_of(pack), revision, Allotted(pack, version)))
-      co_return Allotment{pack, version, allotted.second, *taken};
+    const auto taken = co_await replace(kv, key_of(pack), revision, Allotted(pack, version));
+    if (!taken) continue;
+    stored = co_await highest_used(kv, pack);
+    if (version > stored) co_return Allotment{pack, version, allotted.second, *taken};
   }
 }
 
@@ -31,14 +81,11 @@ Task<bool> claim_version(Kv& kv, Allotment& allotment) {
 }
 
 Task<> release_version(Kv& kv, Allotment allotment, bool is_stored) {
+  if (is_stored) co_await record_used(kv, allotment.pack, allotment.version);
   const std::string key = key_of(allotment.pack);
   std::optional<Bytes> left;
   if (!is_stored && allotment.before > 0) left = encode(Allotted(allotment.pack, allotment.before));
   co_await kv.commit({.expect = {{key, allotment.revision}}, .changes = {{key, left}}});
-}
-
-Task<bool> allot_first_version(Kv& kv, PackId pack) {
-  co_return (co_await replace(kv, key_of(pack), {}, Allotted(pack, 1))).has_value();
 }
 
 Task<> skip_version(Kv& kv, PackId pack, uint32_t version) {
@@ -58,6 +105,7 @@ Task<> drop_allotments(Kv& kv, const ObjectSet& doomed) {
     if (co_await kv.get(key)) keys.emplace_back(key);
   }
   for (const std::string& key : keys) co_await kv.commit({.changes = {{key, std::nullopt}}});
+  co_await drop_used(kv, doomed);
 }
 
 }  // namespace varve

@@ -246,8 +246,9 @@ TEST(Damage, AGroupThatBeginsToLeanOnADamagedPackDuringTheCheckIsNamedToo) {
     co_await site.admin.call_leader("late", MoveLogRequest{.copies = log.copies}, kPatience);
     const auto etcd = site.kv.attach();
     for (const auto& [key, content] : co_await added_by(site.fill("g", 1), store, "packs/")) {
-      store.objects()[key] = Bytes(std::string(content.size(), 'x'));    // Nothing leans on one that is gone.
-      co_await allot_first_version(*etcd, parse_pack_key(key).value());  // So the journals cannot cure it.
+      store.objects()[key] = Bytes(std::string(content.size(), 'x'));  // Nothing leans on one that is gone.
+      // So the journals cannot cure it.
+      co_await skip_version(*etcd, parse_pack_key(key).value(), kMaxPackVersion);
     }
     site.hook = gate.before("commit collection/generation");
     CheckReport report;
@@ -269,7 +270,7 @@ TEST(Damage, HealingThatWaitsForHostsDoesNotHoldUpAnOrderedCollection) {
       co_await site.create(group, {.keep_all = 1min});
       for (const auto& [key, content] : co_await added_by(site.fill(group, group[0]), store, "packs/")) {
         store.objects().erase(key);
-        co_await allot_first_version(*etcd, parse_pack_key(key).value());
+        co_await skip_version(*etcd, parse_pack_key(key).value(), kMaxPackVersion);
       }
     }
     EXPECT_TRUE((co_await site.check()).damage.at(0).spoils.at(0).is_unhealed);

@@ -4,7 +4,6 @@
 #include "stored/timeline/objects.h"
 #include "unit/collect/flapping_disk.h"
 #include "unit/collect/packs.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -80,21 +79,6 @@ TEST(Rebuild, IsTriedAgainOnceTheNodesWithThoseWritesAreBack) {
     co_await sleep_for(10s);
     co_await site.check();
     co_await site.expect_exact(point);
-  });
-}
-
-TEST(KnownIssue, RewrittenPackIsNotStoredAgainFromTheJournals) {
-  expect_known_issue("it was not stored again", [](bool is_lost_twice) {
-    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
-      co_await site.create("g");
-      co_await site.fill("g", 1);
-      for (int loss = 0; loss < (is_lost_twice ? 2 : 1); ++loss) {
-        co_await site.restart_each();
-        std::erase_if(store.objects(), [](const auto& object) { return object.first.starts_with("packs/"); });
-        const CheckReport report = co_await site.check();
-        EXPECT_FALSE(report.damage.at(0).cure.empty()) << "it was not stored again";
-      }
-    });
   });
 }
 
