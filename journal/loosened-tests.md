@@ -253,9 +253,31 @@ A model that had written none of these read them. The simulator's `give-up` befo
 | A pause excuses refusals for as long as that node is starved of processor time | Wider, but only for the groups that it led, and only for refusals. Labels are judged as before |
 | A gap may reach back over moments that the log called unproven, also after a failover with one silent copy | Wider, since such a failover now leaves doubt. A moment that was served as exact still may not be taken back |
 
-Nobody else has read this one: `test_collection_runs_by_itself...` waits 120 s, and not 60. It failed once in nine runs, when two hollowings each waited 30 s for a listing.
+`test_collection_runs_by_itself...` waits 120 s, and not 60. It failed once in nine runs, when two hollowings each waited 30 s for a listing.
 
 `Proof.APrimaryThatAloneWentBack...` failed in about one seed of seven, whenever the log had heard of writes that the power cut took from the state directory. The start then cannot judge its pages, and the comparison finds the revert.
 It now runs twice: with those writes noted, and the old assertions at once; and as before, with the same assertions after the comparison. The second is looser. The log could keep those ranges longer, but each catalogue would then carry thousands.
 
 `Folds.UnderLoadTheVolumeThatSavesMostIsServedFirst` counts the volumes that are served, and not their folds. A second model read it: that is looser by one fold, bears only on CPU time, and still asks for the order.
+
+## After reduction moved to all cores
+
+A model that had written none of them read every change to an existing test, judge or harness from `54f7cbe6` to `eee09fd0`. That includes the last two rows and three paragraphs above. It ran nothing.
+None lets wrong bytes pass as exact.
+
+| Weaker | Verdict |
+| --- | --- |
+| `Proof.APrimaryThatAloneWentBack...` | Its old input now gets 30 s for the comparison, and only an easier input must be found at the start. The primary must still be kept, and the gap must still open. But nothing judges the moments between the start and the finding. The test was changed, and the product was not |
+| `test_collection_runs_by_itself...` waits 120 s | Raised after it failed. The reason holds: two listings that are 30 s late cannot fit in 60 s. It asks for the same bytes, and the slowness is [a known issue](bugs/gc-takes-minutes-under-faults.md#late-listings) |
+| A gap may reach back over unproven moments | Wider than its row says: neither excuse asks whether a copy was silent. One goes by the log's own list of unproven stretches. A moment that was restored as exact still fails both |
+| A pause excuses refusals while its node is starved | As its row says. It also applies if the starving begins just after the node has found out, so a needless refusal of up to 15 s for each such fault would pass |
+| The tests of `EffortDial` are given loads, where they timed batches | The dial's input changed, and its scenarios are kept, but for the rule on fine anchors that is gone. The effort no longer feeds back into the load, so they would not see it swing |
+| A lab fixes `node.cache_size` at the old default | Its tests are the same, but none of them now runs with the default size |
+
+| As strict | Verdict |
+| --- | --- |
+| `SpareTimeTest.AThreadLeavesTheIdleClass...` waits for that | The documented step changed. The 40 ms that the header promises are not asserted |
+| Two tests of `plan` name the old default rate, and one expects twice the memory | The same sums. The table of marks has doubled |
+| `Folds.WritesThatWereBeingUnfoldedAtACrash...` ends another batch meanwhile | Stricter |
+| `scripts/races` runs the lanes on real threads | Stricter |
+| Two tests of `Damage` use up all of a pack's versions, and not only its first | That still puts it beyond healing, and no assertion changed. `RebuildVersions` replaces the known issue |
