@@ -61,6 +61,8 @@ With the lanes and the newer unfolder, and one thing changed at a time. These ru
 | Half the marks, in a table of 0.4% of the flash | 5.58 | 21.3 | 0.26, 0.37 |
 | Recalled slices keep only 15% of a full memory | 6.03 | 21.3 | 0.31, 0.36 |
 
+On a second capture, which decided nothing, one run with `--in-flight 3` gave **6.36** at 25 CPU s/GB. Every write was read back and compared, and nothing was downloaded.
+
 Codecs, on 17 KB of each stream's text:
 
 | | Redis | Logs | PostgreSQL | CPU s/GB on Redis, in and out |
