@@ -44,6 +44,15 @@ uint8_t* put(uint8_t* out, std::span<Item> items) {
   return std::copy_n(reinterpret_cast<const uint8_t*>(items.data()), items.size_bytes(), out);
 }
 
+// Writes the item as it lies in memory, but with zeros for all that is not among `fields`. Padding holds
+// whatever was there before, and would make a compressed slice's size a matter of chance.
+uint8_t* put_fields(uint8_t* out, const auto& item, const auto&... fields) {
+  const auto address = [](const auto& part) { return reinterpret_cast<const uint8_t*>(&part); };
+  std::fill_n(out, sizeof item, 0);
+  (std::copy_n(address(fields), sizeof fields, out + (address(fields) - address(item))), ...);
+  return out + sizeof item;
+}
+
 template <class Item>
 std::vector<Item> take(ByteView& rest, size_t count) {
   std::vector<Item> items(count);
@@ -88,7 +97,17 @@ Head head_of(const SliceDraft& draft, SliceOrigin origin) {
 // `slice` has room for kMaxSliceSize. Returns how much of it is used.
 uint32_t store(const SliceDraft& draft, Head head, SlicePacking packing, uint8_t* slice) {
   uint8_t* body = slice + sizeof head;
-  uint8_t* out = put(put(put(body, std::span(draft.names)), std::span(draft.runs)), std::span(draft.pages));
+  uint8_t* out = body;
+  for (const FrameName& name : draft.names) {
+    const auto& [id, content] = name;
+    out = put_fields(out, name, id.pack.writer, id.pack.serial, id.frame, content.pack.writer,
+                     content.pack.serial, content.offset, content.length);
+  }
+  for (const Run& run : draft.runs) {
+    const auto& [end, shift, home, root, trips, copies] = run;
+    out = put_fields(out, run, end, shift, home, root, trips, copies);
+  }
+  out = put(out, std::span(draft.pages));
   for (const ByteView part : draft.content) out = put(out, part);
   if (packing == SlicePacking::kCompressed) head.compressed = compress_in_place({body, out});
   const size_t size = stored_size(head);
