@@ -128,3 +128,8 @@ It costs up to 16 GETs side by side, and only while a proof is missing. A delete
 
 Two buckets still pass. One has two stamps and that many objects. The other has the label, all three stamps and one object, since a new group's own look (`find_witness`) still asks for one.
 Asking for over half there would stop every new group once `packs/` or `timelines/` is lost.
+
+## A catalogue that went astray
+
+In seed 757 of `4dfe1559` the store lost its disk after a commit had been examined, took the catalogue, and had its disk back before the confirmation. That found the last catalogue and the commit's objects, so the moment was called shipped,
+though a reader of the store alone did not find it. The confirmation now asks for the new catalogue's copy too. It costs one more read for each commit, beside the others.

@@ -145,7 +145,12 @@ Task<> BucketProof::confirm(const CatalogueRecord& record, Age age) {
   const bool has_own_objects = record.objects.sequence == catalogue.sequence;
   bool follows = false;
   bool is_shared = false;
-  co_await side_by_side({[&] { return tenancy_.vouch_for(catalogue); },
+  // It may have gone to a store without its disk, which has that back by now.
+  const auto require_catalogue = [&]() -> Task<> {
+    if (age == Age::kNew && !co_await has_object(bucket_, key))
+      throw Error(ErrorCode::kUnavailable, "the bucket lacks the catalogue that it has just taken");
+  };
+  co_await side_by_side({[&] { return tenancy_.vouch_for(catalogue); }, require_catalogue,
                          [&] { return series.supersede(catalogue.sequence); },
                          [&]() -> Task<> { is_shared = co_await do_others_have(key, age == Age::kNew); },
                          [&]() -> Task<> {

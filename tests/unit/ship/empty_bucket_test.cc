@@ -67,6 +67,26 @@ TEST(EmptyBucket, GetsNoRosterFromACollectionThatIsUnderWay) {
   }
 }
 
+TEST(EmptyBucket, ACatalogueThatWentThereIsNotCalledShipped) {
+  simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    co_await site.create("g");
+    co_await site.fill("g", 1);
+    co_await site.write("g", 0, noise(kKiB, 2));
+    const KnownPoint point = co_await site.point("g");
+    int to_lose = 2;  // The catalogue and its copy.
+    site.hook = [&](Request request) -> Task<> {
+      if (request.is_done && request.what.starts_with("put catalogues/") && to_lose-- > 0)
+        store.objects().erase(request.what.substr(request.what.find(' ') + 1));
+      co_return;
+    };
+    co_await site.admin.call_leader("g", WaitShippedRequest{.patience = 30s}, 35s);
+    site.hook = {};
+    EXPECT_LE(to_lose, 0);
+    const auto direct = store.attach();
+    EXPECT_GE((co_await find_catalogue({*direct, site.key}, "g")).state.time, point.time);
+  });
+}
+
 // The store loses its disk while an upload that begins with `key` is on its way.
 Task<Objects> empty_under(Site& site, sim::SimStore& store, std::string key, Task<> cause) {
   Gate gate;
