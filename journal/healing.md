@@ -155,3 +155,22 @@ What is left:
 - Only segments say where a write lay in a pack. Once thinning has dropped them, the journals are of no use, whether the pack was hollowed or not. This is by reading.
 - If an earlier release or cluster hollowed the pack and every version is lost, only the note is left, so the rebuild takes version 7. That key was used only if all seven were. Either content then serves every point.
 - A pack may be rebuilt without its end, once a timeline object has been lost for two checks. If both come back, readers still take the higher version, unless the lower is 0. A check rebuilds it again if it can, and `gc` says which to delete.
+
+## A lost version that comes back
+
+A model tester lost a pack of deltas, which was healed as version 1. `gc` rightly deleted the base that only version 0 leaned on. Then version 0 came back. Readers prefer it, so restores exited with 6, though version 1 was whole.
+
+| Option | |
+| --- | --- |
+| Prefer the highest version | Seven more requests for each pack of every read |
+| Keep the bases of a lost version | Its directory is lost with it, so nothing names them |
+| **Before a reader calls data damaged, it tries the pack's other versions** | Built, in `other_versions.cc`. A read that succeeds makes the same requests as before |
+
+The error names the base, which has no other version. So the reader goes up from the blamed pack to the nearest that lean on it and have one, and reads again with caches of its own. Each version is tried once, and pieces are verified as ever.
+If none serves, or the store fails meanwhile, the first error stands.
+
+What is left:
+
+- The choice is not remembered. While both versions are stored, each such read first fails and then asks for eight keys of each suspect pack, as does a read of real damage. Second tries run one at a time. Not timed.
+- Not every combination of versions is tried. A read may still fail if it reaches a sound pack that leans on the blamed one, and whose other version is damaged.
+- What reads only directories, or borrows bases for new deltas, still takes version 0.

@@ -12,6 +12,9 @@ class FrameSource {
  public:
   FrameSource(Bucket bucket, size_t memory, Urgency urgency, Pool pool = Pool::kCompute);
 
+  const Bucket& bucket() const { return bucket_; }
+  Urgency urgency() const { return urgency_; }
+
   Task<std::shared_ptr<const PackTail>> tail(PackId pack);
   Task<std::shared_ptr<const BlockSums>> block_sums(PackId pack);
 
@@ -28,6 +31,9 @@ class FrameSource {
 
   // For the contents of folds, while they are gathered and refolded.
   Task<Semaphore::Permit> room_for_folds(size_t bytes) { return bytes_unfolded_.acquire(bytes); }
+
+  // A read of other versions has caches of its own, so only one runs at a time.
+  Task<Semaphore::Permit> turn_for_other_versions() { return other_versions_.acquire(); }
 
   // As PackReader's.
   Task<Prefetched> prefetch(std::span<const Piece> pieces);
@@ -78,6 +84,7 @@ class FrameSource {
   Semaphore bytes_unopened_;
   Semaphore bytes_unfolded_;
   Semaphore frames_in_use_;
+  Semaphore other_versions_{1};
   Semaphore next_ahead_{1};
   size_t most_ahead_;
   Semaphore bytes_ahead_{most_ahead_};

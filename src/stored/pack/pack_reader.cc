@@ -4,6 +4,7 @@
 
 #include "base/runtime/offload.h"
 #include "base/runtime/scope.h"
+#include "stored/pack/other_versions.h"
 #include "stored/pack/read_parts.h"
 
 namespace varve {
@@ -27,7 +28,17 @@ Task<std::vector<Bytes>> PackReader::read(std::span<const Piece> pieces) {
 }
 
 Task<std::vector<Bytes>> PackReader::read(std::span<const PiecePart> parts, Fetching how) {
-  return read_parts(*frames_, parts, how);
+  std::exception_ptr damage;
+  PackId blamed;
+  try {
+    co_return co_await read_parts(*frames_, parts, how);
+  } catch (const PackError& error) {
+    damage = std::current_exception();
+    blamed = error.pack();
+  }
+  auto contents = co_await read_from_other_versions(*frames_, memory_ / 4, parts, how, blamed);
+  if (!contents) std::rethrow_exception(damage);
+  co_return *std::move(contents);
 }
 
 Task<> PackReader::stream(std::span<const Piece> pieces, std::function<Task<>(size_t, Bytes)> deliver) {

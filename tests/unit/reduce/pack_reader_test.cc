@@ -229,6 +229,50 @@ TEST_F(PackReaderTest, ReadsDeltasOfAPackThatWasCutIntoOtherFrames) {
   }
 }
 
+TEST_F(PackReaderTest, TriesOtherVersionsOfPacksWhoseBasesAreGone) {
+  world_.run([&]() -> Task<> {
+    std::vector<Piece> pieces;
+    Chain written;
+    std::set<PackId> bases;
+    for (uint64_t seed = 1; seed <= 2; ++seed) {
+      const auto node = start_node(nullptr);
+      Content content = noise(300'000, seed);
+      bases.insert((co_await ship(*node, {write_at(0, content)})).packs[0].id);
+      for (size_t at = 0; at < content.size(); at += 1000) content[at] ^= 1;
+      const Shipped delta = co_await ship(*node, {write_at(0, content)});
+      const NewPack& pack = delta.packs[0];
+      store_as_literals(bucket_, key_, pack.id, content, {content.size()});
+      bucket_.objects()[pack_key(pack.id)] = flatten(pack.content);
+      pieces.insert(pieces.end(), delta.recipes[0].begin(), delta.recipes[0].end());
+      written.push_back(delta.writes[0].content);
+    }
+    for (const PackId base : bases) bucket_.objects().erase(pack_key(base));
+    PackReader reader(*store_, key_);
+    EXPECT_TRUE(flatten(co_await reader.read(pieces)) == flatten(written));
+    const PiecePart part{pieces[0], 100, 1000};
+    EXPECT_TRUE(flatten(co_await reader.read({&part, 1}, Fetching::kLeastBytes)) ==
+                written[0].slice(100, 1000));
+
+    bucket_.damage(pack_key(pieces[0].pack, 1), 500);
+    EXPECT_TRUE(bases.contains((co_await blamed_by(reader.read(pieces))).value_or(PackId{})));
+  });
+}
+
+TEST_F(PackReaderTest, TriesEachVersionOfADamagedPack) {
+  world_.run([&]() -> Task<> {
+    const auto node = start_node(nullptr);
+    const Shipped shipped = co_await ship(*node, {write_at(0, noise(100'000, 1))});
+    const PackId pack = shipped.packs[0].id;
+    const Bytes sound = flatten(shipped.packs[0].content);
+    bucket_.objects()[pack_key(pack, 1)] = sound;
+    bucket_.objects()[pack_key(pack, 2)] = sound.slice(0, 1000);
+    bucket_.damage(pack_key(pack), 500);
+    co_await expect_exact(shipped);
+    bucket_.objects().erase(pack_key(pack));
+    co_await expect_exact(shipped);
+  });
+}
+
 TEST(PackKey, ParsesOnlyItsOwn) {
   const PackId pack{0xfedcba9876543210, 77};
   EXPECT_EQ(parse_pack_key(pack_key(pack)), pack);

@@ -1,0 +1,14 @@
+// Before a reader calls data damaged, it tries the pack's other versions. See journal/healing.md.
+#pragma once
+
+#include "stored/pack/frame_source.h"
+
+namespace varve {
+
+// For `parts` whose read from `usual` has failed and blamed a pack. Reads them with other versions of that
+// pack, or of those that lean on it. Nothing if none serves. It uses `memory` beside that of `usual`.
+Task<std::optional<std::vector<Bytes>>> read_from_other_versions(FrameSource& usual, size_t memory,
+                                                                 std::span<const PiecePart> parts,
+                                                                 Fetching how, PackId blamed);
+
+}  // namespace varve
