@@ -67,14 +67,18 @@ Dropping the UUID was not enough. Reading found two more ways in, which a clone 
 
 The tests are `Lineage.AnOldCloneIsRefusedThoughItsOriginalIsSilent`, `Lineage.ACloneThatHasStartedAloneIsRefusedOnceItReachesTheLog` and `Blackout.WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites`.
 
-### Two refusals that were wrong
+### Three refusals that were wrong
 
-A note is behind only if the log has heard that a copy of it durably held more: a later session, or a later write. No power cut can leave that, so a power cut never needs an operator. The first version broke this twice.
+A note is behind only if the log has heard that a copy of it durably held more: a later session, or a later write. No power cut can leave that, so a power cut never needs an operator. The first version broke this three times.
 
 | Refused | Why | Now |
 | --- | --- | --- |
 | A disk that had lied about a sync, after a power cut amid writes | To catch a very recent clone, a note that trailed the acknowledged writes counted only if a sampled page matched. Every busy host's note trails them, so a sample was deciding a refusal | That check is gone. The sample opens a gap, and the moment before is pinned |
 | A running host, after all nodes had gone back with their memory | A deposed leader described a log that lacked the volume. The splitter set its count of writes back for that log, its attachment failed, and the true log then found the count behind. The simulator found it | The count goes back only once the attachment holds. Keeping the old count in memory would not have outlasted a crash in between |
+| An untouched host, after the log had lost its end twice (seed 1312) | The first loss set its count back from 58 to 14, and it went on to 51. The bucket had some of the lost writes, so the second loss left the log at their end, where 53 was noted. The two numbers named different writes | A count is compared only with one of the same numbering. The note keeps where its count last went back, and how far it had come: `Note::recount`. The test is `Blackout.ALogThatIsBackAtItsOldCountRefusesOnlyAClone` |
+
+The third took a new field. Ignoring the count of a log that has lost its end lets clones in. The note's times go on while a host is cut off, and its position moves only at the next checkpoint.
+Never using a number twice would be cleaner, but changes what an attachment means in the stored log.
 
 ### What is left
 

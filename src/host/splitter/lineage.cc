@@ -15,7 +15,7 @@ bool has_points(const VolumeView& view) {
 // The volume has gone on without this copy of its note. A log that has lost its session still shows that.
 bool is_behind(const Note& note, const VolumeView& view) {
   const std::optional<Objection> objection = object_to_log(note, view, true);
-  return view.state.noted > note.acknowledged || (objection && objection->outdates_note);
+  return lacks_noted_write(note, view) || (objection && objection->outdates_note);
 }
 
 // Waiting would not mend it.

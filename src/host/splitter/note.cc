@@ -13,6 +13,11 @@ bool began_before_ours(const Note& note, const VolumeView& view) {
   return view.group.id == note.group && view.state.session_began <= note.synced.position;
 }
 
+// The log's numbers then name other writes than `note.acknowledged` does.
+bool began_before_recount(const Note& note, const VolumeView& view) {
+  return view.group.id == note.group && view.state.session_began < note.recount.position;
+}
+
 // For a note of 0.1.0, which also named a device by its number if it had no other name.
 void upgrade(Note& note) {
   const Stamp stamp = std::exchange(note.stamp, {});
@@ -40,6 +45,10 @@ bool log_ends_with_ours(const Note& note, const VolumeView& view) {
   return volume.session_began != Position{} && began_before_ours(note, view);
 }
 
+bool lacks_noted_write(const Note& note, const VolumeView& view) {
+  return view.state.noted > (began_before_recount(note, view) ? note.recount.write : note.acknowledged);
+}
+
 std::optional<Objection> object_to_log(const Note& note, const VolumeView& view, bool knows_last_write) {
   if (view.id == VolumeId{}) return Objection{"the group does not have it"};
   if (view.state.session == Session{}) return Objection{"the cluster has lost some of its history"};
@@ -49,9 +58,10 @@ std::optional<Objection> object_to_log(const Note& note, const VolumeView& view,
     return Objection{"another splitter has protected it since, or this host has gone back to a snapshot",
                      false, was_ours, true};
   }
+  if (began_before_recount(note, view)) return Objection{"the cluster has lost its attachment", true};
   // The next record is the detach or a later session's vouch. A state of 0.1.0 takes it for a change.
   const bool ran_after_stop = note.stopped && !note.ahead && view.state.last_change() > note.acknowledged + 1;
-  if (view.state.noted > note.acknowledged || ran_after_stop)
+  if (lacks_noted_write(note, view) || ran_after_stop)
     return Objection{"its state directory has gone back to a snapshot", false, true, true};
   if (view.state.last_write < note.acknowledged) return Objection{"the cluster has lost saved writes", true};
   if (view.state.doubt == Doubt::kStrong && !knows_last_write)

@@ -105,6 +105,10 @@ struct Note {
 
   Epoch epoch;  // It has vouched in no later one.
 
+  // After a loss, numbers of writes are used again. `acknowledged` last went back in the session that began
+  // at this position, and had reached this write in earlier ones.
+  Watermark recount;
+
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {
     if (!rollback_promises.empty()) rolled_back.clear();
@@ -130,6 +134,9 @@ struct Objection {
 
 // Whether the volume's last records in the log are this primary's, even if later ones are lost.
 bool log_ends_with_ours(const Note& note, const VolumeView& view);
+
+// Whether the log has heard that a copy of this note durably held a later write.
+bool lacks_noted_write(const Note& note, const VolumeView& view);
 
 // `knows_last_write` says that no write was acknowledged after `note.acknowledged`.
 std::optional<Objection> object_to_log(const Note& note, const VolumeView& view, bool knows_last_write);

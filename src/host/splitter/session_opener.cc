@@ -49,8 +49,9 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   const uint64_t lineage = note_.lineage;
   if (!returns || !is_served || view.state.clean_at > attached_at_)
     co_await lineage_.claim(view, is_served, patience);
-  const bool is_same_volume =
-      note_.lineage == lineage && note_.group == view.group.id && (returns || view.retired_at == Timestamp{});
+  const bool is_same_lineage = note_.lineage == lineage && note_.group == view.group.id;
+  const bool is_same_volume = is_same_lineage && (returns || view.retired_at == Timestamp{});
+  if (!is_same_lineage) note_.recount = {};
   const WriteId counted = note_.acknowledged;
   co_await judge(view, knows_last_write);
   // A deposed leader may have described the volume, and the true log would find a lower count behind. So the
@@ -73,8 +74,12 @@ Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Du
   replica_.asked_at = runtime().wall_time();
   view = co_await cluster.call_leader(name.group, request, patience);
   if (goes_back) note_.acknowledged = std::max(recounted, std::min(counted, view.state.noted));
+  // A log that has gone back with etcd may use positions again, and this session has the present numbering.
+  note_.recount.position = std::min(note_.recount.position, view.state.session_began);
   // The log may have been through a recovery in between.
   co_await judge(view, knows_last_write);
+  if (is_same_lineage && note_.acknowledged < counted)
+    note_.recount = {view.state.session_began, std::max(counted, note_.recount.write)};
   replica_.hear_time(view.time);
   remember({{view.state.last_write, view.state.write_hash}});
   volume_ = view.id;

@@ -1,5 +1,6 @@
 // The host loses power together with every node, whose disks may come back short.
 #include "estate.h"
+#include "node/log/placement.h"
 
 namespace varve::splitter {
 namespace {
@@ -484,6 +485,52 @@ TEST(Blackout, WithTheLogsEndLostAPrimaryGetsNoneOfAnothersWrites) {
     co_await site.host.start();
     co_await site.host.volume().wait_until_started();
     EXPECT_TRUE(site.host.primary->content() == ours);
+  });
+}
+
+// The nodes lose writes that are shipped but not yet released, so the host uses their numbers again. Then the
+// release lands and the nodes lose all that followed, so the log ends with the higher count once more.
+TEST(Blackout, ALogThatIsBackAtItsOldCountRefusesOnlyAClone) {
+  at_site([](Site& site) -> Task<> {
+    Estate& estate = site.estate;
+    const auto describe = [&] {
+      return estate.admin.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 30s);
+    };
+    const std::string key = released_key((co_await describe()).group.id);
+    const auto etcd = estate.etcd.attach("admin");
+    const auto release = [&](const GroupState& state) {
+      return etcd->commit({.changes = {{key, encode(state)}}});
+    };
+    co_await estate.ship();
+    co_await sleep_for(1s);
+    const GroupState early = (co_await load<GroupState>(*etcd, key)).value;
+    site.copy_disks(false);
+    co_await site.host.scribble(100);
+    TestHost clone(estate);
+    clone.primary = std::make_unique<sim::SimPrimary>(*site.host.primary);
+    clone.state.put_back(site.host.state.take_copy());
+    co_await site.host.scribble(100);
+    co_await sleep_for(1s);
+    co_await estate.ship();
+    co_await sleep_for(1s);
+    const GroupState late = (co_await load<GroupState>(*etcd, key)).value;
+
+    estate.store.faults().down = true;
+    co_await release(early);
+    co_await site.restart_nodes();
+    co_await site.write(kFirst);
+    co_await sleep_for(1s);
+    const WriteId recounted = (co_await describe()).state.last_write;
+
+    site.host.power_cut();
+    co_await release(late);
+    co_await site.restart_nodes();
+    estate.store.faults().down = false;
+    EXPECT_GT((co_await describe()).state.noted, recounted);
+    EXPECT_EQ(co_await failure_of(clone.start()), ErrorCode::kUsage);
+    clone.kill();
+    co_await site.host.start();
+    co_await site.host.expect_mirrored();
   });
 }
 
