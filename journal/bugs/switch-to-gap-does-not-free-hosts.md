@@ -43,3 +43,20 @@ A model tester cut a log's two nodes off from everything but the operator. The h
 A reader whose leader has no etcd now asks the other nodes for such vouches, and refuses what comes after one. If it reaches no node that has etcd, only the warning is left.
 
 In that partition, `varve group set` also gave up in 3 of 9 calls, after waiting for the two nodes without etcd. That is open.
+
+## A gap that reached back past the vouch
+
+Seed 473 at `66565bc5` said that a moment "was a point, and is none any more". A failover had cast doubt on a silent host of a `slow` group at 2.2 s, so later moments were served as unproven.
+The host then vouched in etcd up to 10.9 s, and wrote alone. Its gap began at 2.2 s, though the log lacked nothing.
+
+Writing alone sets `found_loss`, which takes the gap back to the start of any doubt, as it must for a host that was given up. That had cost nothing, since the vouch that allows going alone also ended the doubt. One in etcd does not.
+
+| Option | |
+| --- | --- |
+| The vouch in etcd ends the doubt, or moves its start | Nobody has compared it with the log. A loss that is found later would no longer reach back |
+| The log keeps `found_loss` from reaching past a vouch | The flag also stands for a real loss, and a host that was given up has a vouch later than its going alone |
+| Excuse it in the judge | The manual lets only a finding turn unproven moments into a gap |
+| **The splitter repeats that vouch in the log, before its lapse** | It has just compared the log with what it acknowledged. The log already handles a vouch that was long on its way |
+
+It adds about 25 lines, and nothing stored changes. `SwitchToGap.GoingAloneInDoubtTakesBackNoMomentFromBeforeTheVouch` fails without it.
+If the splitter restarts before it returns, or its host is given up, the gap still begins where the doubt did. That refuses moments which were unproven, and none that was exact.

@@ -182,6 +182,7 @@ Task<> Protection::join() {
     co_await std::move(following);
   }
   replica_.trust();
+  if (can_end_doubt_before_gap(view.state)) co_await repeat_vouch_of_etcd();
   const bool lapsed = admit_differences(view);
   co_await vouch();
   if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {

@@ -101,6 +101,8 @@ class Protection {
   Task<> until_allowed_to_go_alone();
   Task<> vouch();
   Task<> vouch_in_etcd();
+  bool can_end_doubt_before_gap(const VolumeState& volume) const;
+  Task<> repeat_vouch_of_etcd();
   Task<> keep_copying();
   Task<> copy();
   Task<> wait_for_calm();

@@ -70,11 +70,26 @@ Task<> Protection::vouch_in_etcd() {
   const Instant asked = now();
   NoteVouchRequest request = log_->vouch_for_etcd();
   request.waited = asked - replica_.path.waiting_since().value_or(asked);
-  const std::optional<Duration> max_stall =
+  const std::optional<SavedVouch> saved =
       co_await replica_.host.cluster.call_any_able(request, kPatience, Lane::kControl);
-  if (!max_stall || withdrawn_at_ >= asked || now() < stays_until_) co_return;
-  note_.max_stall = max_stall;
+  if (!saved || withdrawn_at_ >= asked || now() < stays_until_) co_return;
+  note_.max_stall = saved->max_stall;
+  if (history_ == History::kWhole && !has_to_copy()) replica_.vouched_in_etcd = saved->until;
   co_await replica_.ledger.save();
+}
+
+// A vouch in etcd ends no doubt, as nobody has compared it with the log. Attaching has done that. But if the
+// log takes a later moment for vouched, the host was given up, and may have been alone by then.
+bool Protection::can_end_doubt_before_gap(const VolumeState& volume) const {
+  return replica_.path.is_alone() && volume.doubt != Doubt::kNone && volume.vouched_until &&
+         volume.vouched_until <= replica_.vouched_in_etcd;
+}
+
+// Without this, the gap for what it wrote alone would begin where the doubt did.
+Task<> Protection::repeat_vouch_of_etcd() {
+  co_await log_->keep_epoch();
+  const Vouch promise{replica_.vouched_in_etcd, note_.recheck.has_value(), was_away_ || has_stood_still()};
+  if (promise.until) log_->append(make_record(RecordKind::kVouch, encode(promise)));
 }
 
 // The note may allow going alone only while the log knows of it: so from after a vouch that says so is

@@ -29,6 +29,7 @@ void Replica::distrust(Objection why) {
   ledger.note().ahead = true;
   ledger.note().found_loss = ledger.note().found_loss || why.shows_loss;
   ledger.note().recheck.reset();
+  vouched_in_etcd.reset();
   if (why.shows_outside_change) {
     was_changed_while_away = true;
     is_note_outdated_ = is_note_outdated_ || why.outdates_note;

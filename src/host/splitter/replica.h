@@ -90,6 +90,9 @@ class Replica {
   uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.
 
+  // The time of its last vouch there, unless history lacked something then or has been distrusted since.
+  std::optional<Timestamp> vouched_in_etcd;
+
  private:
   struct Heard {
     Timestamp time;

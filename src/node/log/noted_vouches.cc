@@ -26,7 +26,7 @@ Task<> require_owner(Kv& kv, std::string host, NoteVouchRequest request, Placeme
     throw Error(ErrorCode::kDenied, "{} has no such volume in {}", host, placement.group);
 }
 
-Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequest request) {
+Task<NoteVouchRequest::Reply> note_vouch(Kv& kv, std::string host, NoteVouchRequest request) {
   const std::string key = placement_key(request.group);
   for (int tries = 0; tries < kMostTries; ++tries) {
     auto [placement, revision] = co_await load<Placement>(kv, key);
@@ -36,7 +36,8 @@ Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequ
     const auto is_same = [&](const NotedVouch& each) {
       return is_new(each) && each.volume == request.volume;
     };
-    if (std::ranges::any_of(placement.vouches, is_same)) co_return group.policy.max_stall;
+    if (const auto same = std::ranges::find_if(placement.vouches, is_same); same != placement.vouches.end())
+      co_return SavedVouch{group.policy.max_stall, same->until};
     // The host has not written alone yet, so it vouches for every moment that was called exact.
     const Versioned<LogNote> note = co_await load_note(kv, group.id, placement);
     placement.vouches.push_back({request.volume, request.session, std::max(request.until, note.value.time),
@@ -45,7 +46,7 @@ Task<std::optional<Duration>> note_vouch(Kv& kv, std::string host, NoteVouchRequ
                          .changes = {{key, encode(placement)}}};
     if (!co_await kv.commit(std::move(change))) continue;
     spdlog::info("{}: etcd has saved the vouch of {}, which may now go on alone", group.name, host);
-    co_return group.policy.max_stall;
+    co_return SavedVouch{group.policy.max_stall, placement.vouches.back().until};
   }
   throw Error(ErrorCode::kUnavailable, "the placement keeps changing");
 }
@@ -66,7 +67,7 @@ void serve_vouches(LogContext& context, RpcServer& server) {
     return load_new_vouches(context.kv, request.group);
   });
   server.handle<NoteVouchRequest>(
-      {Role::kHost}, [&context](Identity host, NoteVouchRequest request) -> Task<std::optional<Duration>> {
+      {Role::kHost}, [&context](Identity host, NoteVouchRequest request) -> Task<NoteVouchRequest::Reply> {
         // Every stalled volume of a `slow` group keeps asking, which must not load etcd.
         const auto is_allowed = [&](const auto& entry) { return allows(entry.second, request); };
         if (std::ranges::none_of(context.directory.groups().all(), is_allowed)) co_return std::nullopt;

@@ -6,6 +6,7 @@
 namespace varve::splitter {
 namespace {
 
+using testing::Field;
 using testing::Optional;
 
 Task<std::optional<ErrorCode>> try_a_write(TestHost& host) {
@@ -42,6 +43,59 @@ TEST(SwitchToGap, FreesAHostWhoseLogHasNoLeader) {
   }
 }
 
+struct DoubtedSilence {
+  Timestamp before;  // It was served, as unproven, before the host had leave to go alone.
+  Timestamp alone;
+};
+
+// A failover casts doubt on a host that is cut off. It then reaches only etcd, writes alone, and is cut off
+// again.
+Task<DoubtedSilence> go_alone_in_doubt(Estate& estate, TestHost& host) {
+  co_await host.protect();
+  const LogStatus log = co_await estate.admin.call_leader("g", LogStatusRequest{}, 5s);
+  host.cut_off();
+  estate.machines.at(log.leader).node.reset();
+  co_await sleep_for(5s);
+  DoubtedSilence silence{co_await Estate::moment()};
+  co_await estate.restore(silence.before);
+  EXPECT_NE((co_await estate.state()).volumes.begin()->second.doubt, Doubt::kNone);
+  estate.machines.at(log.copies.at(1)).node.reset();
+  estate.network.heal();
+  co_await estate.admin.call_any(SetPolicyRequest{log.group, kGapPolicy}, 10s);
+  EXPECT_EQ(co_await try_a_write(host), std::nullopt);
+  silence.alone = co_await Estate::moment();
+  host.cut_off();
+  co_await estate.start_node(log.copies.at(1));
+  co_await sleep_for(10s);
+  co_return silence;
+}
+
+TEST(SwitchToGap, GoingAloneInDoubtTakesBackNoMomentFromBeforeTheVouch) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    const DoubtedSilence silence = co_await go_alone_in_doubt(estate, host);
+    estate.network.heal();
+    co_await sleep_for(10s);
+    co_await host.expect_mirrored();
+    EXPECT_EQ(co_await failure_of(estate.restore(silence.before)), std::nullopt);
+    EXPECT_THAT(co_await failure_of(estate.restore(silence.alone)), Optional(ErrorCode::kInGap));
+  });
+}
+
+TEST(SwitchToGap, WhatAHostWroteAloneInDoubtIsAGapThoughItWasGivenUp) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    const DoubtedSilence silence = co_await go_alone_in_doubt(estate, host);
+    const GiveUpRequest request{.host = "host"};
+    co_await estate.admin.call_leader("g", request, 5s);
+    co_await estate.restore(silence.alone);
+    estate.network.heal();
+    co_await sleep_for(10s);
+    co_await host.expect_mirrored();
+    EXPECT_THAT(co_await failure_of(estate.restore(silence.alone)), Optional(ErrorCode::kInGap));
+  });
+}
+
 // The host vouches in etcd and says no more, while the log goes on.
 TEST(SwitchToGap, ALeaderThatWasOnlyCutOffServesNoMomentOfTheSilence) {
   simulate([&](Estate& estate) -> Task<> {
@@ -58,7 +112,7 @@ TEST(SwitchToGap, ALeaderThatWasOnlyCutOffServesNoMomentOfTheSilence) {
     const Timestamp before = co_await Estate::moment();
     co_await estate.restore(before);
     const NoteVouchRequest request{log.group.id, id, volume.session, log.state.time, 2s};
-    EXPECT_THAT(co_await cluster.call_any(request, 10s), Optional(2s));
+    EXPECT_THAT(co_await cluster.call_any(request, 10s), Optional(Field(&SavedVouch::max_stall, 2s)));
     const Timestamp alone = co_await Estate::moment();
     EXPECT_THAT(co_await failure_of(estate.restore(alone)), Optional(ErrorCode::kInGap));
     co_await sleep_for(2min);  // The store has it by then.
