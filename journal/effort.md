@@ -74,10 +74,14 @@ Timers, signals, yields, interrupts and changes of class were a tenth of a leade
 | Every 1 ms | 4.5, 6.7, 6.7 | 1.2, 0.7, 1.6 |
 | Every 2 ms | 5.3, 6.9, 7.1 | 1.3, 1.3, 1.2 |
 | Never | 6.7, 6.9, 7.2 | 1.0, 0.6, 0.6, but a p99.9 of 1.7 to 3.4 |
-| **Staying in the class between jobs, every 1 ms** | 7.0, 7.0, 7.2 | 0.6, 0.6, 0.6, and a p99.9 of 1.3 to 2.1 |
+| Staying in the class between jobs, every 1 ms (`44323358`) | 7.0, 7.0, 7.2 | 0.6, 0.6, 0.6, and a p99.9 of 1.3 to 2.1 |
 
-The low first runs probably met other processes. So the gain is 8%, and giving way now costs about 1%. The old cost of a quarter was measured with 32 threads on 8 cores.
+The low first runs probably met other processes. So staying gains 8%, and giving way then costs about 1%. The old cost of a quarter was measured with 32 threads on 8 cores.
 The batch class at niceness 19, with slices of 0.1 ms for the loop, gave a p99 of 6.8 ms.
+
+**Staying was built, and taken out again.** On a machine with a load of over 100, nodes stopped answering for seconds, and 12 of the first 25 upgrade tests failed. Three of those tests were then run side by side with each build:
+with staying, nodes timed out nine times and hosts went on alone four times; without it, and before the lanes, never. The likely cause is that a thread of the idle class now held the pool's mutex, which the loop takes too.
+The small program had no crowded machine. So giving way still costs about 9%. A queue that the loop can fill without a lock might make staying safe.
 
 ## I/O, the loop and the allocator
 

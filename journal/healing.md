@@ -154,7 +154,7 @@ What is left:
 - Healing and hollowing share seven versions, and an upload that fails uses one up. After the last, damage is reported, and only the present is healed, from the primary.
 - Only segments say where a write lay in a pack. Once thinning has dropped them, the journals are of no use, whether the pack was hollowed or not. This is by reading.
 - If an earlier release or cluster hollowed the pack and every version is lost, only the note is left, so the rebuild takes version 7. That key was used only if all seven were. Either content then serves every point.
-- A pack may be rebuilt without its end, once a timeline object has been lost for two checks. If both come back, readers still take the higher version, unless the lower is 0. A check rebuilds it again if it can, and `gc` says which to delete.
+- A pack may be rebuilt without its end, once a timeline object has been lost for two checks. If both come back, readers still take the higher version, unless the lower is 0. A check rebuilds it again if it can, and `gc` names both.
 
 ## A lost version that comes back
 
@@ -174,3 +174,5 @@ What is left:
 - The choice is not remembered. While both versions are stored, each such read first fails and then asks for eight keys of each suspect pack, as does a read of real damage. Second tries run one at a time. Not timed.
 - Not every combination of versions is tried. A read may still fail if it reaches a sound pack that leans on the blamed one, and whose other version is damaged.
 - What reads only directories, or borrows bases for new deltas, still takes version 0.
+
+If the healed version is shorter, `gc` keeps both, and advised deleting it. It may be the only readable one, so the advice is now to move one aside and check.

@@ -16,12 +16,10 @@ namespace {
 constexpr Duration kStarved = 20ms;
 constexpr Duration kCrowdedFor = 200ms;
 
-// Set whenever the thread begins a job or offers its core.
-// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
-thread_local std::atomic<bool>* has_run = nullptr;
+thread_local std::atomic<uint64_t> offers = 0;
 
 void offer_core(int /*signal*/) {
-  if (has_run != nullptr) *has_run = true;
+  ++offers;
   sched_yield();
 }
 
@@ -67,21 +65,36 @@ class Alarm {
 
 }  // namespace
 
-// One thread's stay in the idle class.
-struct SpareTime::Stint {
-  ~Stint() { end(); }
+// One job's stay in the idle class.
+class SpareTime::Stint {
+ public:
+  explicit Stint(Alarm& alarm) : alarm_(alarm) {}
+
+  void begin(Duration offer_every) {
+    alarm_.ring_every(offer_every);
+    set_class(thread_, SCHED_IDLE);
+  }
 
   // Any thread may call this, and again.
   void end() {
-    if (!is_on) return;
-    set_class(thread, SCHED_OTHER);
-    is_on = false;
+    set_class(thread_, SCHED_OTHER);
+    alarm_.ring_every({});
   }
 
-  const pid_t thread = gettid();
-  std::atomic<bool> is_on = false;
-  std::atomic<bool> has_job = false;
-  std::atomic<bool> has_run = false;
+  // Ends it if the job has not run since the last call, and says so.
+  bool rescue_if_starving() {
+    const uint64_t count = offers_;
+    const bool is_starving =
+        std::exchange(offers_seen_, count) == count && sched_getscheduler(thread_) == SCHED_IDLE;
+    if (is_starving) end();
+    return is_starving;
+  }
+
+ private:
+  Alarm& alarm_;
+  pid_t thread_ = gettid();
+  const std::atomic<uint64_t>& offers_ = offers;
+  uint64_t offers_seen_ = UINT64_MAX;
 };
 
 SpareTime::SpareTime() {
@@ -101,35 +114,26 @@ SpareTime::~SpareTime() {
   rescuer_.join();
 }
 
+// No thread holds the mutex while it is in the idle class.
 void SpareTime::run(const std::function<void()>& job, Duration offer_every) {
   thread_local Alarm alarm;
   thread_local const bool is_able = alarm.exists() && may_leave_idle_class();
-  thread_local const auto stint = std::make_shared<Stint>();
-  if (!is_able || Instant::clock::now() < crowded_until_.load()) {
-    stint->end();
+  Stint stint(alarm);
+  std::unique_lock lock(mutex_);
+  if (!is_able || Instant::clock::now() < crowded_until_) {
+    lock.unlock();
     return job();
   }
-  has_run = &stint->has_run;
-  stint->has_run = true;
-  stint->has_job = true;
-  const Defer leave([] {
-    stint->has_job = false;
-    alarm.ring_every({});
+  if (stints_.empty()) changed_.notify_one();
+  const auto place = stints_.insert(stints_.end(), &stint);
+  lock.unlock();
+  const Defer leave([&] {
+    stint.end();
+    lock.lock();
+    stints_.erase(place);
   });
-  alarm.ring_every(offer_every);
-  if (!stint->is_on) begin(stint);
+  stint.begin(offer_every);
   job();
-}
-
-// No thread holds the mutex while it is in the idle class.
-void SpareTime::begin(const std::shared_ptr<Stint>& stint) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (stints_.empty()) changed_.notify_one();
-    stints_[std::this_thread::get_id()] = stint;
-    stint->is_on = true;
-  }
-  set_class(stint->thread, SCHED_IDLE);
 }
 
 void SpareTime::rescue_starving() {
@@ -138,14 +142,8 @@ void SpareTime::rescue_starving() {
   while (true) {
     changed_.wait(lock, [&] { return stopping_ || !stints_.empty(); });
     if (changed_.wait_for(lock, kStarved, [&] { return stopping_; })) return;
-    std::erase_if(stints_, [&](const auto& entry) {
-      const std::shared_ptr<Stint> stint = entry.second.lock();
-      if (stint && !stint->has_run.exchange(false) && sched_getscheduler(stint->thread) == SCHED_IDLE) {
-        if (stint->has_job) crowded_until_ = Instant::clock::now() + kCrowdedFor;
-        stint->end();
-      }
-      return !stint || !stint->is_on;
-    });
+    if (std::ranges::count_if(stints_, &Stint::rescue_if_starving) > 0)
+      crowded_until_ = Instant::clock::now() + kCrowdedFor;
   }
 }
 

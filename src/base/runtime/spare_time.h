@@ -4,16 +4,11 @@
 // looks again only at its next tick, milliseconds later. So a job runs in the idle class, and a timer makes
 // it offer its core again and again. That class starves on a crowded machine, so a job that gets no
 // time at all is given back its thread's own priority.
-//
-// A thread stays in the class while jobs keep coming. Woken at its own priority, it would take the core of
-// another job, which the kernel counts as idle, and leave a core that is really idle unused.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
-#include <map>
-#include <memory>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -25,27 +20,25 @@ namespace varve {
 class SpareTime {
  public:
   // A loop may wait this long for the core. Each offer costs the job some microseconds.
-  static constexpr Duration kUsualOffers = 1ms;
+  static constexpr Duration kUsualOffers = 500us;
   static constexpr Duration kEagerOffers = 100us;
 
   SpareTime();
   ~SpareTime();
 
-  // On the calling thread, which has its priority back within 40 ms of its last job. Leaving the idle class
-  // takes CAP_SYS_NICE, or an RLIMIT_NICE that allows the thread's niceness. Without either, the job just
-  // runs.
+  // On the calling thread. Leaving the idle class takes CAP_SYS_NICE, or an RLIMIT_NICE that allows the
+  // thread's niceness. Without either, the job just runs.
   void run(const std::function<void()>& job, Duration offer_every = kUsualOffers);
 
  private:
-  struct Stint;
+  class Stint;
 
-  void begin(const std::shared_ptr<Stint>& stint);
   void rescue_starving();
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::map<std::thread::id, std::weak_ptr<Stint>> stints_;
-  std::atomic<Instant> crowded_until_;
+  std::list<Stint*> stints_;
+  Instant crowded_until_;
   bool stopping_ = false;
   std::thread rescuer_;
 };

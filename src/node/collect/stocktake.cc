@@ -189,8 +189,10 @@ Task<std::vector<std::string>> Stocktake::find_superseded(CollectReport& report)
       report.downloaded_bytes += object->size();
       co_await verify_pack(bucket_.key, higher.id, *object);
       if (co_await is_longer(bucket_, lower, open_whole(bucket_.key, higher.id, *object).directory, report)) {
-        report.problems.push_back(fmt::format("{} lacks the end of {}, so both are kept: delete the first",
-                                              higher.key(), lower.key()));
+        report.problems.push_back(
+            fmt::format("{} lacks the end of {}, so both are kept. Either may be the only readable one: move "
+                        "one aside, and put it back unless `varve check --read-data` passes",
+                        higher.key(), lower.key()));
       } else {
         keys.push_back(lower.key());
       }

@@ -28,11 +28,9 @@ class SpareTimeTest : public testing::Test {
   SpareTime spare_time_;
 };
 
-TEST_F(SpareTimeTest, AThreadLeavesTheIdleClassAfterItsLastJobEvenIfThatThrows) {
+TEST_F(SpareTimeTest, AThreadLeavesTheIdleClassWithItsJobEvenIfThatThrows) {
   on_another_thread([&] {
     EXPECT_THROW(spare_time_.run([] { throw std::runtime_error("failed"); }), std::runtime_error);
-    const Instant deadline = Instant::clock::now() + 60s;
-    while (is_idle_class() && Instant::clock::now() < deadline) std::this_thread::sleep_for(1ms);
     EXPECT_FALSE(is_idle_class());
   });
 }
