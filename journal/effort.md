@@ -80,7 +80,7 @@ The low first runs probably met other processes. So staying gains 8%, and giving
 The batch class at niceness 19, with slices of 0.1 ms for the loop, gave a p99 of 6.8 ms.
 
 **Staying was built, and taken out again.** On a machine with a load of over 100, nodes stopped answering for seconds, and 12 of the first 25 upgrade tests failed. Three of those tests were then run side by side with each build:
-with staying, nodes timed out nine times and hosts went on alone four times; without it, and before the lanes, never. The likely cause is that a thread of the idle class now held the pool's mutex, which the loop takes too.
+with staying, nodes timed out 11 times and new splitters went on alone 6 times; without it, and before the lanes, never. The load was then 400, so all nine tests still failed, by long waits. The likely cause is that a thread of the idle class now held the pool's mutex, which the loop takes too.
 The small program had no crowded machine. So giving way still costs about 9%. A queue that the loop can fill without a lock might make staying safe.
 
 ## I/O, the loop and the allocator

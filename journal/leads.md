@@ -17,3 +17,8 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 | While the log's time stands still, a silent host goes unseen, and a dead rollback keeps clients out | [Both](bugs/dead-gap-host-goes-unseen-after-a-clock-correction.md) [shown and fixed](bugs/dead-rollback-keeps-clients-out-while-time-stands-still.md) |
 | A leader that is reverted with its memory has its older log believed | [Shown, and fixed in part](bugs/node-reverted-with-its-memory-cuts-the-log-short.md) |
 | The limit of 20,000 gaps | Not tried, but for the unit tests of merging them |
+
+## An epoch that vanished
+
+In seed 1312 of `66565bc5`, all nodes went back with their memory, and later lost their last 19 ms in a blackout. The next epoch then lacked all 3 s of the one before, and went on from writes that had been shipped before the first fault.
+A gap opened, so nothing wrong was served. We suspect `drop_other_logs`, and have not traced it.
