@@ -1,6 +1,6 @@
 # Writing the primary and the journals at the same time
 
-**This is a trial, and the product does not do it.** The code, its tests and its model were built on a branch that is not merged. Varve still writes the journals first.
+**This is a trial, and the product does not do it.** The code, its tests and its model are in `a392d3fa`, and the next commit removes them. They were measured on a slightly older base. Varve still writes the journals first.
 
 ## The problem
 
@@ -55,7 +55,7 @@ No acknowledged write is lost, and a crash opens no gap. But in a listed region 
 - A fenced splitter's refused write may be on its primary.
 - While the log is stalled, a read of a range with a waiting write stalls too.
 
-Three tests fail on the branch, and were left as they are. `Fencing.ALiveSplitterIsKeptAndASilentOneIsFenced` shows the third cost.
+Three tests failed with it, and were left as they are. `Fencing.ALiveSplitterIsKeptAndASilentOneIsFenced` shows the third cost.
 `Restart.AfterAPowerCutThePrimaryHasEverySavedWriteAndLittleIsRead` and `Blackout.WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison` limit what a start reads, and their 2 MiB volume is one region.
 
 ## How it was checked

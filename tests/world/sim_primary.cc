@@ -113,7 +113,6 @@ Task<std::vector<nbd::Extent>> SimPrimary::extents(Range range, size_t at_most) 
 }
 
 Task<> SimPrimary::apply(splitter::EditBatch batch) {
-  if (batch.before) batch.before();
   std::vector<Record> left;
   for (const splitter::Edit& edit : batch.edits) left.push_back(edit.record);
   edits_begun += left.size();

@@ -14,17 +14,17 @@ void answer_all(std::span<nbd::Ticket> tickets, const Error* failure) {
   if (last) last->send_answers();
 }
 
-uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude, bool is_early) {
+uint64_t AnswerLine::join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude) {
   const std::lock_guard lock(mutex_);
-  waiting_.push_back({std::move(tickets), std::move(prelude), is_early ? 2 : 1});
+  waiting_.push_back({std::move(tickets), std::move(prelude)});
   return first_ + waiting_.size() - 1;
 }
 
 void AnswerLine::note_durable(uint64_t place) {
   std::unique_lock lock(mutex_);
-  --waiting_.at(place - first_).awaited;
+  waiting_.at(place - first_).is_durable = true;
   if (std::exchange(is_answering_, true)) return;
-  const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().awaited == 0; };
+  const auto is_next_due = [this] { return !waiting_.empty() && waiting_.front().is_durable; };
   while (is_next_due()) {
     Waiting due;
     for (; is_next_due(); waiting_.pop_front(), ++first_) {
@@ -37,11 +37,6 @@ void AnswerLine::note_durable(uint64_t place) {
     lock.lock();
   }
   is_answering_ = false;
-}
-
-bool AnswerLine::note_first_of_two(uint64_t place) {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(waiting_.at(place - first_).awaited, 1) == 2;
 }
 
 std::vector<nbd::Ticket> AnswerLine::leave(uint64_t place) {

@@ -24,15 +24,11 @@ void answer_all(std::span<nbd::Ticket> tickets, const Error* failure);
 class AnswerLine {
  public:
   // `prelude` writes the state directory just before the answers. It is skipped if a later batch is answered
-  // together with this one. Returns the batch's place. An early batch is not saved yet, so it must be noted
-  // durable twice: on the primary, and in the log.
-  uint64_t join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude, bool is_early = false);
+  // together with this one. Returns the batch's place.
+  uint64_t join(std::vector<nbd::Ticket> tickets, std::function<void()> prelude);
 
   // Any thread may call it. It blocks, and only one thread at a time is in a prelude.
   void note_durable(uint64_t place);
-
-  // The same without blocking, if the batch then still waits. Otherwise it does nothing, and returns false.
-  bool note_first_of_two(uint64_t place);
 
   // For the oldest batch, once the primary is done with it. Returns the tickets that are left to answer.
   std::vector<nbd::Ticket> leave(uint64_t place);
@@ -43,7 +39,7 @@ class AnswerLine {
   struct Waiting {
     std::vector<nbd::Ticket> tickets;
     std::function<void()> prelude;
-    int awaited = 1;
+    bool is_durable = false;
   };
 
   std::mutex mutex_;  // Guards the next three, and is never held while anything blocks.
@@ -56,7 +52,6 @@ struct EditBatch {
   std::vector<Edit> edits;
   std::shared_ptr<AnswerLine> line;
   uint64_t place = 0;
-  std::function<void()> before;  // If set, it is called first, and may block or throw.
 };
 
 }  // namespace varve::splitter

@@ -92,7 +92,6 @@ class OpenPrimary : public nbd::Source {
   }
 
   void apply(const EditBatch& batch) {
-    if (batch.before) batch.before();
     editor_.make(batch.edits, size_);
     batch.line->note_durable(batch.place);
   }
@@ -225,11 +224,6 @@ class ThreadedPrimary : public FilePrimary {
 
   Task<> apply(EditBatch batch) override {
     return on_worker([batch = std::move(batch), counted = edits_](OpenPrimary& open) { open.apply(batch); });
-  }
-
-  Task<> note_saved(std::shared_ptr<AnswerLine> line, uint64_t place) override {
-    return on_worker(
-        [line = std::move(line), place, counted = edits_](OpenPrimary&) { line->note_durable(place); });
   }
 
   Task<> sync() override { return on_worker(&OpenPrimary::sync); }

@@ -29,18 +29,12 @@ Task<> Ledger::load(uint64_t size) {
     tallied.sighting.traces = note_.sighting.traces;
     note_.sighting = std::move(tallied.sighting);
   }
-  if (note_.stopped) note_.active.clear();
   if (!note_.recheck) co_await overwritten_.discard();
   dirty_ = fine_map(size);
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);
   coarse_.mark(dirty_);
   saved_max_stall_ = note_.max_stall.has_value();
-}
-
-Task<> Ledger::load_early_ranges(std::string boot) {
-  std::vector<Range> exact = co_await early_ranges_.open(disk_, file_ + ".early", note_.sighting.at.write);
-  if (!note_.active.empty() && note_.boot == boot) note_.active = std::move(exact);
 }
 
 WriteId Ledger::noted() const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/runtime/scope.h"
-#include "host/splitter/early_ranges.h"
 #include "host/splitter/note_file.h"
 #include "host/splitter/overwritten.h"
 #include "host/splitter/tally.h"
@@ -18,10 +17,6 @@ class Ledger {
 
   // A missing or damaged note counts as an empty one. The dirty map is made for `size`.
   Task<> load(uint64_t size);
-
-  // After load(). Unless the host has restarted, it narrows the note's active regions to the early writes.
-  Task<> load_early_ranges(std::string boot);
-  const EarlyRanges& early_ranges() const { return early_ranges_; }
 
   // Changes to it last from the next save().
   Note& note() { return note_; }
@@ -65,7 +60,6 @@ class Ledger {
   size_t volumes_;
   Note note_;
   Tally tally_;
-  EarlyRanges early_ranges_;
   Overwritten overwritten_{disk_, file_ + ".overwritten"};
   DirtyMap dirty_;
   DirtyMap coarse_;  // Covers dirty_.

@@ -108,7 +108,6 @@ struct Note {
   // After a loss, numbers of writes are used again. `acknowledged` last went back in the session that began
   // at this position, and had reached this write in earlier ones.
   Watermark recount;
-  std::vector<Range> active;  // See activity_log.h.
 
   // For a primary that is not as it was left: no rollback may overwrite it.
   void forget_rollback() {

@@ -58,11 +58,6 @@ class Primary {
   // together if their ranges do not overlap. Until it returns, or if it throws, any part may have been made.
   virtual Task<> apply(EditBatch batch) = 0;
 
-  // Tells the line that the log has saved an early batch. That may answer it, which blocks.
-  virtual Task<> note_saved(std::shared_ptr<AnswerLine> line, uint64_t place) {
-    co_return line->note_durable(place);
-  }
-
   // Makes durable what a failed apply(), a killed splitter or another program has left, and a file's times.
   // Once a sync has failed, in apply() too, every later one does.
   virtual Task<> sync() = 0;

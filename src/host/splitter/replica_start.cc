@@ -7,7 +7,6 @@ namespace varve::splitter {
 Task<> Replica::open() {
   co_await primary.wait_until_open();
   co_await ledger.load(primary.size());
-  co_await ledger.load_early_ranges(primary.boot());
   Note& note = ledger.note();
   // Release 0.3.0 stored only the first line of an identity.
   if (primary.identity().starts_with(note.primary + '\n')) note.primary = primary.identity();
@@ -56,8 +55,7 @@ Task<std::vector<Range>> Replica::judge_primary(const VolumeView& view, Duration
     distrust({"the log has lost count of its last writes"});
     co_return {};
   }
-  std::vector<Range> ranges = logged.ranges_after(acknowledged);
-  std::ranges::copy(note.active, std::back_inserter(ranges));
+  const std::vector<Range> ranges = logged.ranges_after(acknowledged);
   RangeSet in_doubt;
   for (const Range& range : ranges) in_doubt.add(range);
   const Verdict verdict = co_await proof_.judge(primary, ledger.dirty(), view, in_doubt);

@@ -75,7 +75,7 @@ void Volume::on_connect() {
 
 Task<Bytes> Volume::read(uint64_t offset, size_t length) {
   require_service();
-  return replica_.path.read({offset, length});
+  return replica_.primary.read(offset, length);
 }
 
 Task<> Volume::write(uint64_t offset, Bytes content) {
@@ -89,7 +89,7 @@ bool Volume::begin_write(uint64_t offset, const Bytes& content, const nbd::Ticke
 
 std::shared_ptr<const nbd::Source> Volume::source() {
   require_service();
-  return replica_.path.source();
+  return replica_.primary.source();
 }
 
 Task<> Volume::zero(uint64_t offset, uint64_t length, bool keep_allocated) {

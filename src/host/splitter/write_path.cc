@@ -9,13 +9,8 @@ namespace {
 
 // Each batch takes a thread and a sync. With fewer at once, a write waits for the sync of those before it.
 constexpr size_t kMostBatches = 4;
-static_assert(kMostBatches <= EarlyRanges::kMostBatches);
 constexpr size_t kMostInBatch = 128;
 constexpr size_t kBatchBytes = kMiB;
-
-// Early batches are small, and each takes a sync. A deep queue does better with the larger ones of the log.
-constexpr size_t kDeepestEarly = 16;
-constexpr size_t kLargestEarly = 128 * kKiB;
 
 // The log keeps a range for each unreported write, and a start after a power cut may send them all again.
 constexpr uint64_t kReportAfterBytes = 8 * kMiB;
@@ -29,8 +24,6 @@ bool must_wait_for(const Record& later, const Record& earlier) {
   return later.kind == RecordKind::kResize || earlier.kind == RecordKind::kResize ||
          !changed_by(later).within(changed_by(earlier)).empty();
 }
-
-bool is_old(const Note& note) { return runtime().wall_time() > note.saved_at + kNoteLasts; }
 
 // A task that waits for one change.
 class Waiter : public nbd::Writer {
@@ -57,21 +50,6 @@ WritePath::WritePath(Primary& primary, Ledger& ledger, Sentry& sentry)
   applier_.spawn(keep_ending());
 }
 
-WritePath::~WritePath() { early_->fail(Error(ErrorCode::kFenced, "the splitter is stopping")); }
-
-Task<Bytes> WritePath::read(Range range) {
-  const Bytes content = co_await primary_.read(range.offset, range.length);
-  for (const uint64_t batch : early_->batches_in(range)) {
-    while (early_->has(batch)) co_await early_ended_.wait();
-  }
-  co_return content;
-}
-
-std::shared_ptr<const nbd::Source> WritePath::source() {
-  if (!source_) source_ = only_saved(primary_.source(), early_);
-  return source_;
-}
-
 Task<> WritePath::submit(Edit edit) {
   const Promise<> done;
   enqueue({.edit = std::move(edit), .ticket = {std::make_shared<Waiter>(done)}, .awaits_end = true});
@@ -94,8 +72,6 @@ void WritePath::enqueue(Change change) {
   for (Watch* watch : watches_) watch->add(edit.record);
   change.arrived = now();
   if (log_ != nullptr) append(change, queue_.all());
-  if (would_gain_by_going_early(change)) activity_.count(changed_by(edit.record));
-  if (may_go_early(change)) ready_.notify();
   if (alone_) {
     change.state = State::kAlone;
     ready_.notify();
@@ -149,7 +125,6 @@ void WritePath::log_to(Attachment& log) {
   held_until_ = ledger_.begin_save();
   newest_page_ = {};
   relay_.spawn(relay(log));
-  activity_.begin();
 }
 
 void WritePath::unlink() {
@@ -182,9 +157,6 @@ void WritePath::fail(const Error& reason) {
   if (failure_) return;
   unlink();
   failure_ = reason;
-  early_->fail(reason);
-  early_ended_.notify();
-  ready_.notify();
   for (Change& change : queue_.all()) {
     if (change.state != State::kUnsaved) continue;
     answer_all({&change.ticket, 1}, &reason);
@@ -215,18 +187,6 @@ bool WritePath::is_ready(const Change& change) const {
   return change.state != State::kUnsaved || (log_ != nullptr && change.write <= log_->progress().saved);
 }
 
-// A recheck takes any difference for a lost write.
-bool WritePath::would_gain_by_going_early(const Change& change) const {
-  const Record& record = change.edit.record;
-  return record.kind == RecordKind::kWrite && record.length <= kLargestEarly && !change.awaits_end &&
-         queue_.size() <= kDeepestEarly && logging_period() && !ledger_.note().recheck;
-}
-
-bool WritePath::may_go_early(const Change& change) const {
-  return would_gain_by_going_early(change) && activity_.covers(changed_by(change.edit.record)) &&
-         !is_old(ledger_.note());
-}
-
 Task<> WritePath::relay(Attachment& log) {
   while (true) {
     co_await log.changed().wait();
@@ -239,10 +199,6 @@ Task<> WritePath::keep_applying() {
     const size_t count = size_of_next_batch();
     if (count == 0) {
       co_await ready_.wait();
-      continue;
-    }
-    if (!is_ready(queue_.all()[flying_])) {  // Nothing may be awaited, or its regions could be given up.
-      begin_batch(count, nullptr);
       continue;
     }
     std::exception_ptr failure;
@@ -259,15 +215,13 @@ Task<> WritePath::keep_applying() {
 size_t WritePath::size_of_next_batch() const {
   if (flights_.size() >= kMostBatches) return 0;
   const auto flying = queue_.all().first(flying_);
-  // A saved write must not wait for the log again, so a batch is all early or not at all.
-  const bool is_early = flying_ < queue_.size() && !is_ready(queue_.all()[flying_]);
   size_t count = 0;
   for (size_t bytes = 0; const Change& change : queue_.all().subspan(flying_)) {
     const auto blocks = [&](const Change& other) {
       return must_wait_for(change.edit.record, other.edit.record);
     };
-    if (!(is_early ? may_go_early(change) : is_ready(change)) || count == kMostInBatch ||
-        bytes >= kBatchBytes || std::ranges::any_of(flying, blocks))
+    if (!is_ready(change) || count == kMostInBatch || bytes >= kBatchBytes ||
+        std::ranges::any_of(flying, blocks))
       break;
     bytes += change.edit.record.footprint();
     ++count;
@@ -298,7 +252,7 @@ Task<> WritePath::prepare_for(size_t count) {
   }
   if (any_alone) co_await ledger_.get_ahead();
   try {
-    if (is_old(ledger_.note())) co_await ledger_.save();
+    if (runtime().wall_time() > ledger_.note().saved_at + kNoteLasts) co_await ledger_.save();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // Checkpoints report it. The next start then goes by when the log last heard this splitter.
   }
@@ -306,7 +260,6 @@ Task<> WritePath::prepare_for(size_t count) {
 
 void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
   const auto changes = queue_.all().subspan(flying_, count);
-  const bool is_early = !is_ready(changes.back());
   Flight& flight = flights_.emplace_back();
   std::vector<nbd::Ticket> tickets;
   for (Change& change : changes) {
@@ -316,53 +269,14 @@ void WritePath::begin_batch(size_t count, std::exception_ptr failure) {
   flying_ += count;
   sentry_.before_edits(flight.edits);
   flight.count = count_after(changes.back());
-  flight.place = line_->join(std::move(tickets),
-                             flight.count ? ledger_.tally().write_of(flight.count) : nullptr, is_early);
+  flight.place =
+      line_->join(std::move(tickets), flight.count ? ledger_.tally().write_of(flight.count) : nullptr);
   if (failure) {
     flight.outcome.fail(std::move(failure));
-  } else if (is_early) {
-    early_->add(flight.place, flight.edits);
-    applier_.spawn(
-        deliver(apply_early({flight.edits, line_, flight.place}, ended_ + flying_ - 1), flight.outcome));
   } else {
     applier_.spawn(deliver(primary_.apply({flight.edits, line_, flight.place}), flight.outcome));
   }
   begun_.notify();
-}
-
-// `last` counts the changes before the batch's last. It ends only once both halves have, even if one fails.
-Task<> WritePath::apply_early(EditBatch batch, uint64_t last) {
-  const Promise<> saved;
-  applier_.spawn(deliver(await_log(batch.place, last), saved));
-  batch.before = ledger_.early_ranges().write_of(batch.place, queue_.all()[last - ended_].write, batch.edits);
-  bool is_made = true;
-  try {
-    co_await primary_.apply(batch);
-  } catch (const Error&) {
-    is_made = false;
-  }
-  co_await saved.get();
-  batch.before = nullptr;  // It may be what failed, and a saved batch does without.
-  if (!is_made) co_await primary_.apply(std::move(batch));
-}
-
-Task<> WritePath::await_log(uint64_t place, uint64_t last) {
-  while (!is_ready(queue_.all()[last - ended_])) {
-    if (failure_) throw Error(*failure_);
-    co_await ready_.wait();
-  }
-  if (queue_.all()[last - ended_].state == State::kAlone) {
-    forget_counts();
-    try {
-      if (!passes_through_) co_await ledger_.get_ahead();
-    } catch (const Error& error) {
-      fail(error);  // The primary has bytes that can be neither shown nor taken back.
-      throw;
-    }
-  }
-  early_->remove(place);
-  early_ended_.notify();
-  if (!line_->note_first_of_two(place)) co_await primary_.note_saved(line_, place);
 }
 
 Tally::SharedCount WritePath::count_after(const Change& last) const {
@@ -437,7 +351,7 @@ void WritePath::forget_counts() {
 
 void WritePath::note_applied(std::span<const Change> changes, bool were_made) {
   const Change& last = changes.back();
-  if (last.state == State::kAlone || last.write == WriteId{} || !is_ready(last)) return;
+  if (last.state == State::kAlone || last.write == WriteId{}) return;
   applied_.write = last.write;
   const Record& record = last.edit.record;
   newest_page_ = were_made && record.kind != RecordKind::kResize ? page_of(record, 0) : Page{};

@@ -4,14 +4,10 @@
 // The loop appends each change to the log. Those that are saved go to the primary in batches, several at a
 // time if they do not overlap. The primary's threads answer the writers themselves, so a write may be
 // answered a moment before it has ended here.
-//
-// A small write in a region of the activity log goes to the primary early, while the log is saving it.
 #pragma once
 
 #include "base/util/fifo.h"
 #include "base/util/range_set.h"
-#include "host/splitter/activity_log.h"
-#include "host/splitter/early_writes.h"
 #include "host/splitter/ledger.h"
 #include "host/splitter/sentry.h"
 #include "protocol/attachment.h"
@@ -22,9 +18,6 @@ namespace varve::splitter {
 class WritePath {
  public:
   WritePath(Primary& primary, Ledger& ledger, Sentry& sentry);
-  WritePath(const WritePath&) = delete;
-  WritePath& operator=(const WritePath&) = delete;
-  ~WritePath();
 
   // Returns once it has ended. If the primary fails it, the range is marked dirty and the log is told, before
   // this throws.
@@ -33,10 +26,6 @@ class WritePath {
   // The same, but the answer may come before the end. It throws instead if the path has failed.
   void begin(Edit edit, nbd::Ticket ticket);
   Task<> begin_and_wait(Edit edit);
-
-  // As Primary's, for the application: they show no write that is not saved.
-  Task<Bytes> read(Range range);
-  std::shared_ptr<const nbd::Source> source();
 
   // As Primary's. A failure is final, and shows in failure().
   Task<> sync();
@@ -149,15 +138,11 @@ class WritePath {
   Task<> sum_uncompared(size_t count);
   size_t count_ready() const;
   bool is_ready(const Change& change) const;
-  bool would_gain_by_going_early(const Change& change) const;
-  bool may_go_early(const Change& change) const;
   Task<> relay(Attachment& log);
   Task<> keep_applying();
   size_t size_of_next_batch() const;
   Task<> prepare_for(size_t count);
   void begin_batch(size_t count, std::exception_ptr failure);
-  Task<> apply_early(EditBatch batch, uint64_t last);
-  Task<> await_log(uint64_t place, uint64_t last);
   Tally::SharedCount count_after(const Change& last) const;
   Task<> keep_ending();
   void end_batch(const std::optional<Error>& error);
@@ -178,9 +163,6 @@ class WritePath {
   size_t flying_ = 0;   // The first so many of them are in these:
   std::deque<Flight> flights_;
   std::shared_ptr<AnswerLine> line_ = std::make_shared<AnswerLine>();
-  std::shared_ptr<EarlyWrites> early_ = std::make_shared<EarlyWrites>();
-  std::shared_ptr<const nbd::Source> source_;
-  ActivityLog activity_{ledger_, [this](Range range) { return !early_->batches_in(range).empty(); }};
   uint64_t submitted_ = 0;
   uint64_t ended_ = 0;
   uint64_t period_ = 0;
@@ -196,7 +178,6 @@ class WritePath {
   Signal ready_;
   Signal begun_;
   Signal advanced_;
-  Signal early_ended_;
 
   uint64_t changes_to_sync_ = 1;  // What was on the primary at the start may not be durable.
   uint64_t synced_ = 0;
