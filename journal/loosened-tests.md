@@ -281,3 +281,5 @@ None lets wrong bytes pass as exact.
 | `Folds.WritesThatWereBeingUnfoldedAtACrash...` ends another batch meanwhile | Stricter |
 | `scripts/races` runs the lanes on real threads | Stricter |
 | Two tests of `Damage` use up all of a pack's versions, and not only its first | That still puts it beyond healing, and no assertion changed. `RebuildVersions` replaces the known issue |
+
+Nobody else has read this one: `test_a_hidden_base_keeps_its_lock...` now empties the journals of shipped writes first. It needs a pack that no node can store again, and a hollowed pack is now healed too. Its assertions are the same.

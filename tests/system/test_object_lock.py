@@ -151,6 +151,7 @@ def test_a_hidden_base_keeps_its_lock_though_the_ledger_is_hidden_too(locking_mi
         return [each.key for each in bucket.objects.filter(Prefix="packs/") if "." in each.key]
 
     (base,) = wait_until(hollowed, "the first pack to be only a base", pause=1)
+    lab.forget_shipped_writes("g")
     lab.kill(*lab.names("node"))  # So that no node can store it again.
     ((_, version),) = versions(bucket, base)
     bucket.Object(base).delete()
