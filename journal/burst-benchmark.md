@@ -34,3 +34,63 @@ So there are three: one is dead, and one is being drained, and takes the second 
 - The disk cache is small enough for the kernel to keep in memory, where it is not read directly.
 
 Against those, programs' own cycles of compaction and rotation do not shrink with the caches, and all nodes share one disk.
+
+## Beside the last release
+
+Old is `6edc5e47`, and new is `66565bc5`, whose compute threads still [stayed in the idle class](effort.md#giving-way-to-hosts). Both ran the new benchmark.
+A fresh machine: 32 cores of AMD EPYC, 128 GiB. No warm-up. Order: old 1, new 1, old 2, new 2, old 3, new 3.
+One capture for all: text of /usr/share/fpcsrc, seeds 7101 and 7102, eight groups, 10,638 MB written, 4,326 MB held (so a fifteenth is 288 MB).
+**In all 13 runs every restore was exact (9 volumes; 2 for LevelDB), with no gap and no traceback.** Each missed some target.
+
+| Run | Steady MB/s | First to last | Hosts wrote | Ratio | Downloads % | CPU s/GB (leader) | Peak MB | Quiet p99 ms, before / during | Uplink % | Peak lag s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fifteenth, old 1 | 91.5 | 86.7 | 184 | 4.73 | 6.46 | 50.8 (47.1) | 1316 | 3.13 / 34.74 | 51 | 83 |
+| Fifteenth, old 2 | 82.6 | 81.4 | 184 | 4.76 | 7.34 | 54.5 (50.1) | 1328 | 2.39 / 33.38 | 48 | 92 |
+| Fifteenth, old 3 (noisy) | 77.6 | 71.3 | 161 | 4.89 | 7.91 | 63.5 (57.5) | 1394 | 12.10 / 70.41 | 41 | 105 |
+| Fifteenth, new 1 (noisy) | 159.3 | 148.5 | 238 | 4.43 | 1.69 | 37.1 (32.5) | 2034 | 1.77 / 7.97 | 94 | 39 |
+| Fifteenth, new 2 | 165.7 | 153.8 | 221 | 4.51 | 1.53 | 36.9 (32.4) | 2099 | 1.74 / 8.05 | 95 | 34 |
+| Fifteenth, new 3 | 140.7 | 148.5 | 219 | 4.44 | 2.75 | 40.6 (36.1) | 2095 | 2.94 / 13.77 | 93 | 37 |
+| Warm, old 1 | 80.6 | 73.0 | 178 | 7.87 | 4.83 | 58.5 (53.6) | 2853 | 2.21 / 36.87 | 26 | 93 |
+| Warm, old 2 | 71.5 | 68.6 | 163 | 7.76 | 7.45 | 65.9 (60.6) | 2875 | 4.94 / 32.40 | 25 | 103 |
+| Warm, old 3 (noisy) | 58.1 | 57.9 | 142 | 7.56 | 12.15 | 84.6 (78.2) | 2897 | 7.89 / 61.25 | 22 | 146 |
+| Warm, new 1 (noisy) | 204.3 | 183.9 | 285 | 7.98 | 1.21 | 31.3 (29.6) | 6592 | 10.22 / 69.02 | 64 | 23 |
+| Warm, new 2 | 287.8 | 200.0 | 294 | 7.98 | 1.00 | 27.4 (25.6) | 6718 | 2.19 / 23.10 | 70 | 18 |
+| 16 cores, new 1 (noisy) | 382.6 | 320.4 | 440 | 8.05 | 1.48 | 29.1 (27.7) | 7137 | 3.49 / 38.37 | 1 | 15 |
+| LevelDB (2,973 MB), new 1 (noisy) | 371.1 | 174.7 | 283 | 11.01 | 0.06 | 24.3 (22.3) | 4939 | 1.77 / 8.13 | 44 | 9 |
+
+**Not run: warm new 3, `--first-copy`, `--nodes 3`, logs in a VM image, the ratio at 50 MB/s.**
+
+### The host's noise (seconds that the 32 CPUs waited for the host / wall seconds; known only for a whole turn)
+old 1: 0.9 / 229. new 1: **368.6** / 367. old 2: 2.6 / 248. new 2: 41.8 / 225. old 3: **380.7** / 301. new 3: 21.3 / 124.
+
+### Cautions
+
+- To fit the time, the old programs' two cases ran side by side, on 16 cores each and one disk: the leader had 8 of its own, and the follower shared 8 with the hosts.
+  The new ones ran alone. That favours the new in speed, CPU and above all p99. The old warm 72 to 81 MB/s on a calm host agrees with the issue's 77; its CPU (58 to 66) is above the issue's 52.
+- With a fifteenth the new ratio is LOWER than the old in every run, and the uplink is full (36 x 4.45 = 160 MB/s). The two shipped at different rates; the cause was not looked for.
+- Hosts wrote for only 36 to 49 s to the new programs on the 8-core mix, so "steady for minutes" is not shown. Shipping lands in lumps: warm 288 was 200 from first to last,
+  and LevelDB's 371 is more than its host wrote, in 11 s.
+- With 16 cores the hosts wrote only 440 of the 600 MB/s asked, which is itself under the target of 450.
+
+### Commands (root; scripts/build in both checkouts; the rest in the new one)
+
+`MEM` is a folder in memory, and `DISK` one on the disk.
+
+    bash -c '. scripts/lib/setup.sh; install_packages build streams'; mkdir -p $MEM/in
+    TEXT=/usr/share/fpcsrc /usr/bin/python3 bench/streams/generate.py corpus $MEM/in/corpus   # all of `inputs` that these streams use
+    c(){ d=$MEM/s$1; mkdir -p $d; ln -s $MEM/in $d/in
+      for s in ${@:3}; do SCRATCH=$d SEED=$1 MB=$2 unshare -m bench/streams/capture.sh $s >$d/$s.out 2>&1 & sleep 1; done; }
+    c 7101 1400 redis pgstock leveldb logs; c 7102 1100 redis pgstock leveldb logs; c 7103 3000 leveldb; wait   # 355 s, with both builds beside it
+    B="/usr/bin/python3 -u -m bench.burst $MEM/s7101/streams $MEM/s7102/streams --scratch $DISK"
+    export VARVE_BIN=OLD/build/bin
+    taskset -c 0-15 $B & taskset -c 16-31 $B --warm --images 0 --set node.cache_size=768MiB & wait
+    export VARVE_BIN=NEW/build/bin
+    $B
+    $B --warm --images 0
+    $B --warm --images 0 --cores 16 --uplink 4000 --rate 600
+    /usr/bin/python3 -u -m bench.burst $MEM/s7103/streams --warm --images 0 --streams leveldb --scratch $DISK
+
+### What we had wrong
+
+We expected about 6 to 1 with a fifteenth, since the reducer alone had gone from 3.5 to [6.0](bases-for-data-larger-than-flash.md). The running node gave 4.4, which is under the release's 4.8.
+The new disk cache had been tuned without this benchmark. Suspects, none of them tested: the two benchmarks scale their caches differently, the old node borrowed four times as much, and at half the speed it had time to cut every slice and to compress harder.
