@@ -25,7 +25,7 @@ struct BareBucket {
 
 // A request takes 50 to 300 ms, and all share 400 MB/s. A frame comes back empty, at its full cost. A
 // background read of a pack never ends, so hollowing, the scrub and the rebuilding of the index stay out of
-// the figures.
+// the figures. Thinning's last look is turned off.
 class BareStore : public ObjectStore {
  public:
   BareStore(sim::World& world, BareBucket& bucket) : world_(world), bucket_(bucket) {}

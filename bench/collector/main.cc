@@ -78,7 +78,8 @@ class Bench {
                                             .journal_size = 64 * kMiB,
                                             .index_memory = kMiB,
                                             .ship = {.cache_size = 8 * kMiB},
-                                            .link = {{.background_reads = 200'000'000}}});
+                                            .link = {{.background_reads = 200'000'000}},
+                                            .collect = {.takes_last_look = false}});
     co_await node->wait_until_removed();
   }
 

@@ -416,7 +416,7 @@ Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
         co_await link_before_thinning(group);
         linked.insert(group.id);
       }
-      if (!request.dry_run && !group.policy.keep.empty())
+      if (!request.dry_run && !group.policy.keep.empty() && parts_.options.takes_last_look)
         request.at_least = co_await look_at_plan(group, groups.size());
       thinned[group.id] = (co_await ask_to_thin(cluster_, group.name, std::move(request))).timeline.value();
     } catch (const Error& error) {

@@ -12,7 +12,8 @@
 namespace varve {
 
 struct CollectOptions {
-  uint64_t uplink = 0;  // The cluster's, in bytes a second, if it is known.
+  uint64_t uplink = 0;          // The cluster's, in bytes a second, if it is known.
+  bool takes_last_look = true;  // Not in the collector's benchmark, whose packs have no frames to read back.
   bool automatic = true;
   size_t mark_memory = 128 * kMiB;
   size_t read_memory = 192 * kMiB;
