@@ -22,3 +22,8 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 
 In seed 1312 of `66565bc5`, all nodes went back with their memory, and later lost their last 19 ms in a blackout. The next epoch then lacked all 3 s of the one before, and went on from writes that had been shipped before the first fault.
 A gap opened, so nothing wrong was served. We suspect `drop_other_logs`, and have not traced it.
+
+## A paused old splitter that was gone
+
+`test_old_splitters_that_are_slow...[b]` failed in one run of eight. In the second attempt, the paused splitter of 0.3.0 ended without a word. Its successor logs before it ends one, and had not.
+Other labs were running, so one may have killed a process id that had been reused. That is a guess.
