@@ -80,17 +80,44 @@ A note is behind only if the log has heard that a copy of it durably held more: 
 The third took a new field. Ignoring the count of a log that has lost its end lets clones in. The note's times go on while a host is cut off, and its position moves only at the next checkpoint.
 Never using a number twice would be cleaner, but changes what an attachment means in the stored log.
 
+### The note hears first
+
+The log heard of an acknowledged write after 0.1 s, and that it was noted after 0.3 s. A clone from in between was served although the log knew that it lacked a write. If the one sampled page matched, it even had no gap,
+and history mixed both disks' writes until a comparison found that, or for good if they were overwritten first.
+
+**The tally is now synced before the report.** So whatever the log knows as acknowledged is noted, and the rule above refuses the clone. A disk that lied about a sync still has that write in its note, and needs no operator.
+If the sync fails or takes over 1 s, the report goes anyway, since the log's list of ranges must stay short. A note that lacks a reported write then has all of its disk compared before it is served, and a difference opens a gap and pins the moment before.
+
+| Option | |
+| --- | --- |
+| Compare whenever the note trails, with no earlier sync | Every busy host's note trailed, so each power cut would cost a whole read, and need the store |
+| Report only at the tally's own pace | The time in which a clone passes with no gap would grow from 0.1 s to 0.3 s |
+| **Sync the tally for each report** | Built. No write waits for it. A busy volume syncs its state directory once for each report, where it did five times a second. That was not timed |
+
+The tests are `Lineage.ACloneIsRefusedAsSoonAsTheLogKnowsOfAnAcknowledgedWriteThatItLacks` and `Lineage.ACloneOfAHostThatCouldNoteNothingMakesNoMomentOfBothDisksWrites`.
+
 ### What is left
 
-A clone passes if its original is silent, began no later session, and had reported no later write as noted. That report takes about 0.3 s, and longer while the state directory's syncs are slow or fail.
+A clone passes if its original is silent, began no later session, and had reported no later write. That takes one look, which is 0.1 s on a host of up to 32 volumes, and one sync.
 
-| The clone lacks | It looks like | What happens | Test, in `Lineage` |
-| --- | --- | --- | --- |
-| Only writes that the log does not know as acknowledged | A power cut before they reached the primary | It is served, with no gap and no warning. `latest` lacks them, and the moments before its start have them | `ACloneThatLacksOnlyAWriteNotKnownAsAcknowledgedIsFollowedAsAfterACrash` |
-| Writes that the log knows as acknowledged, but not as noted | A power cut on a disk that lied about a sync | It is served inside a gap. The moment before is pinned, and has them | `ACloneThatLacksOnlyAnUnnotedWriteOpensAGapAndPinsTheMomentBefore` |
+| | A clone | A power cut |
+| --- | --- | --- |
+| 1 | The host's disks are copied | Nothing happens |
+| 2 | A write is saved in the log | The same |
+| 3 | It reaches the primary and is acknowledged. The host dies | The host loses power before the write reaches the primary |
+| 4 | The copy boots | The host boots |
 
-In each row the disk, the state directory and the log are the same in both histories, and the power cut must be served with no operator. The original is refused when it returns.
-Another round trip before each acknowledgement would turn the first row into the second. In the second, the start reads only one page of the last write. If that matches, the gap waits for the comparison after the start.
+At step 4 the disk, the state directory and the log are the same. The power cut must be served with no gap and no operator, so the clone is too. Each moment is one that a disk held, and those before the start have the write, but `latest` lacks it. The original is refused when it returns.
+
+No rule at the start can part the two. Three other designs would:
+
+| Design | Why not |
+| --- | --- |
+| Tell the log before each acknowledgement | A second round trip and sync for every write |
+| Write the primary before the log | After a crash nothing says where the primary is ahead, unless each write first syncs a map of that |
+| Put the log's last writes on the primary at a start | A start would write a primary on a guess, which has destroyed restored disks |
+
+So it is no limit, and stays an open row, with `KnownIssue.ARecentCloneBecomesLatest`. A clone of a host whose state directory had failed is also served, but inside a gap, as a disk that lied is.
 
 The price is on the other side: a state directory that loses what it had synced looks like one that went back to a snapshot. Its disk must then equal `latest`, or have `--supersede`.
 
@@ -120,4 +147,4 @@ Lines of `.h` and `.cc` files.
 ## A second model's check
 
 [The recent clone](#what-is-left) is not accepted as a limit, and stays an open row. The histories are the same only under today's write path: one more round trip would let the log know of every acknowledged write.
-And where it does know, serving a disk that lacks the write is a choice, made so that a disk that lied needs no operator.
+Where it did know, serving a disk that lacked the write was a choice. That part is [mended](#the-note-hears-first).

@@ -59,9 +59,33 @@ The price is a warning on up to a week of points that are probably sound, after 
 
 The tests are `Lineage.AFullCopyThatNoComparisonPrecededLeavesThePointsSinceTheLastOneSuspect` and `test_superseding_after_a_lost_state_directory_leaves_a_warning_on_what_lacks_an_outside_write`.
 
+## A writer that is seen
+
+The case's writer was seen all along. The splitter knew that another program had the primary open for writing, and let a clean comparison clear it. But a comparison speaks only for the instant at which it reads each byte.
+
+**Each moment at which another program had the primary open for writing is suspect, whatever any comparison finds.** That covers a write that is overwritten, copied over, or undone by its author, which we had called beyond every design.
+
+| Option | |
+| --- | --- |
+| Check each range before its first overwrite, while there is cause | A mapping can write again after that check |
+| Mark all since the last comparison | A week of warnings for one `open` |
+| Open a gap | Any program that only opens the file would end its protection. These moments have every saved write, and a write that is found leaves them suspect too |
+| **Mark from the open to the close** | Built. The kernel's reports give both, and each `checked` record carries the first. The write path pays nothing |
+
+The price is a warning on sound moments, while a program holds the primary for writing and writes nothing. One that was not seen to open it counts from the splitter's start.
+The tests are `OtherWriter.LeavesJustItsMomentsSuspectThoughNoComparisonFindsItsWrite`, and the former case as `test_a_write_through_a_mapping_leaves_a_warning_though_it_is_overwritten`.
+
 ## What is left
 
-A write without a trace marks nothing if, before a comparison, it is overwritten by the application or a restore, or lies in a granule that is copied because the application wrote there inside a gap. The known-issue case now shows the first.
+A writer of which no running splitter hears: one on another machine, or through another name of the device, or between a crash and the next start. So is one that outlives the splitter, if it kept only a mapping or the splitter was not root, since those show only at their close.
+A splitter that dies while it cannot reach the log also forgets what it saw meanwhile.
 
-Only a write that its author undoes is beyond every design. The rest could be found by reading each range before its first overwrite since the last comparison, and checking that against history.
-For random writes that is a read of the primary before nearly each one. We have not built that, and do not claim that it cannot be done.
+| | One history | The other |
+| --- | --- | --- |
+| 1 | The splitter reads a range for the last time | The same |
+| 2 | Another machine writes it | Nobody does |
+| 3 | A moment is bookmarked | The same |
+| 4 | The application overwrites the range | The same |
+
+Every byte that a splitter can read afterwards is the same in both. A design can only move step 1 closer to step 4, by reading before every write, and keeping a checksum of every page.
+That is a price on each write of every volume, and not on a rare path, so it is not built. Since it would narrow this, the row stays open, with `KnownIssue.RecopyHidesAnOutsideWrite`.

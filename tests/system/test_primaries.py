@@ -1,5 +1,6 @@
 """Primaries that others write, revert or replace, and hosts that only restart."""
 
+import mmap
 import os
 import random
 import subprocess
@@ -103,6 +104,28 @@ def test_a_restore_onto_the_primary_after_a_crash_stands(shared_lab, protected):
     assert host.client(f"{group}/v").pread(4, UNSAMPLED) == b"good"
     assert_gap_at(shared_lab, meanwhile, primary)
     assert (shared_lab.restore(down) / "v.img").read_bytes().strip(b"\0") == b"evil"
+
+
+def test_a_write_through_a_mapping_leaves_a_warning_though_it_is_overwritten(shared_lab, protected):
+    group, host, primary = protected
+    before = shared_lab.bookmark(group, "before")
+    host.stop()  # So that the splitter has looked at the primary since.
+    host.start()
+    shared_lab.wait(group, "protected")
+    with open(primary, "r+b") as file, mmap.mmap(file.fileno(), UNSAMPLED + 8) as mapping:
+        shared_lab.varve("verify", group)
+        save(host, b"before", 0)
+        mapping[UNSAMPLED : UNSAMPLED + 8] = b"outsider"
+        save(host, b"beside", 0)
+        lacking = shared_lab.bookmark(group, "lacking")
+        save(host, b"the application's", UNSAMPLED)
+
+    def is_marked(point):
+        result = shared_lab.try_restore(point, shared_lab.fresh_path("restored"))
+        return result.returncode == 4 or " is suspect: " in result.stderr
+
+    wait_until(lambda: is_marked(lacking), "the moment that lacks the write to be marked")
+    assert not is_marked(before)
 
 
 def test_a_restore_onto_the_primary_just_after_a_crash_stands(shared_lab, protected):

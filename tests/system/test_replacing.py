@@ -71,6 +71,7 @@ def test_replacements_under_load(shared_lab, over):
     for point in points:
         lab.assert_exact(point)
     assert_whole(lab, over)
+    assert not lab.group(over)["suspect"]
     assert host.stop() == 0
     assert over == "tcp" or not host.address.exists()
 

@@ -20,11 +20,46 @@ namespace varve {
 namespace {
 
 constexpr Duration kBetweenLooks = 1s;
+constexpr size_t kMostOpeners = 1000;
+
+// One process's openings of a file, of any kind, that it has not closed.
+struct Openings {
+  int64_t count = 0;
+  Instant after;
+};
 
 struct Heard {
   uint64_t writes = 0;
   uint64_t closes = 0;
-  std::set<int> openers;  // Since it was last asked for.
+  std::set<int> openers;                  // Since it was last asked for.
+  Instant closed_after = Instant::max();  // Those that `closes` has counted since then were opened later.
+};
+
+struct Watched {
+  Heard heard;
+  Instant began = Instant::clock::now();
+  Instant asked_at = began;
+  std::map<int, Openings> openings;
+
+  // One that was not seen to open the file has inherited it, or has had it all along.
+  Instant opened_after(int process) const {
+    const auto found = openings.find(process);
+    return found == openings.end() ? began : found->second.after;
+  }
+
+  void hear(int process, uint64_t mask) {
+    if ((mask & FAN_MODIFY) != 0) ++heard.writes;
+    if ((mask & FAN_OPEN) != 0) {
+      heard.openers.insert(process);
+      if (openings.size() >= kMostOpeners) openings.clear();
+      ++openings.try_emplace(process, Openings{0, asked_at}).first->second.count;
+    }
+    if ((mask & FAN_CLOSE_WRITE) != 0) {
+      ++heard.closes;
+      heard.closed_after = std::min(heard.closed_after, opened_after(process));
+    }
+    if ((mask & FAN_CLOSE) != 0 && --openings[process].count <= 0) openings.erase(process);
+  }
 };
 
 std::string key_of(const void* file_system, const file_handle& handle) {
@@ -69,20 +104,28 @@ class Reports {
 
   Heard take(const std::string& key) {
     const std::lock_guard lock(mutex_);
+    const Instant time = Instant::clock::now();
     for (const int queue : queues_) {
       while (take_some(queue)) {
       }
     }
     const auto found = counts_.find(key);
     if (found == counts_.end()) return {};
-    return {found->second.writes, found->second.closes, std::exchange(found->second.openers, {})};
+    found->second.asked_at = time;
+    Heard& heard = found->second.heard;
+    return std::exchange(heard, {heard.writes, heard.closes});
+  }
+
+  Instant opened_after(const std::string& key, int process) {
+    const std::lock_guard lock(mutex_);
+    return counts_[key].opened_after(process);
   }
 
  private:
   // A btrfs subvolume or a FUSE mount can share a queue with no other file system.
   bool mark(const Descriptor& file) {
     const auto mark_in = [&](int queue) {
-      return ::fanotify_mark(queue, FAN_MARK_ADD, FAN_MODIFY | FAN_OPEN | FAN_CLOSE_WRITE, file.number(),
+      return ::fanotify_mark(queue, FAN_MARK_ADD, FAN_MODIFY | FAN_OPEN | FAN_CLOSE, file.number(),
                              nullptr) == 0;
     };
     if (std::ranges::any_of(queues_, mark_in)) return true;
@@ -108,11 +151,7 @@ class Reports {
         const auto* about = reinterpret_cast<const fanotify_event_info_fid*>(at + report.metadata_len);
         const auto found =
             counts_.find(key_of(&about->fsid, *reinterpret_cast<const file_handle*>(about->handle)));
-        if (found != counts_.end()) {
-          if ((report.mask & FAN_MODIFY) != 0) ++found->second.writes;
-          if ((report.mask & FAN_CLOSE_WRITE) != 0) ++found->second.closes;
-          if ((report.mask & FAN_OPEN) != 0) found->second.openers.insert(report.pid);
-        }
+        if (found != counts_.end()) found->second.hear(report.pid, report.mask);
       }
       at += report.event_len;
       left -= report.event_len;
@@ -122,7 +161,7 @@ class Reports {
 
   std::mutex mutex_;  // Guards all below.
   std::vector<int> queues_;
-  std::map<std::string, Heard> counts_;
+  std::map<std::string, Watched> counts_;
   alignas(fanotify_event_metadata) std::array<char, 64 * kKiB> buffer_{};
   bool has_complained_ = false;
 };
@@ -151,7 +190,10 @@ WriteAlarm::Reading WriteAlarm::read() {
       opener = openers_.erase(opener);
     }
   }
-  return {heard.writes, heard.closes, writers_.empty() ? 0 : *writers_.begin()};
+  Instant opened = std::min(time, heard.closed_after);
+  for (const int process : writers_)
+    opened = std::min(opened, Reports::of_process().opened_after(key_, process));
+  return {heard.writes, heard.closes, writers_.empty() ? 0 : *writers_.begin(), time - opened};
 }
 
 }  // namespace varve

@@ -20,6 +20,8 @@ class WriteAlarm {
     uint64_t writes = 0;
     uint64_t closes = 0;  // Of openings for writing.
     int writer = 0;       // One that keeps it open for writing, if this process may see that.
+    Duration open_for{};  // No such program that has it now, or has closed it since the last reading, had it
+                          // longer.
   };
 
   // Where the kernel or the file system has no such reports, it logs that once and never rings.

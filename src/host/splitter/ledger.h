@@ -3,7 +3,6 @@
 
 #include "base/runtime/scope.h"
 #include "host/splitter/note_file.h"
-#include "host/splitter/overwritten.h"
 #include "host/splitter/tally.h"
 
 namespace varve::splitter {
@@ -28,7 +27,6 @@ class Ledger {
   bool has_saved(uint64_t version) const { return saved_ >= version; }
 
   Tally& tally() { return tally_; }
-  Overwritten& overwritten() { return overwritten_; }
 
   // Any later load() gives at least this `acknowledged`, unless the state directory goes back in time.
   WriteId noted() const;
@@ -60,7 +58,6 @@ class Ledger {
   size_t volumes_;
   Note note_;
   Tally tally_;
-  Overwritten overwritten_{disk_, file_ + ".overwritten"};
   DirtyMap dirty_;
   DirtyMap coarse_;  // Covers dirty_.
   bool saved_max_stall_ = false;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/splitter/session_opener.h"
+#include "host/splitter/start_check.h"
 
 namespace varve::splitter {
 
@@ -95,6 +96,7 @@ class Protection {
   Task<> start_alone();
   Task<> end_protection();
   Task<> join();
+  Task<> recheck(const VolumeView& view, std::span<const Range> in_doubt);
   bool admit_differences(VolumeView& view);
   Task<> until_log_fails();
   Task<> stay();
@@ -109,6 +111,7 @@ class Protection {
   Task<> name_the_way_back();
   Task<> keep_looking();
   void report_check();
+  Task<> send_check(Acknowledged acknowledged);
   Task<> save_and_serve();
   void lapse();
   void leave();
@@ -121,6 +124,7 @@ class Protection {
   Replica& replica_;
   Note& note_;
   SessionOpener opener_;
+  StartCheck start_check_{replica_};
   std::unique_ptr<Attachment> log_;
   Stage stage_ = Stage::kRecovering;
   History history_ = History::kWhole;

@@ -136,24 +136,40 @@ Task<> Protection::keep_looking() {
     if (replica_.path.failure() || replica_.path.passes_through()) co_return;
     co_await replica_.look();
     if (!replica_.path.logging_period()) continue;
-    const bool has_news = replica_.ledger.noted() > reported_ || replica_.path.has_unreported();
+    const bool has_news =
+        replica_.ledger.noted() > reported_ || replica_.path.has_unreported() || replica_.shared;
     if (has_news || now() - reported_at_ > kReportCheckEvery - kBetweenLooks / 2) report_check();
   }
 }
 
+// The state directory learns of an acknowledged write before the log does. So no power cut leaves a note that
+// lacks one, and a clone that does is known by its note.
 void Protection::report_check() {
   if (!replica_.path.logging_period() || reporting_.size() > 0) return;
+  const auto report = [](Protection& self, Acknowledged acknowledged) -> Task<> {
+    Ledger& ledger = self.replica_.ledger;
+    if (ledger.noted() < acknowledged.write) co_await ledger.tally().hurry(kReportCheckEvery);
+    if (self.replica_.path.logging_period()) co_await self.send_check(acknowledged);
+  };
+  reporting_.spawn(deliver(report(*this, replica_.path.take_report()), Promise<>()));
+}
+
+// The record is appended at once, and the task ends when it is saved.
+Task<> Protection::send_check(Acknowledged acknowledged) {
   reported_ = replica_.ledger.noted();
   reported_at_ = now();
-  const Checked checked{.noted = reported_,
-                        .withdrawn_until = replica_.withdrawn_until,
-                        .acknowledged = replica_.path.take_report()};
-  const WriteId check = log_->append(make_record(RecordKind::kChecked, encode(checked)));
-  const auto hear_time = [](Attachment& log, Replica& replica, WriteId write) -> Task<> {
+  const Checked checked{
+      .noted = reported_, .withdrawn_until = replica_.withdrawn_until, .acknowledged = acknowledged};
+  Record record = make_record(RecordKind::kChecked, encode(checked));
+  if (replica_.shared)
+    record.offset =
+        (replica_.clean_now().in_log - (now() - replica_.shared->from)).time_since_epoch().count();
+  const auto finish = [](Attachment& log, Replica& replica, WriteId write, auto shared) -> Task<> {
     co_await log.wait_until_saved(write);
     replica.hear_time(log.progress().time);
+    if (replica.shared == shared) replica.shared.reset();
   };
-  reporting_.spawn(deliver(hear_time(*log_, replica_, check), Promise<>()));
+  return finish(*log_, replica_, log_->append(std::move(record)), replica_.shared);
 }
 
 }  // namespace varve::splitter

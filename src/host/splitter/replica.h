@@ -54,6 +54,7 @@ class Replica {
 
   // The log has passed `time` by now.
   void hear_time(Timestamp time);
+  CleanCheck clean_now() const;
 
   // What the log's time was then, or less. Either of the host's clocks may have stood still since, and the
   // log's may have stepped.
@@ -90,6 +91,14 @@ class Replica {
   uint32_t other_writer = 0;  // A process that has the primary open for writing.
   Timestamp withdrawn_until;  // For the next Checked.
 
+  // Another program could write the primary then, and the log has yet to save that.
+  struct Shared {
+    Instant from;
+    Instant to;
+    bool operator==(const Shared&) const = default;
+  };
+  std::optional<Shared> shared;
+
   // The time of its last vouch there, unless history lacked something then or has been distrusted since.
   std::optional<Timestamp> vouched_in_etcd;
 
@@ -103,9 +112,8 @@ class Replica {
   void carry_out(const Verdict& verdict);
   void date_outside_change(const VolumeView& view);
   Task<Traces> check_traces();
-  void heed_other_programs(const Traces& traces);
+  void heed_other_programs(const Traces& traces, Instant asked);
   void admit_outside_write(Timestamp after);
-  CleanCheck clean_now() const;
 
   bool reconciled_ = false;
   bool is_note_outdated_ = false;

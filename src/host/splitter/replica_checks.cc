@@ -73,6 +73,7 @@ Task<> Replica::look() {
 
 Task<Traces> Replica::check_traces() {
   const CleanCheck began = clean_now();
+  const Instant asked = now();
   const Sentry::Reading reading = co_await sentry.read_traces();
   if (reading.change == Change::kWritten) {
     const bool is_prompt = reading.is_alarm || reading.traces.modified;
@@ -82,12 +83,12 @@ Task<Traces> Replica::check_traces() {
   } else if (reading.change == Change::kUnknown) {
     ask_for_comparison("the metadata of its primary has changed");
   }
-  heed_other_programs(reading.traces);
+  heed_other_programs(reading.traces, asked);
   clean_ = began;
   co_return reading.traces;
 }
 
-void Replica::heed_other_programs(const Traces& traces) {
+void Replica::heed_other_programs(const Traces& traces, Instant asked) {
   // The application's volume is the file that was opened, so that is the one to go on serving and protecting.
   note_trouble(Trouble::kUnnamed, !traces.is_unnamed
                                       ? ""
@@ -102,6 +103,9 @@ void Replica::heed_other_programs(const Traces& traces) {
                         traces.writer));
   other_writer = traces.writer;
   const bool has_closed = std::exchange(closes_, traces.closes) != traces.closes;
+  // What it writes through a mapping leaves no trace, and may be gone before any comparison.
+  if (has_closed || traces.writer != 0)
+    shared = Shared{std::min(shared ? shared->from : asked, asked - traces.open_for), now()};
   if (!has_closed && (traces.writer == 0 || now() < next_comparison_)) return;
   next_comparison_ = now() + kCompareBesideWriter;
   // One that is under way goes on, or a program that keeps coming back would let none end.

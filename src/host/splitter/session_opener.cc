@@ -21,6 +21,12 @@ Task<> report_lost_writes(ClusterClient& cluster, VolumeView view, WriteId ackno
   }
 }
 
+// After a crash: the log may lack writes of this primary, or the note cannot speak for some of the log's.
+bool may_differ_unseen(const Note& note, const VolumeView& view) {
+  return view.state.doubt != Doubt::kNone ||
+         (note.is_written_through && view.state.unacknowledged.reported.write > note.acknowledged);
+}
+
 }  // namespace
 
 Task<VolumeView> SessionOpener::attach(bool knows_last_write, bool is_served, Duration patience) {
@@ -103,9 +109,8 @@ Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
   if (objection) {
     replica_.distrust(*objection);
     note_.acknowledged = view.state.noted;  // Less would pass for a snapshot at the next attempt.
-  } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {
-    replica_.ask_for_comparison("it stopped together with its nodes");
-    note_.recheck = Recheck{.found_difference = note_.recheck && note_.recheck->found_difference};
+  } else if (!knows_last_write && may_differ_unseen(note_, view) && !replica_.ledger.dirty().all()) {
+    note_.recheck = note_.recheck.value_or(Recheck{});
     co_await replica_.ledger.save();
   }
   note_.group = view.group.id;

@@ -60,7 +60,15 @@ std::function<void()> Tally::write_of(SharedCount count) const {
 }
 
 void Tally::record(SharedCount count) {
+  ++recorded_;
   if (!std::exchange(unsynced_, std::move(count))) changed_.notify();
+}
+
+Task<> Tally::hurry(Duration patience) {
+  const uint64_t wanted = hurried_ = recorded_;
+  changed_.notify();
+  for (const Instant end = now() + patience; tried_ < wanted && now() < end;)
+    co_await changed_.wait_for(end - now());
 }
 
 // The file has two slots, so that a torn write leaves the one before.
@@ -68,7 +76,9 @@ Task<> Tally::keep_syncing() {
   bool has_failed = false;
   for (uint64_t slot = 0;;) {
     while (!unsynced_) co_await changed_.wait();
-    co_await sleep_for(kBetweenSyncs);
+    for (const Instant due = now() + kBetweenSyncs; hurried_ <= tried_ && now() < due;)
+      co_await changed_.wait_for(due - now());
+    const uint64_t recorded = recorded_;
     const SharedCount count = std::exchange(unsynced_, nullptr);
     try {
       Chain content{fill_slot(kTally, *count)};
@@ -78,6 +88,8 @@ Task<> Tally::keep_syncing() {
     } catch (const Error& error) {
       if (!std::exchange(has_failed, true)) spdlog::warn("cannot sync the state directory: {}", error.what());
     }
+    tried_ = recorded;
+    changed_.notify();
   }
 }
 

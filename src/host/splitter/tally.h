@@ -29,6 +29,9 @@ class Tally {
   // For the second file.
   void record(SharedCount count);
 
+  // Returns once all that has been recorded is durable, or its sync has failed, or after `patience`.
+  Task<> hurry(Duration patience);
+
   // The last that is durable.
   const Count& synced() const { return *durable_; }
 
@@ -39,6 +42,9 @@ class Tally {
   std::unique_ptr<File> synced_;  // Apart, so that no write waits for a page that is being synced.
   SharedCount unsynced_;
   SharedCount durable_ = std::make_shared<Count>();
+  uint64_t recorded_ = 0;  // How many counts there have been,
+  uint64_t hurried_ = 0;   // how many of them somebody has waited for,
+  uint64_t tried_ = 0;     // and how many have had their sync.
   Signal changed_;
   Scope syncer_;
 };

@@ -92,8 +92,10 @@ Tracer::Tracer(const Descriptor& file) : file_(file), alarm_(file) {
 
 Traces Tracer::read() {
   const WriteAlarm::Reading heard = alarm_.read();
-  Traces traces{
-      .alarms = heard.writes, .closes = heard.closes, .writer = static_cast<uint32_t>(heard.writer)};
+  Traces traces{.alarms = heard.writes,
+                .closes = heard.closes,
+                .writer = static_cast<uint32_t>(heard.writer),
+                .open_for = heard.open_for};
   if (is_device()) {
     read_device(traces);
     return traces;

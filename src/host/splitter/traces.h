@@ -28,6 +28,8 @@ struct Traces {
   bool is_unnamed = false;  // The file has been removed or replaced at its path.
 
   uint64_t disk_sectors = 0;  // For a partition, as `sectors` for the whole disk.
+
+  Duration open_for{};  // No `writer`, and none that has closed it since the last reading, opened it earlier.
 };
 
 enum class Change : uint8_t {

@@ -267,6 +267,14 @@ void note_finding(GroupState& state, const Record& record) {
   state.close_finished_outages();
 }
 
+// Another program has had the primary open for writing since the time in the record's offset.
+void note_other_writer(GroupState& state, const Record& checked) {
+  const Timestamp since =
+      std::max(Timestamp(Duration(checked.offset)), state.first_point.value_or(checked.time));
+  if (since < checked.time) insert_stretch(state.suspect, {since - 1ns, checked.time});
+  limit_suspect(state.suspect);
+}
+
 // An alert stays as it is, so that an attack cannot push its pin along.
 void watch_for_encryption(GroupState& state, VolumeState& volume, const Record& write) {
   EncryptionWatch& watch = volume.encryption;
@@ -342,7 +350,8 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       volume.unacknowledged.hear(checked.acknowledged.value_or(Acknowledged{record.write}));
       volume.withdrawn_until = std::max(
           volume.withdrawn_until, std::min(checked.withdrawn_until, record.time + kTimeToBeginRollback));
-      return false;
+      if (record.offset != 0) note_other_writer(state, record);
+      return record.offset != 0;
     }
     case RecordKind::kDetach:
       volume.attached = false;

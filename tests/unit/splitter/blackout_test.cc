@@ -68,15 +68,13 @@ void at_site(const std::function<Task<>(Site&)>& body) {
   });
 }
 
-TEST(Blackout, WithEveryDiskIntactIsNoGapAndServingWaitsForNoComparison) {
+TEST(Blackout, WithEveryDiskIntactIsNoGap) {
   at_site([](Site& site) -> Task<> {
     co_await site.host.scribble(100);
     const Bytes saved = site.host.primary->content();
     co_await sleep_for(300ms);
     co_await site.black_out();
-    EXPECT_EQ(site.host.primary->bytes_read, 0);
     EXPECT_TRUE(site.host.primary->content() == saved);
-    EXPECT_TRUE((co_await site.estate.state()).volumes.begin()->second.rechecked_since);
     for (int i = 0; i < 20; ++i) co_await site.host.scribble(10);
     co_await sleep_for(30s);
     const GroupState state = co_await site.estate.state();
@@ -103,9 +101,8 @@ TEST(Blackout, AWriteThatEveryCopyLostIsKeptAndIsAGapThoughItWasNotFlushed) {
   }
 }
 
-// Returns a moment at which history has the second write without the first. The store is down, so the
-// comparison has got nowhere.
-Task<Timestamp> write_after_a_lost_write(Site& site, bool is_lost) {
+// Only the primary knows of the last write, if that `is_lost`. The store stays down.
+Task<> black_out_after_a_write(Site& site, bool is_lost) {
   co_await site.write(kFirst);
   co_await site.estate.ship();
   co_await site.write(kSecond);
@@ -116,64 +113,84 @@ Task<Timestamp> write_after_a_lost_write(Site& site, bool is_lost) {
   site.host.power_cut();
   site.host.state.put_back(state);
   co_await site.restart_nodes();
-  co_await site.host.start();
-  co_await site.write(kSecond);
-  co_return co_await Estate::moment();
 }
 
-TEST(Blackout, ALostWriteIsAGapThoughItIsOverwrittenBeforeItIsCompared) {
+enum class Sequel : uint8_t { kNone, kOverwritten, kOverwrittenUnnoted, kCopied, kHostLost, kStateLost };
+
+Task<> erase_the_trace(Site& site, Sequel sequel) {
+  TestHost& host = site.host;
+  host.state.fail_syncs(sequel == Sequel::kOverwrittenUnnoted);
+  if (sequel == Sequel::kOverwritten || sequel == Sequel::kOverwrittenUnnoted) co_await site.write(kFirst);
+  host.state.fail_syncs(false);
+  if (sequel == Sequel::kCopied) {
+    host.primary->failing_edits = true;
+    EXPECT_TRUE(co_await failure_of(site.write({kFirst.offset + 6000, 100})));
+    host.primary->failing_edits = false;
+  }
+  if (sequel == Sequel::kHostLost || sequel == Sequel::kStateLost) host.power_cut();
+  if (sequel != Sequel::kStateLost) co_return;
+  host.state.wipe();
+  host.options.supersedes_until = co_await Estate::moment();
+  co_await host.start();
+}
+
+Task<> end_outage_later(Estate& estate) {
+  co_await sleep_for(1min);
+  estate.store.faults().down = false;
+}
+
+TEST(Blackout, ALostWriteLeavesNoHoleWhateverBecomesOfItsTrace) {
   for (const bool is_lost : {false, true}) {
-    for (const bool crashes_again : {false, true}) {
+    for (const Sequel sequel : {Sequel::kHostLost, Sequel::kStateLost, Sequel::kCopied,
+                                Sequel::kOverwrittenUnnoted, Sequel::kOverwritten, Sequel::kNone}) {
+      SCOPED_TRACE(fmt::format("lost: {}, sequel {}", is_lost, static_cast<int>(sequel)));
       at_site([&](Site& site) -> Task<> {
-        const Timestamp moment = co_await write_after_a_lost_write(site, is_lost);
+        co_await black_out_after_a_write(site, is_lost);
+        Scope outage;
+        outage.spawn(end_outage_later(site.estate));
+        co_await site.host.start();
+        co_await site.host.volume().wait_until_started();
+        co_await site.estate.wait_until_protected();
+        EXPECT_EQ((co_await site.estate.state()).gaps.size(), is_lost ? 1 : 0);
+        co_await site.write(kSecond);
+        const Timestamp moment = co_await Estate::moment();
         const Bytes held = site.host.primary->content();
-        co_await site.write({kFirst.offset + 100, 8 * kKiB});
-        co_await site.host.volume().zero(kFirst.offset, kFirst.length, false);
-        if (crashes_again) {
-          site.host.power_cut();
-          co_await site.host.start();
-          co_await site.write(kFirst);
-        }
-        site.estate.store.faults().down = false;
+        co_await erase_the_trace(site, sequel);
         co_await sleep_for(3min);
-        co_await site.host.expect_mirrored();
-        const GroupState state = co_await site.estate.state();
-        EXPECT_FALSE(state.volumes.begin()->second.rechecked_since);
-        EXPECT_EQ(find_outage(state.gaps, moment) != nullptr, is_lost);
-        if (is_lost) co_return;
-        EXPECT_THAT(state.gaps_and_withheld(), IsEmpty());
-        EXPECT_TRUE(co_await site.estate.restore(moment) == held);
+        EXPECT_TRUE(co_await site.estate.restore(moment) == held) << "the disk never held that";
+        if (sequel != Sequel::kHostLost) co_await site.host.expect_mirrored();
       });
     }
   }
 }
 
-TEST(Blackout, HonestMomentsStayUnprovenPointsIfBytesAreCopiedOrOverwrittenUnseen) {
-  for (const bool is_copied : {false, true}) {
-    at_site([&](Site& site) -> Task<> {
-      const Timestamp moment = co_await write_after_a_lost_write(site, false);
-      const Bytes held = site.host.primary->content();
-      co_await site.write(kSecond);
-      if (is_copied) {
-        site.host.primary->failing_edits = true;
-        EXPECT_TRUE(co_await failure_of(site.write({kFirst.offset + 6000, 100})));
-        site.host.primary->failing_edits = false;
-      } else {
-        site.host.state.fail_syncs(true);
-        co_await site.write(kFirst);
-        site.host.state.fail_syncs(false);
-      }
-      co_await sleep_for(10s);
-      site.estate.store.faults().down = false;
-      co_await sleep_for(3min);
-      co_await site.host.expect_mirrored();
-      const GroupState state = co_await site.estate.state();
-      EXPECT_EQ(state.gaps.size(), is_copied ? 1 : 0);
-      EXPECT_THAT(state.withheld, IsEmpty());
-      EXPECT_NE(find_outage(state.unproven, moment), nullptr);
-      EXPECT_TRUE(co_await site.estate.restore(moment) == held);
-    });
-  }
+TEST(Blackout, AHostThatStartsAloneForWantOfTheStoreClosesItsGapOnlyWithTheLostWrite) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Site site(estate);
+    co_await site.begin();
+    co_await black_out_after_a_write(site, true);
+    co_await site.host.start();
+    co_await site.write(kSecond);
+    co_await end_outage_later(estate);
+    co_await site.host.expect_mirrored();
+  };
+  simulate(body, kGapPolicy);
+}
+
+TEST(Blackout, NoVolumeGoesOnBeforeAnotherOfItsHostHasFoundItsLoss) {
+  simulate([](Estate& estate) -> Task<> {
+    Site site(estate);
+    site.host.second_primary = std::make_unique<sim::SimPrimary>(estate.world, kSize);
+    co_await site.begin();
+    co_await black_out_after_a_write(site, true);
+    estate.store.faults().down = false;
+    site.host.primary->slowest = 1s;
+    Scope starting;
+    starting.spawn(site.host.start());
+    co_await sleep_for(1ms);
+    co_await site.host.volume("g/w").wait_until_started();
+    EXPECT_THAT((co_await estate.state()).gaps, testing::SizeIs(1));
+  });
 }
 
 TEST(Blackout, DuringAStartPutsNoOlderBytesOverSavedOnes) {

@@ -1,5 +1,6 @@
 #include "base/util/units.h"
 #include "rollback_rig.h"
+#include "world/known_issue.h"
 
 namespace varve::splitter {
 namespace {
@@ -404,8 +405,47 @@ TEST(Lineage, AnOldCloneIsRefusedThoughItsOriginalIsSilent) {
   }
 }
 
-// The log has heard that the write was acknowledged, but not that any state directory knows of it. A
-// power cut on a disk that lied about a sync leaves the same.
+TEST(Lineage, ACloneIsRefusedAsSoonAsTheLogKnowsOfAnAcknowledgedWriteThatItLacks) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await original.protect();
+    co_await sleep_for(1s);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+    while (!(co_await estate.state()).volumes.begin()->second.unacknowledged.writes.empty())
+      co_await sleep_for(1ms);
+    original.kill();
+    co_await expect_refused(estate, clone, original);
+    original.power_cut();
+    co_await work_and_stop(original);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::IsEmpty());
+  });
+}
+
+// The one page that the log keeps is of the second write, which changes nothing.
+TEST(Lineage, ACloneOfAHostThatCouldNoteNothingMakesNoMomentOfBothDisksWrites) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost original(estate);
+    co_await original.protect();
+    original.state.fail_syncs(true);
+    TestHost clone(estate);
+    clone_host(original, clone);
+    co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+    co_await original.volume().write(0, original.primary->peek({0, 4 * kKiB}));
+    co_await sleep_for(1s);
+    original.kill();
+    clone.primary->slowest = 200ms;
+    co_await clone.start();
+    co_await clone.volume().write(kMiB, estate.noise(4 * kKiB));
+    co_await sleep_for(1min);
+    EXPECT_THAT((co_await estate.state()).gaps, testing::SizeIs(1));
+    co_await clone.expect_mirrored();
+  });
+}
+
+// The state directory has failed, so no note knows of the write. A power cut on a disk that lied about a
+// sync leaves the same.
 TEST(Lineage, ACloneThatLacksOnlyAnUnnotedWriteOpensAGapAndPinsTheMomentBefore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost original(estate);
@@ -446,6 +486,23 @@ TEST(Lineage, ACloneThatLacksOnlyAWriteNotKnownAsAcknowledgedIsFollowedAsAfterAC
     EXPECT_TRUE(co_await estate.restore(before) == original.primary->content());
     co_await clone.stop();
     co_await expect_refused(estate, original, clone);
+  });
+}
+
+TEST(KnownIssue, ARecentCloneBecomesLatest) {
+  expect_known_issue("the clone is served", [](bool is_recent) {
+    const auto body = [&](Estate& estate) -> Task<> {
+      TestHost original(estate);
+      co_await original.protect();
+      co_await sleep_for(1s);
+      TestHost clone(estate);
+      clone_host(original, clone);
+      co_await original.volume().write(kMiB, estate.noise(4 * kKiB));
+      if (!is_recent) co_await sleep_for(1s);
+      original.kill();
+      EXPECT_EQ(co_await failure_of(clone.start()), ErrorCode::kUsage) << "the clone is served";
+    };
+    simulate(body, {}, 1);
   });
 }
 
