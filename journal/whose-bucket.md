@@ -133,3 +133,25 @@ Asking for over half there would stop every new group once `packs/` or `timeline
 
 In seed 757 of `4dfe1559` the store lost its disk after a commit had been examined, took the catalogue, and had its disk back before the confirmation. That found the last catalogue and the commit's objects, so the moment was called shipped,
 though a reader of the store alone did not find it. The confirmation now asks for the new catalogue's copy too. It costs one more read for each commit, beside the others.
+
+## An upload that cannot land twice
+
+Every rule above counted objects, and a store that is given enough uploads again beats any count. The cause is that a `PUT` means the same to every disk. So we looked for something that the store itself makes up.
+
+| Option | |
+| --- | --- |
+| Keep each stamp's `Last-Modified` in etcd | An upload that lands twice in the real bucket changes it too, and so does copying the bucket to another store |
+| Keep its version's id | Only versioned buckets have one |
+| Keep the journals until the bucket has lasted for some time | No time is long enough |
+| Make the stamp a copy, inside the store, of an earlier object | Both requests can be delivered again |
+| **Store it by a multipart upload of one part** | Built (`ObjectStore::put_once`) |
+
+The store draws the upload's id, and the request that makes the object names it. An empty disk answers `NoSuchUpload`. If it is given the first request too, it draws another id, which no request names.
+So a stamp is only ever on the disk that took it, which is what `models/store.pml` had assumed all along. The stamp is an ordinary object afterwards, so a whole copy of the bucket still passes.
+
+That also ends the limit for a cluster without history. Its argument said that both buckets hold every object that was stored, and so took for granted that every upload can be repeated.
+
+We kept the count of history. It now guards against a copy of the bucket that is still being made: in order of key, that has two stamps and the label before its first pack.
+It costs two more round trips at a cluster's first start, and no new permission. The rule rests on a store drawing ids that do not repeat on a fresh disk.
+
+`test_repeated_uploads.py` records every request that changed the store, and sends them all to an empty one. `EmptyBucket.DoesNotPassForOursThoughEveryUploadIsDeliveredAgain` does so in the simulated world, also without history.

@@ -112,3 +112,16 @@ These follow from the rates, and none was built or measured.
 | No allowance | It downloads all new data about once for each tier, or more, and a collection's goal is 5% of the link. An estate that fills its link still falls behind for ever |
 
 Each trades the bug for space or downloads that the policy did not ask for, so the row stays open. `KnownIssue.ThinningKeepsASpoiledPointAndDropsWholeOnes` shows it: the same rot is survived on a fast link, and not on a slow one.
+
+## No allowance
+
+Space and downloads can be had back, and a point cannot. So the allowance is gone: **a moment goes only once its point has been read back, however long that takes.**
+A routine look begins no further period after a minute. The periods that it has not read stay whole, and the next collection goes on from there.
+An estate that cannot keep up holds more history, for its longest tier at most, since what no tier wants needs no look.
+
+We nearly built the mirror image. A dropped moment can be better than the point *after* it only in what was written between them. That lies in the period's own packs, which hollowing reads anyway, so it would be cheap.
+But in this bug's own story the next point is whole already. The outcome would be today's, under a weaker promise.
+
+Sparing a period showed a second way to the same loss. The leader holds `all_since` to the plan that was looked at, but kept the points of its own later plan. A point past `all_since` made the next look step over the moments before it. Such points are now dropped from the list, since every moment there is kept anyway.
+
+`Damage.APeriodKeepsAWholePointHoweverSlowTheLink` is the former known issue, unchanged. `Damage.ALookThatRunsOutOfTimeSparesThePeriodsThatItHasNotRead` has the rest.

@@ -99,6 +99,16 @@ TEST_P(S3ServiceTest, ReadsBackEveryPartOfWhatWasPut) {
   });
 }
 
+TEST_P(S3ServiceTest, ReadsBackWhatWasPutOnce) {
+  loop_.run([&] {
+    return parallel_for(100, 20, [&](size_t index) -> Task<> {
+      const std::string key = fmt::format("stamps/{} &", index);
+      co_await store_->put_once(key, noise(index + 1));
+      EXPECT_TRUE(co_await store_->get(key, kData) == noise(index + 1));
+    });
+  });
+}
+
 // Without quirks, since a put that lands late would bring a removed key back.
 class S3ListingTest : public S3ServiceTest {
  protected:

@@ -102,7 +102,8 @@ struct SimStore::Server {
     return landed;
   }
 
-  Task<> change(const std::string& machine, std::string key, std::optional<Bytes> content) {
+  Task<> change(const std::string& machine, std::string key, std::optional<Bytes> content,
+                bool may_repeat = true) {
     co_await reach(machine);
     uint64_t left = content ? content->size() : 0;
     for (; left > faults.interleave; left -= faults.interleave)
@@ -115,7 +116,8 @@ struct SimStore::Server {
       co_await uplink.pass(place, delay);
       throw Error(ErrorCode::kUnavailable, "the store did not answer in time");
     }
-    if (world.chance(faults.duplicates)) submit(key, content, place, delay + world.between({}, faults.late));
+    if (may_repeat && world.chance(faults.duplicates))
+      submit(key, content, place, delay + world.between({}, faults.late));
     co_await submit(key, content, place, delay).get();
     co_await sleep_for(latency() / 2);
     if (successor) throw Error(ErrorCode::kUnavailable, "the connection to the store was reset");
@@ -144,6 +146,11 @@ class SimStore::Client : public ObjectStore {
     ++server().counters.puts;
     server().counters.uploaded_bytes += size_of(content);
     co_await server().change(machine_, std::move(key), flatten(content));
+  }
+  Task<> put_once(std::string key, Bytes content) override {
+    ++server().counters.puts;
+    server().counters.uploaded_bytes += content.size();
+    co_await server().change(machine_, std::move(key), std::move(content), false);
   }
 
   Task<std::optional<Bytes>> get(std::string key, Urgency /*urgency*/) override {

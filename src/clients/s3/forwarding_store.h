@@ -23,6 +23,15 @@ class ForwardingStore : public ObjectStore {
   }
   Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
   Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
+  Task<> put_once(std::string key, Bytes content) override {
+    return store_.put_once(std::move(key), std::move(content));
+  }
+  Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override {
+    return store_.verify_in_place(std::move(keys));
+  }
+  Task<std::vector<std::string>> harmful_lifecycle_rules() override {
+    return store_.harmful_lifecycle_rules();
+  }
 
  private:
   ObjectStore& store_;

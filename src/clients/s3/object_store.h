@@ -37,6 +37,12 @@ class ObjectStore {
 
   virtual Task<> put(std::string key, Chain content, Urgency urgency) = 0;
 
+  // Stores a small object so that its requests, if they are delivered again, store nothing on any disk.
+  // The default suits only a store to which nothing can be delivered twice.
+  virtual Task<> put_once(std::string key, Bytes content) {
+    return put(std::move(key), {std::move(content)}, Urgency::kMetadata);
+  }
+
   // Each returns nothing only if the store says that the key is absent. A part is cut at the object's end.
   virtual Task<std::optional<Bytes>> get(std::string key, Urgency urgency) = 0;
   virtual Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) = 0;
@@ -47,6 +53,13 @@ class ObjectStore {
 
   // May be late, so nothing right depends on it.
   virtual Task<std::vector<ListedObject>> list(std::string prefix) = 0;
+
+  // Has the store read these objects through, without sending them. Returns those that it found to be as they
+  // were uploaded. That says nothing of the others, since not every store can do it.
+  virtual Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> /*keys*/) { co_return {}; }
+
+  // The bucket's lifecycle rules that would expire or archive objects, in words. None if it does not say.
+  virtual Task<std::vector<std::string>> harmful_lifecycle_rules() { co_return {}; }
 
   // Of the last prompt answer that had one. It asks nothing.
   virtual std::optional<StoreDate> last_date() const { return std::nullopt; }

@@ -53,6 +53,7 @@ class S3Store : public ObjectStore, public VersionedStore {
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override;
   Task<std::vector<ListedObject>> list(std::string prefix) override;
+  Task<> put_once(std::string key, Bytes content) override;
   std::optional<StoreDate> last_date() const override;
 
   Task<> list_versions(std::string prefix, Urgency urgency, TakeHistories take) override;

@@ -46,6 +46,9 @@ class StoreWatch : public ObjectStore, public StoreAccess {
   Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override;
   Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
   Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
+  Task<> put_once(std::string key, Bytes content) override {
+    return store_.put_once(std::move(key), std::move(content));
+  }
 
   StoreNews news() const;
   Contact contact() const override;

@@ -59,7 +59,7 @@ Task<bool> may_stamp(Kv& kv, const Bucket& bucket, const Owner& owner) {
   co_return stored.highest == 0 && !owner.has_had_bucket() && !co_await holds_history(bucket);
 }
 
-// An empty bucket may get any upload a second time, so one that lacks a proof must show its history as well.
+// An unfinished copy of the bucket may have two stamps, so one that lacks a proof must show its history too.
 Task<bool> is_proven(Kv& kv, const Bucket& bucket, bool has_label,
                      const std::vector<size_t>& missing_stamps) {
   if (has_label && missing_stamps.empty()) co_return true;

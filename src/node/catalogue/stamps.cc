@@ -1,7 +1,9 @@
 #include "node/catalogue/stamps.h"
 
 #include "base/runtime/scope.h"
+#include "base/util/codec.h"
 #include "clients/s3/object_refused.h"
+#include "stored/catalogue/envelope.h"
 
 namespace varve {
 namespace {
@@ -36,7 +38,8 @@ Task<Stamps> renew_stamps(const Bucket& bucket, uint64_t cluster, Stamps stamps,
   stamps.resize(kFolders.size());
   co_await parallel_for(places.size(), places.size(), [&](size_t index) {
     stamps[places[index]] = runtime().random();
-    return write_label_at(bucket, key_of(stamps, places[index]), {cluster});
+    const std::string key = key_of(stamps, places[index]);
+    return bucket.store.put_once(key, wrap(bucket.key, key, encode(Label{cluster})));
   });
   co_return stamps;
 }

@@ -1,9 +1,9 @@
 // Tells this cluster's bucket from an empty one at the same address. It must have two of the three
 // stamps that etcd names, and ownership.cc asks for more.
 //
-// A stamp is an object with a random name, uploaded once, before etcd names it. So an upload that lands late
-// overwrites nothing, and proves nothing unless etcd has taken it. None is ever deleted. A lost stamp is
-// replaced only while the other two are there, so at most one that etcd names has gone to an empty bucket.
+// A stamp is an object with a random name, stored before etcd names it, by an upload that cannot land twice.
+// So it is only ever on the disk that first took it. None is ever deleted. A lost stamp is replaced only
+// while the other two are there, so at most one that etcd names has gone to an empty bucket.
 // They lie in three folders, so that any one folder may be lost. See docs/design/shipping.md.
 #pragma once
 

@@ -21,6 +21,8 @@ using enum Collection::Kind;
 constexpr size_t kGroupsAtOnce = 32;
 constexpr Duration kThinPatience = 2min;
 constexpr Duration kLeaderPatience = 5s;
+constexpr Duration kRoutineLookLasts =
+    1min;  // So a backlog is thinned in steps, which a restart does not undo.
 
 // About what the marks of a sparse pack take.
 constexpr size_t kMemoryOfCandidate = 2 * kKiB;
@@ -366,17 +368,22 @@ Task<> Collection::ask_open_objects() {
   helpers_ = Helpers(cluster_, live_nodes_);
 }
 
-// Returns the leader's plan, once the records of damage name what must stay besides.
-Task<Retention> Collection::look_at_plan(const GroupInfo& group, size_t groups) {
-  Thinned planned = co_await ask_to_thin(cluster_, group.name, {.dry_run = true, .only_plans = true});
+// Returns what must stay of the group's history, once the records of damage name what must stay besides.
+Task<Retention> Collection::look_at_plan(const GroupInfo& group) {
+  const Thinned planned = co_await ask_to_thin(cluster_, group.name, {.dry_run = true, .only_plans = true});
   const auto turn = co_await looking_.acquire();
   const auto record = co_await load<CatalogueRecord>(parts_.kv, catalogue_key(group.name));
-  const double share = kShareOfLastLook / static_cast<double>(groups);
-  const LastLookLimits limits{parts_.options.read_memory / kLooksAtOnce,
-                              share * link_speed(parts_.options.uplink)};
-  co_await record_damage(
-      co_await take_last_look(parts_.bucket, record.value.catalogue, group.policy, planned.plan, limits));
-  co_return std::move(planned.plan);
+  LastLookLimits limits{parts_.options.read_memory / kLooksAtOnce};
+  if (settings_.kind == kRoutine) limits.time = kRoutineLookLasts;
+  LastLook look =
+      co_await take_last_look(parts_.bucket, record.value.catalogue, group.policy, planned.plan, limits);
+  co_await record_damage(std::move(look.damage));
+  if (look.to_keep != planned.plan) {
+    report_.problems.push_back(
+        fmt::format("{} keeps more history than its retention asks for, until its points have been read back",
+                    group.name));
+  }
+  co_return std::move(look.to_keep);
 }
 
 // Thinning drops the history that a checkpoint without a fallback needs, unless it has been linked.
@@ -417,7 +424,7 @@ Task<std::map<GroupId, Timeline>> Collection::thin(uint32_t era) {
         linked.insert(group.id);
       }
       if (!request.dry_run && !group.policy.keep.empty() && parts_.options.takes_last_look)
-        request.at_least = co_await look_at_plan(group, groups.size());
+        request.at_least = co_await look_at_plan(group);
       thinned[group.id] = (co_await ask_to_thin(cluster_, group.name, std::move(request))).timeline.value();
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kNotFound)

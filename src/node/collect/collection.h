@@ -45,7 +45,7 @@ class Collection {
   Task<Roots> current_roots();
   Task<std::map<GroupId, Timeline>> thin(uint32_t era);
   Task<> link_before_thinning(const GroupInfo& group);
-  Task<Retention> look_at_plan(const GroupInfo& group, size_t groups);
+  Task<Retention> look_at_plan(const GroupInfo& group);
   Task<> ask_open_objects();
   Task<> examine();
   Task<> take_stock(const CondemnedObjects& condemned_before);

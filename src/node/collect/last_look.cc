@@ -1,9 +1,6 @@
 #include "node/collect/last_look.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/runtime/offload.h"
-#include "clients/s3/forwarding_store.h"
 #include "stored/pack/pack_error.h"
 #include "stored/pack/pack_reader.h"
 #include "stored/timeline/objects.h"
@@ -50,36 +47,6 @@ std::vector<Drop> find_drops(const GroupPolicy& policy, const GroupState& state,
   }
   return drops;
 }
-
-class AllowanceSpent : public Error {
- public:
-  AllowanceSpent() : Error(ErrorCode::kFailed, "that would take too much of the link") {}
-};
-
-class RationedStore : public ForwardingStore {
- public:
-  RationedStore(ObjectStore& store, double bytes) : ForwardingStore(store), left_(bytes) {}
-
-  Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
-    return charge(ForwardingStore::get(std::move(key), urgency));
-  }
-  Task<std::optional<Bytes>> get_range(std::string key, Range range, Urgency urgency) override {
-    return charge(ForwardingStore::get_range(std::move(key), range, urgency));
-  }
-  Task<std::optional<Bytes>> get_tail(std::string key, uint64_t length, Urgency urgency) override {
-    return charge(ForwardingStore::get_tail(std::move(key), length, urgency));
-  }
-
- private:
-  Task<std::optional<Bytes>> charge(Task<std::optional<Bytes>> get) {
-    if (left_ <= 0) throw AllowanceSpent();
-    std::optional<Bytes> content = co_await std::move(get);
-    if (content) left_ -= static_cast<double>(content->size());
-    co_return content;
-  }
-
-  double left_;
-};
 
 class Look {
  public:
@@ -224,26 +191,22 @@ Task<> note_lost_objects(Bucket bucket, const Timeline& timeline, const Drop& dr
 }
 
 Task<Verdict> judge(Bucket bucket, const Timeline& timeline, const Drop& drop, const GroupState& state,
-                    const Retention& kept, LastLookLimits limits) {
+                    const Retention& kept, size_t memory) {
   // A period goes in many steps. Reading from its point at each would take quadratic time, so a step in the
   // middle reads only what the steps before have not.
   const bool is_in_middle = !drop.ends_period && drop.first - drop.point > 2 * (drop.next - drop.first);
   const Timestamp after = is_in_middle ? drop.first : drop.point;
-  RationedStore store(bucket.store, limits.bytes_a_second * to_seconds(drop.next - after));
+  Look look(bucket, timeline, drop, memory);
   Verdict verdict;
   try {
     try {
-      Look look({store, bucket.key}, timeline, drop, limits.memory);
       co_await look.read_back(drop.point, after, drop.ends_period ? drop.last : drop.next);
       co_return verdict;
     } catch (const PackError& error) {
       verdict.damage[error.pack()] = {pack_key(error.pack()), error.what()};
     }
-    Look unrationed(bucket, timeline, drop, limits.memory);
-    verdict.stand_ins.push_back(co_await find_whole_moment(unrationed, drop, state, kept));
-    co_return verdict;
-  } catch (const AllowanceSpent& error) {
-    spdlog::debug("a point is not read back whole before thinning: {}", error.what());
+    Look search(bucket, timeline, drop, memory);
+    verdict.stand_ins.push_back(co_await find_whole_moment(search, drop, state, kept));
     co_return verdict;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDamaged) throw;
@@ -252,27 +215,36 @@ Task<Verdict> judge(Bucket bucket, const Timeline& timeline, const Drop& drop, c
   co_return verdict;
 }
 
+void spare(const Drop& drop, const Retention& kept, Retention& plan) {
+  plan.points.insert(plan.points.end(), std::ranges::lower_bound(kept.points, drop.first),
+                     std::ranges::upper_bound(kept.points, drop.last));
+  if (drop.last >= kept.all_since)
+    plan.all_since = std::min(plan.all_since, std::max(drop.first, kept.all_since));
+}
+
 }  // namespace
 
-Task<std::map<PackId, Damage>> take_last_look(Bucket bucket, const Catalogue& catalogue,
-                                              const GroupPolicy& policy, const Retention& plan,
-                                              LastLookLimits limits) {
+Task<LastLook> take_last_look(Bucket bucket, const Catalogue& catalogue, const GroupPolicy& policy,
+                              const Retention& plan, LastLookLimits limits) {
   const Timeline& timeline = catalogue.timeline;
   const Retention kept = co_await load_retention(bucket, timeline);
   GroupState state = catalogue.state;
   state.volumes.clear();  // So that unsettled moments count, as in plan_retention().
-  std::map<PackId, Damage> all;
+  LastLook result{plan};
   std::vector<Drop> drops = find_drops(policy, state, kept, plan);
   std::erase_if(drops, [&](const Drop& drop) { return timeline.open.last().time <= drop.point; });
   limits.memory /= std::clamp<size_t>(drops.size(), 1, kDropsAtOnce);
+  const Instant began = now();
   co_await parallel_for(drops.size(), kDropsAtOnce, [&](size_t index) -> Task<> {
-    const Verdict verdict = co_await judge(bucket, timeline, drops[index], state, kept, limits);
+    if (index >= kDropsAtOnce && now() - began > limits.time)
+      co_return spare(drops[index], kept, result.to_keep);
+    const Verdict verdict = co_await judge(bucket, timeline, drops[index], state, kept, limits.memory);
     for (const auto& [object, damage] : verdict.damage) {
-      auto& stand_ins = all.try_emplace(object, damage).first->second.stand_ins;
+      auto& stand_ins = result.damage.try_emplace(object, damage).first->second.stand_ins;
       for (const Timestamp moment : verdict.stand_ins) stand_ins.emplace(catalogue.group.name, moment);
     }
   });
-  co_return all;
+  co_return result;
 }
 
 }  // namespace varve

@@ -1,7 +1,7 @@
 // Keeps thinning from dropping whole moments in favour of a point that has rotted unseen.
 //
 // A moment can be whole while the point before it is not only if it has overwritten what is damaged. So that
-// much of the point is read back before the moment goes. See
+// much of the point is read back before the moment goes, however long that takes. See
 // journal/bugs/thinning-keeps-a-spoiled-point-and-drops-whole-ones.md.
 #pragma once
 
@@ -13,12 +13,16 @@ namespace varve {
 
 struct LastLookLimits {
   size_t memory = 0;
-  double bytes_a_second = 0;  // To download, for each second of history that is looked at.
+  Duration time =
+      Duration::max();  // After this, it leaves the periods that it has not begun to the next look.
 };
 
-// Returns the damage that it meets, with the moments that thinning must spare besides `plan`.
-Task<std::map<PackId, Damage>> take_last_look(Bucket bucket, const Catalogue& catalogue,
-                                              const GroupPolicy& policy, const Retention& plan,
-                                              LastLookLimits limits);
+struct LastLook {
+  Retention to_keep;                // The plan, and the moments whose point has not been read back.
+  std::map<PackId, Damage> damage;  // With the moments that must stand in for spoiled points.
+};
+
+Task<LastLook> take_last_look(Bucket bucket, const Catalogue& catalogue, const GroupPolicy& policy,
+                              const Retention& plan, LastLookLimits limits);
 
 }  // namespace varve

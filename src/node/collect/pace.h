@@ -22,7 +22,4 @@ constexpr double link_speed(uint64_t uplink) { return uplink > 0 ? static_cast<d
 constexpr double kShareOfDownlink = 0.6;
 constexpr uint64_t kMaxOpenedBytes = 32 * kGiB;
 
-// What a look at a point may fetch before thinning, of what the link carries in the history that it covers.
-constexpr double kShareOfLastLook = 0.05;
-
 }  // namespace varve

@@ -2,6 +2,7 @@
 
 #include "base/util/defer.h"
 #include "base/util/error.h"
+#include "clients/s3/forwarding_store.h"
 
 namespace varve {
 namespace {
@@ -27,10 +28,10 @@ constexpr Duration kLongestPause = 100ms;
 
 }  // namespace
 
-class Downlink::View : public ObjectStore {
+class Downlink::View : public ForwardingStore {
  public:
   View(Downlink& downlink, ObjectStore& store, Purpose purpose)
-      : downlink_(downlink), store_(store), purpose_(purpose) {}
+      : ForwardingStore(store), downlink_(downlink), store_(store), purpose_(purpose) {}
 
   Read get(std::string key, Urgency urgency) override {
     return count(0, store_.get(std::move(key), urgency));
@@ -41,12 +42,6 @@ class Downlink::View : public ObjectStore {
   Read get_tail(std::string key, uint64_t length, Urgency urgency) override {
     return count(length, store_.get_tail(std::move(key), length, urgency));
   }
-
-  Task<> put(std::string key, Chain content, Urgency urgency) override {
-    return store_.put(std::move(key), std::move(content), urgency);
-  }
-  Task<> remove(std::vector<std::string> keys) override { return store_.remove(std::move(keys)); }
-  Task<std::vector<ListedObject>> list(std::string prefix) override { return store_.list(std::move(prefix)); }
 
  private:
   Read count(uint64_t length, Read read) {

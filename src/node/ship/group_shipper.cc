@@ -376,6 +376,7 @@ Task<Thinned> GroupShipper::thin_now(const ThinRequest& request) {
     wanted.insert(wanted.end(), request.at_least.points.begin(), request.at_least.points.end());
     Retention plan = plan_retention(group.policy, next.state, kept, time, wanted, spoiled.stretches);
     plan.all_since = std::clamp(request.at_least.all_since, kept.all_since, plan.all_since);
+    std::erase_if(plan.points, [&](Timestamp point) { return point >= plan.all_since; });
     if (request.only_plans) co_return Thinned{.plan = std::move(plan)};
     if (plan == kept && next.spoiled == spoiled.stretches) co_return Thinned{next.timeline};
     next.spoiled = spoiled.stretches;

@@ -1,9 +1,9 @@
 // Each kind of object in the bucket, damaged or lost under a running cluster.
 #include "node/collect/hold.h"
+#include "node/collect/last_look.h"
 #include "node/collect/versions.h"
 #include "stored/catalogue/layout.h"
 #include "unit/collect/packs.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -173,9 +173,8 @@ TEST(Damage, APeriodKeepsAWholePointThoughAPackHasRottedUnseen) {
   }
 }
 
-// The look's share of a slow link is spent before it comes to the rotten pack.
-TEST(KnownIssue, ThinningKeepsASpoiledPointAndDropsWholeOnes) {
-  expect_known_issue("the period has no whole point", [](bool is_link_slow) {
+TEST(Damage, APeriodKeepsAWholePointHoweverSlowTheLink) {
+  for (const bool is_link_slow : {false, true}) {
     simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
       constexpr Duration kPeriod = 2min;
       const GroupPolicy policy{.keep_all = 5min, .keep = {{kPeriod, 24h}}};
@@ -202,6 +201,27 @@ TEST(KnownIssue, ThinningKeepsASpoiledPointAndDropsWholeOnes) {
       EXPECT_TRUE(kept.keeps(point.time)) << "the period has no whole point";
       if (kept.keeps(point.time)) co_await site.expect_exact(point);
     });
+  }
+}
+
+TEST(Damage, ALookThatRunsOutOfTimeSparesThePeriodsThatItHasNotRead) {
+  simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+    const GroupPolicy policy{.keep_all = 1s, .keep = {{2s, 24h}}};
+    co_await site.create("g");
+    std::vector<Timestamp> moments;
+    for (uint64_t round = 0; round < 25; ++round) {
+      moments.push_back((co_await site.fill("g", round)).time);
+      co_await sleep_for(2s);
+    }
+    const auto direct = store.attach();
+    const Bucket bucket{*direct, site.key};
+    const Catalogue catalogue = co_await find_catalogue(bucket, "g");
+    const Retention plan = plan_retention(policy, catalogue.state, {}, moments.back() + 1min, {});
+    const LastLook hurried = co_await take_last_look(bucket, catalogue, policy, plan, {64 * kMiB, 0s});
+    EXPECT_FALSE(hurried.to_keep.keeps(moments[2]));
+    EXPECT_TRUE(hurried.to_keep.keeps(moments[22]));
+    EXPECT_FALSE(plan.keeps(moments[22]));
+    EXPECT_EQ((co_await take_last_look(bucket, catalogue, policy, plan, {64 * kMiB})).to_keep, plan);
   });
 }
 

@@ -306,6 +306,28 @@ TEST(EmptyBucket, DoesNotPassForOursWithTwoStampsAndAnObjectOfItsHistory) {
   }
 }
 
+TEST(EmptyBucket, DoesNotPassForOursThoughEveryUploadIsDeliveredAgain) {
+  for (const bool has_history : {true, false}) {
+    SCOPED_TRACE(has_history);
+    simulate([&](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
+      store.faults().duplicates = 1;
+      store.faults().late = 20min;
+      const auto etcd = site.kv.attach("test");
+      const auto direct = store.attach();
+      co_await confirm_ownership(*etcd, {*direct, site.key});
+      if (has_history) co_await site.create("earlier");
+      if (has_history) co_await site.fill("earlier", 2);
+      store.faults().duplicates = 0;
+      Objects disk = std::exchange(store.objects(), {});
+      co_await sleep_for(store.faults().late);
+      EXPECT_TRUE(store.objects().contains("owners/0"));
+      EXPECT_EQ(bytes_under(store, "packs/") > 0, has_history);
+      co_await site.create("g");
+      co_await expect_first_write_to_wait(site, store, std::move(disk));
+    });
+  }
+}
+
 TEST(EmptyBucket, ThatHasLostAStampBeforeAnythingWasShippedCanBeAdopted) {
   simulate([](Site& site, sim::SimStore& store, sim::World&) -> Task<> {
     const auto etcd = site.kv.attach("test");

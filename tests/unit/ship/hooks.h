@@ -91,6 +91,12 @@ class HookedStore : public ObjectStore, Hooked {
   Task<> put(std::string key, Chain content, Urgency urgency) override {
     return around("put " + key, store_->put(key, content, urgency));
   }
+  Task<> put_once(std::string key, Bytes content) override {
+    return around("put " + key, store_->put_once(key, content));
+  }
+  Task<std::vector<ListedObject>> verify_in_place(std::vector<std::string> keys) override {
+    return store_->verify_in_place(std::move(keys));
+  }
   Task<std::optional<Bytes>> get(std::string key, Urgency urgency) override {
     return store_->get(key, urgency);
   }
