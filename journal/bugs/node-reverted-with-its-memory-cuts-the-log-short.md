@@ -1,6 +1,6 @@
 # A node that went back with its memory cut the log short
 
-**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [what is not put back](#still-open).
+**Found by** a model tester of the operator's tools, twice. **State:** fixed, but for [a limit](#the-limit) and [losses of every copy](#what-does-not-come-back).
 
 ## How it showed
 
@@ -168,12 +168,38 @@ And a volume stopped waiting before its writes were back, so a failed fetch drop
 
 `GoneBack.TheSilentCopysWritesComeBackWhateverLiesBetweenThem` lost 10 writes of 20 under the old rule. `AVolumeWhoseFirstAttachmentOnlyTheSilentCopyHasComesBack` has the new volume. The code grew by about 70 lines, none on the write path.
 
-## Still open
+## The wait outlasts the proof
 
-A silent copy is heard only for a volume that still waits for it. If a new splitter attaches first, it compares its primary, which has those writes. But the wait also ends when an operator gives the host up,
-or when a recovery from disks doubts the volume. The writes are then not put back, and their moments are not called exact. Nor are those behind a record that the copy cannot read. This was found by reading, and has no test.
+Reading found three more ways to drop writes that a journal still had: an operator gave the host up, a recovery from disks doubted the volume, or the writes lay behind a damaged record. Tests then lost all 20 writes after a give-up, and all 20 behind a damaged tick.
+Writing them found two more. A copy whose damage had changed its journal's identity was not read at all. And of two silent copies, one that returned empty or damaged could end the wait for the other.
+
+All had one cause. One flag, `awaits_copies`, answered two questions: whether the copies can still *prove* a volume whole, and whether they may still *have* its writes. Whatever ruled out the first ended the second.
+
+The rule is now that **a silent copy is kept and heard while any volume is unproven, and gives every record that is the next of its volume.** The flag only says whether copies can prove.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What keeps the wait? | A second stored flag; the doubt itself | The doubt. Only a splitter's word, a proof or a gap ends it, and no format changes |
+| A hole in the copy | Stop; skip it | Skip it. A volume's own numbers show whether the hole was its record. For an attachment that the log has too, its state stands in |
+| When is a copy with holes struck off? | At once; never; when every copy of its epoch has answered and none gave more | The last. Two copies can fill each other's holes, and "never" would pin its journal |
+| When does the gap open? | At the verdict; with the first record that comes back | The second, as a copy may now be heard many times |
+| When may the copy drop its records? | After a commit; after etcd's note | The note. A commit alone can be forgotten in the same way again |
+
+The tests in `GoneBack` are `NeitherGivingUpNorARecoveryEndsTheWaitForTheSilentCopy`, `ADamagedRecordOfTheSilentCopyCostsNoOtherVolumesWrites`, `NorDoesADamagedAttachmentThatTheLogHasTooCostAny` and `TwoSilentCopiesMakeUpForEachOthersDamage`.
+The file grew from 225 lines to about 290. A hearing costs one more note in etcd, and one call for each damaged record. A dead node now stays listed while a given-up volume does, and meanwhile only splitters can prove later failovers.
+
+## What does not come back
+
+In both cases every copy of some record is gone, which is more than the copies cover.
+
+- **A volume's writes after one of its own records that no copy has.** One copy forgot it, and the others are damaged there. It may have been a write, and the disk never held the later ones without it.
+  So the volume comes back up to that record, with a warning: `AWriteThatNoCopyHasAnyMoreEndsWhatComesBack`.
+- **Writes of a volume that is in an open gap, because every copy of a later epoch was lost too.** Writes come back at the log's end, and no moment there is a point until the volume is copied again. The silent copy cannot speak for what that later epoch had,
+  so it must not close the gap: `ASilentCopyClosesNoGapThatTheLossOfEveryLaterCopyHasOpened`. As after any loss of every copy, what was not shipped is gone. This rests on the fault model, and not on two histories that look alike: a history that could be rewritten in its past could keep them.
+
+Nor is anything put back for a volume that was retired, or whose splitter has reported the loss. That one is in a recorded gap, and is copied again from its primary, which has the writes.
 
 ## A second model's check
 
 The limit is accepted. Every witness of the write has gone back or is silent, and what remains is a host's death. A design could only put a warning on every such death, which tells nothing apart.
-It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last section as it is now.
+It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last two sections.

@@ -75,3 +75,24 @@ The limit is accepted for clocks that ran ahead, once that journal has been comp
 - A journal that has not been compacted. By the argument itself its order can differ, and nothing looks at it.
 
 The first is mended since: it steps back from the last record, twice as far each time, until one can be read. The test above now has that case.
+
+## A successor comes after all that etcd knows
+
+Each pass had asked one more thing of a successor. They are one rule: etcd knew what it knows of the log before any successor was chosen, so **a successor comes after all of that, in every order that was recorded.** Earlier releases recorded four, and we used two.
+
+| Order | A successor | It says nothing if |
+| --- | --- | --- |
+| Positions | Ends after the open epoch began | The old site had jumped too |
+| Times | Ends after the log's last commit | Its clocks ran ahead |
+| The disk | Got its second record after the log's noted record came from its writer | Either was compacted, or the noted record's segment was reused |
+| The state | Opens with a snapshot that has no fewer bytes written, and no earlier session of any volume, than the released state | The old site had written more than the adopter, and attached every volume at a later position |
+
+The limit above overlooked the fourth: no parent was written, but the opening snapshot is a whole state. A jump that was never shipped was never trimmed, so that snapshot is there, also after a compaction. An adopter attaches and copies every volume again, so it is the strongest of the four.
+
+Our first thought for the disk was the open epoch's *last* record. That is unsound: a copy that missed the seal can take a deposed leader's records after it has joined the successor. A record that etcd knew as committed cannot be one of those.
+Nor may a record count that a repair or a compaction has filled in. Every release has marked those.
+
+The test is `Recovery.AStreamThatBeganBeforeTheLogsNotedRecordIsNoSuccessorWhateverItsTimes`, which opened the false gap before. `OnlyARecordThatCameFromItsWriterShowsWhichStreamWasFirst` has the filled-in record.
+The rule is in `successors.cc`, and took about 60 more lines. Only a seal that meets such a stream pays, with two more reads.
+
+The limit is now a stream that passes in all four orders. It costs a full copy, and never gives wrong bytes.

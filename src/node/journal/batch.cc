@@ -119,6 +119,12 @@ std::optional<Record> parse_record(uint64_t salt, uint64_t offset, const Bytes& 
   return std::move(record);
 }
 
+std::optional<Label> parse_label(uint64_t salt, uint64_t offset, const Bytes& bytes) {
+  const auto entry = parse_entry(salt, offset, bytes);
+  if (!entry) return std::nullopt;
+  return label_of(entry->fields.stream, entry->fields.record, entry->fields.is_filled_in);
+}
+
 std::vector<FoundBatch> find_batches(uint64_t salt, const Bytes& segment) {
   std::vector<FoundBatch> batches;
   for (uint64_t at = 0; at + kBatchHeaderSize <= segment.size();) {

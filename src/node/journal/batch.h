@@ -58,6 +58,9 @@ Chain build_batch(uint64_t salt, uint64_t offset, SyncMark synced, std::span<con
 std::optional<Record> parse_record(uint64_t salt, uint64_t offset, const Bytes& bytes, StreamId stream,
                                    Position position);
 
+// Its payload may be damaged.
+std::optional<Label> parse_label(uint64_t salt, uint64_t offset, const Bytes& bytes);
+
 struct FoundBatch {
   uint64_t offset = 0;
   uint64_t end = 0;

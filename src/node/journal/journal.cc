@@ -107,6 +107,15 @@ class DiskJournal : public Journal {
     }
   }
 
+  Task<bool> was_appended_after(StreamId stream, Position position, StreamId other,
+                                Position earlier) override {
+    const auto run = map_.find(other, earlier);
+    const std::shared_ptr<Segment> segment = pool_.find_any(stream.group, position).first;
+    if (!segment || !run || !run->segment || segment->info().sequence <= run->segment->info().sequence)
+      co_return false;
+    co_return co_await segment->has_appended(stream, position);
+  }
+
   void trim(StreamId stream, Position through) override {
     map_.trim(stream, through);
     const auto mark = [&](Entry& entry) {

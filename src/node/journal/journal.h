@@ -25,6 +25,8 @@ struct StreamExtent {
   Position first;
   Position last;
   Position last_snapshot;  // Zero if it holds none.
+
+  bool is_only_opened() const { return first == last && last == last_snapshot; }
 };
 
 class Journal {
@@ -66,6 +68,11 @@ class Journal {
   // For healing: the group's first records at or after `from`, of any epoch, that a segment still has,
   // also if they are trimmed or were never committed. In order, and up to about `max_bytes`.
   virtual Task<std::vector<Record>> salvage(GroupId group, Position from, size_t max_bytes) = 0;
+
+  // Whether the disk shows that the first record, trimmed or not, came from its writer when the second was
+  // here already. It may throw for an error of the disk.
+  virtual Task<bool> was_appended_after(StreamId stream, Position position, StreamId other,
+                                        Position earlier) = 0;
 
   // Only what is synced.
   virtual const std::map<StreamId, StreamExtent>& streams() const = 0;

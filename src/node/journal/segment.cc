@@ -172,6 +172,14 @@ Task<std::vector<Place>> Segment::locate(StreamId stream, Position first, Positi
   co_return places;
 }
 
+Task<bool> Segment::has_appended(StreamId stream, Position position) {
+  const std::vector<Place> places = co_await locate(stream, position, position);
+  if (places.empty()) co_return false;
+  const Place place = places.front();
+  const auto label = parse_label(info_.salt, place.offset, co_await file().read(place.offset, place.size));
+  co_return label.has_value() && !label->is_filled_in;
+}
+
 Task<std::vector<Record>> Segment::read(StreamId stream, Position first, Position last, size_t max_bytes,
                                         ReadPace& pace) {
   const std::vector<Place> places = co_await locate(stream, first, last);

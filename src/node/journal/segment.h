@@ -60,6 +60,9 @@ class Segment {
   Task<std::vector<Record>> read(StreamId stream, Position first, Position last, size_t max_bytes,
                                  ReadPace& pace);
 
+  // Whether it has that record as it came from its writer, and not filled in.
+  Task<bool> has_appended(StreamId stream, Position position);
+
  private:
   Task<std::vector<Place>> locate(StreamId stream, Position first, Position last);
   Task<> rebuild_table();

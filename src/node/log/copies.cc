@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/successors.h"
+
 namespace varve {
 namespace {
 
@@ -10,10 +12,6 @@ constexpr Duration kLostTrimNoticed = 60s;  // Unless the journal is filling.
 constexpr Duration kRoomIsKeptFor = 60s;
 constexpr Duration kSlowSync = 500ms;
 constexpr Position kEveryPosition{std::numeric_limits<uint64_t>::max() / 2};
-
-bool is_only_opened(const StreamExtent& extent) {
-  return extent.first == extent.last && extent.last == extent.last_snapshot;
-}
 
 void verify(std::span<const Record> records) {
   for (size_t i = 0; i < records.size(); ++i) {
@@ -156,35 +154,8 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;
   }
-  reply.later_until = co_await later_until(request);
+  reply.later_until = co_await successors_until(journal_, std::move(request));
   co_return reply;
-}
-
-// A log that a release up to 0.2.0 adopted counts its epochs from 1 again, so a higher count may be from
-// before the adoption. So records without hashes count only if they could continue the log: they have later
-// positions and later times, and it has no hashes either.
-Task<Timestamp> Copies::later_until(SealRequest request) {
-  Timestamp latest;
-  for (const StreamId stream : streams_of(request.stream.group)) {
-    const auto extent = journal_.streams().find(stream);
-    if (epoch_count(stream.epoch) <= epoch_count(request.stream.epoch) ||
-        extent == journal_.streams().end() || is_only_opened(extent->second) ||
-        extent->second.last <= request.opened)
-      continue;
-    // Every record of a successor is later than the log, so any that can be read will do.
-    const StreamExtent held = extent->second;
-    std::vector<Record> read;
-    for (uint64_t back = 0; read.empty() && held.first + back <= held.last; back = (2 * back) + 1) {
-      try {
-        read = co_await journal_.read(stream, held.last - back, 1);
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): an earlier one is tried.
-      }
-    }
-    if (read.empty() || read.front().hash != 0) co_return Timestamp::max();
-    const Record& last = read.front();
-    if (!request.has_hashes) latest = std::max(latest, last.time);
-  }
-  co_return latest;
 }
 
 // Throws as Journal::read() unless the stream has that very record.
@@ -276,7 +247,7 @@ std::set<StreamId> Copies::tries_after(StreamId open) const {
   std::set<StreamId> tries;
   for (const StreamId stream : streams_of(open.group)) {
     if (epoch_count(stream.epoch) == epoch_count(open.epoch) + 1 &&
-        is_only_opened(journal_.streams().at(stream)))
+        journal_.streams().at(stream).is_only_opened())
       tries.insert(stream);
   }
   return tries;

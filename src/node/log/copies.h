@@ -108,7 +108,6 @@ class Copies {
   bool has_room(uint64_t bytes, double limit) const;
   void need_room(std::span<const Record> records, double limit) const;
   Task<> require(StreamId stream, LogMark mark);
-  Task<Timestamp> later_until(SealRequest request);
   Task<> persist(StreamId stream, std::vector<Record> records, Journal::Room room = {});
   Task<> persist_missing(StreamId stream, std::vector<Record> records, Journal::Room room = {});
 

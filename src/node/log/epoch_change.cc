@@ -265,7 +265,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement.open = open;
     next.placement.abandoned.clear();
     std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
-    if (!awaits_copies(next.state)) next.placement.unheard.clear();
+    if (!may_lack_writes(next.state)) next.placement.unheard.clear();
     const size_t vouches = old.value.vouches.size();
     take_up_vouches(next.placement, released.value.position);
     next.placement.opened = make_note(open.epoch, next.state, released.value);

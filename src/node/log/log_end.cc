@@ -97,7 +97,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   const LogSpan& open = placement.open;
   if (open.epoch == Epoch{}) co_return LogEnd{{released}, released.position != Position{}};
   SealedCopies sealed(context, group, placement);
-  co_await sealed.seal(std::max(released.position, known.note.value.last.position), known.own);
+  co_await sealed.seal(released, known.note.value.last.position, known.own);
   const auto& answers = sealed.answers();
   const auto leader = answers.find(placement.leader());
   Timestamp later_until;

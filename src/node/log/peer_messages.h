@@ -57,6 +57,8 @@ struct SealRequest {
   StreamId stream;
   Position opened;
   bool has_hashes = false;
+  Position noted;                      // etcd knew of this commit while the epoch was open.
+  std::optional<GroupState> released;  // Set if it has no hashes.
 };
 
 // Whether the node still takes appends in this epoch.

@@ -27,7 +27,10 @@ SealedCopies::SealedCopies(LogContext& context, GroupId group, const Placement& 
       open_(placement.open),
       has_hashes_(placement.opened.epoch == placement.open.epoch) {}
 
-Task<> SealedCopies::seal(Position committed, const std::optional<LogTail>& own) {
+Task<> SealedCopies::seal(const GroupState& released, Position noted, const std::optional<LogTail>& own) {
+  const Position committed = std::max({released.position, noted, open_.first});
+  SealRequest request{stream_, open_.first, has_hashes_, committed};
+  if (!has_hashes_) request.released = released;
   std::optional<Instant> deadline;
   std::set<NodeName> awaited;
   Signal changed;
@@ -36,7 +39,6 @@ Task<> SealedCopies::seal(Position committed, const std::optional<LogTail>& own)
     awaited.insert(node);
     asking.spawn([&, node]() -> Task<> {
       try {
-        const SealRequest request{stream_, open_.first, has_hashes_};
         SealReply answer = co_await context_.ask(node, request, kSealTimeout, Lane::kControl);
         if (answer.live && own && node == context_.self) answer.live = own;
         if (answer.live && answer.live->end().position < committed) count_as_gone_back(answer);

@@ -10,9 +10,9 @@ class SealedCopies {
   SealedCopies(LogContext& context, GroupId group, const Placement& placement);
 
   // One seal ends the epoch, since a commit needs every copy. But that one may have gone back, so the others
-  // get a moment to answer too. A live copy that lacks `committed` has gone back. `own` is this node's tail
-  // as the epoch's leader.
-  Task<> seal(Position committed, const std::optional<LogTail>& own);
+  // get a moment to answer too. A live copy that lacks `released` or `noted` has gone back. `own` is this
+  // node's tail as the epoch's leader.
+  Task<> seal(const GroupState& released, Position noted, const std::optional<LogTail>& own);
 
   // The furthest end of the log that the live copies hold. Nothing if none is live, or if `note` or a
   // follower's journal is of another log.

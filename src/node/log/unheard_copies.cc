@@ -21,6 +21,11 @@ std::optional<Session> session_opened_by(const Record& record) {
   return decode<Attach>(record.payload).session;
 }
 
+// One that is in a gap for a known loss has no session, and only a new copy ends that.
+bool may_lack_writes(const VolumeState& volume) {
+  return volume.doubt != Doubt::kNone || (volume.rechecked_since && volume.session != Session{});
+}
+
 // One copy's word on the end of one epoch.
 class Hearing {
  public:
@@ -31,41 +36,66 @@ class Hearing {
         copy_(std::move(copy)),
         stream_{leader.group().id, copy_.epoch} {}
 
-  // Returns false if it is still silent.
-  Task<bool> hold() {
+  struct Outcome {
+    bool has_said_all = false;  // It has answered, and its disk gave no error that may pass.
+    bool has_holes = false;     // What lies behind them may follow another copy's records.
+    bool has_given_any = false;
+  };
+
+  Task<Outcome> hold() {
     SealReply answer;
     try {
       answer = co_await context_.ask(copy_.holder.node, SealRequest{stream_}, kSealTimeout, Lane::kControl);
     } catch (const Error&) {
-      co_return false;
+      co_return outcome_;
     }
-    last_ = answer.extent ? answer.extent->last : copy_.released;
-    bool is_whole = !answer.has_gone_back && answer.journal == copy_.holder.journal && last_ >= copy_.noted;
-    if (is_whole) is_whole = co_await read([this](Record record) { return survey(std::move(record)); });
+    outcome_.has_said_all = true;
+    held_ = answer.extent.value_or(StreamExtent{.last = copy_.released});
+    outcome_.has_holes = held_.first > copy_.noted + 1;
+    co_await read([this](Record record) { return survey(std::move(record)); });
     for (const Instant until = now() + kSplittersTurn; now() < until && is_splitters_turn();)
       co_await sleep_for(kLookEvery);
+    const bool is_whole = !answer.has_gone_back && answer.journal == copy_.holder.journal &&
+                          held_.last >= copy_.noted && !outcome_.has_holes;
     co_await leader_.amend([&](GroupState& state) { return judge(state, is_whole); });
-    if (!to_put_back_.empty()) co_await read([this](Record record) { return put_back(std::move(record)); });
-    co_await leader_.tick();  // The verdict is committed before the copy is struck off.
-    co_return true;
+    if (!missing_.empty()) co_await read([this](Record record) { return put_back(std::move(record)); });
+    co_return outcome_;
   }
 
  private:
-  // What it has after etcd's note. Returns false if it has lost some of that.
-  Task<bool> read(std::function<Task<>(Record)> take) {
-    for (Position next = copy_.noted + 1; next <= last_;) {
+  // Every record that it can give after etcd's note.
+  Task<> read(std::function<Task<>(Record)> take) {
+    for (Position next = std::max(copy_.noted + 1, held_.first); next <= held_.last;) {
       std::vector<Record> records;
       try {
         records = co_await context_.ask(copy_.holder.node, FetchRequest{stream_, next, kFetchBytes},
                                         kFetchTimeout, Lane::kBulk);
       } catch (const Error& error) {
-        if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kDamaged) throw;
+        const bool is_hole = error.code() == ErrorCode::kNotFound || error.code() == ErrorCode::kDamaged;
+        if (!is_hole && error.code() != ErrorCode::kFailed) throw;
+        outcome_.has_holes |= is_hole;
+        outcome_.has_said_all &= is_hole;
+        records = attachment_at(next);
       }
-      if (records.empty() || !std::ranges::all_of(records, &Record::is_intact)) co_return false;
-      next = records.back().position + 1;
+      if (!std::ranges::all_of(records, &Record::is_intact))
+        throw Error(ErrorCode::kUnavailable, "records arrived damaged");
+      next = next + std::max<size_t>(records.size(), 1);
       for (Record& record : records) co_await take(std::move(record));
     }
-    co_return true;
+  }
+
+  // The log's own state stands in for an attachment that it has too.
+  std::vector<Record> attachment_at(Position position) const {
+    for (const auto& [id, volume] : leader_.head().volumes) {
+      if (volume.session_began != position || volume.doubt == Doubt::kNone) continue;
+      const Attach details{volume.name, volume.host, volume.session, volume.size, 0, volume.lineage};
+      Record record = make_record(RecordKind::kAttach, encode(details));
+      record.volume = id;
+      record.position = position;
+      record.uncommitted = static_cast<uint32_t>(position - copy_.noted - 1);
+      return {record};
+    }
+    return {};
   }
 
   Task<> survey(Record record) {
@@ -75,66 +105,81 @@ class Hearing {
     const VolumeState& volume = found->second;
     const bool is_routine = record.kind == RecordKind::kChecked || record.kind == RecordKind::kVouch;
     // Write numbers can be compared only from a session on that both logs have.
-    if (volume.session_began <= copy_.noted || session_opened_by(record) == volume.session)
-      comparable_.insert(record.volume);
-    if (volume.session_began > copy_.noted || record.kind == RecordKind::kAttach)
-      unclear_.insert(record.volume);
-    if (comparable_.contains(record.volume) && record.write > volume.last_write && !is_routine)
-      first_missing_.try_emplace(record.volume, record.position);
+    const bool is_noted = volume.session_began <= copy_.noted;
+    if (is_noted || session_opened_by(record) == volume.session) comparable_.insert(record.volume);
+    if (!is_noted || record.kind == RecordKind::kAttach) unclear_.insert(record.volume);
+    if (comparable_.contains(record.volume) && record.write > volume.last_write && !is_routine) {
+      missing_.try_emplace(record.volume,
+                           Missing{record.position, record.time, is_noted ? volume.session : Session{}});
+    }
   }
 
   bool is_splitters_turn() const {
     bool is_awaited = false;
     for (const auto& [id, volume] : leader_.head().volumes) {
-      if (!volume.awaits_copies || !first_missing_.contains(id)) continue;
-      if (first_missing_.at(id) <= committed_) return false;
+      if (volume.doubt == Doubt::kNone || !missing_.contains(id)) continue;
+      if (missing_.at(id).first <= committed_) return false;
       is_awaited = true;
     }
     return is_awaited;
   }
 
   // Where this copy cannot prove a volume whole, only its splitter can end the doubt.
-  bool judge(GroupState& state, bool is_whole) {
+  bool judge(GroupState& state, bool is_whole) const {
     bool has_changed = false;
     for (auto& [id, volume] : state.volumes) {
-      const bool is_clear = is_whole && !unclear_.contains(id);
-      if (!volume.awaits_copies || (is_clear && !first_missing_.contains(id))) continue;
-      has_changed = true;
-      // It waits until they are all back, so that a failure meanwhile only repeats the hearing.
-      volume.awaits_copies = first_missing_.contains(id);
-      if (!volume.awaits_copies) continue;
-      spdlog::warn("{}/{}: {} has writes that the log lacks, so they are put back", leader_.group().name,
-                   volume.name, copy_.holder.node);
-      if (first_missing_.at(id) <= committed_ && volume.phase == VolumePhase::kProtected)
-        insert_stretch(state.gaps, {volume.doubted_since, state.time + 1ns});
-      volume.rechecked_since =
-          volume.rechecked_since.value_or(volume.doubted_since);  // No vouch proves these.
-      to_put_back_[id].session = volume.session_began <= copy_.noted ? volume.session : Session{};
+      if (!is_whole || unclear_.contains(id) || missing_.contains(id))
+        has_changed |= std::exchange(volume.awaits_copies, false);
     }
     return has_changed;
+  }
+
+  // For the moments that lack what is about to be put back.
+  void withdraw_moments(GroupState& state, VolumeId id) const {
+    VolumeState& volume = state.volumes.at(id);
+    const Missing& missing = missing_.at(id);
+    spdlog::warn("{}/{}: {} has writes that the log lacks, so they are put back", leader_.group().name,
+                 volume.name, copy_.holder.node);
+    // A host that was given up long ago may have come back only for these writes.
+    const Timestamp since =
+        std::max(volume.doubted_since, std::min(missing.time, state.time) - kLongestUnchecked);
+    if (missing.first <= committed_ && volume.phase == VolumePhase::kProtected)
+      insert_stretch(state.gaps, {since, state.time + 1ns});
+    volume.rechecked_since = volume.rechecked_since.value_or(volume.doubted_since);  // No vouch proves these.
   }
 
   // Each of a volume's records comes back if it is the next. An attachment comes with its first record.
   Task<> put_back(Record record) {
     const VolumeId id = record.volume;
-    if (!to_put_back_.contains(id)) co_return;
-    Replay& replay = to_put_back_.at(id);
-    if (record.kind == RecordKind::kAttach) replay.attachments.push_back(record);
+    if (!missing_.contains(id)) co_return;
+    Missing& missing = missing_.at(id);
+    if (record.kind == RecordKind::kAttach) missing.attachments.push_back(record);
     if (record.write == WriteId{}) co_return;
-    replay.step.push_back(std::move(record));
-    if (next_to_append(replay.step).empty()) co_return;
-    const std::vector<Record> step = std::exchange(replay.step, {});
+    if (!missing.step.empty() && record.write != missing.step.back().write + 1) missing.step.clear();
+    missing.step.push_back(std::move(record));
+    if (next_to_append(missing.step).empty()) co_return;
+    const std::vector<Record> step = std::exchange(missing.step, {});
     const auto is_next = [&] {
       const auto found = leader_.head().volumes.find(id);
-      return found != leader_.head().volumes.end() && found->second.awaits_copies &&
-             found->second.session == replay.session && step.front().write == found->second.last_write + 1;
+      return found != leader_.head().volumes.end() && may_lack_writes(found->second) &&
+             found->second.session == missing.session && step.front().write == found->second.last_write + 1;
     };
-    co_await leader_.wait_for_room(now() + Leader::kLongestWait);
-    for (const Record& attachment : std::exchange(replay.attachments, {})) {
-      if (is_next()) attach_again(attachment);
-      replay.session = session_opened_by(attachment).value_or(Session{});
+    const auto make_way = [&]() -> Task<bool> {
+      if (is_next() && !std::exchange(missing.has_begun, true)) {
+        outcome_.has_given_any = true;
+        co_await leader_.amend([&](GroupState& state) {
+          if (is_next()) withdraw_moments(state, id);
+          return is_next();
+        });
+      }
+      co_await leader_.wait_for_room(now() + Leader::kLongestWait);
+      co_return is_next();
+    };
+    for (const Record& attachment : std::exchange(missing.attachments, {})) {
+      if (co_await make_way()) attach_again(attachment);
+      missing.session = session_opened_by(attachment).value_or(Session{});
     }
-    if (!is_next()) co_return;
+    if (!co_await make_way()) co_return;
     if (step.front().kind != RecordKind::kVouch) co_return co_await append_in_doubt(step);
     // A vouch is no longer true, so it only takes its place in the chain.
     co_await leader_.amend([&](GroupState& state) {
@@ -160,22 +205,27 @@ class Hearing {
   Task<> append_in_doubt(const std::vector<Record>& step) {
     const VolumeId id = step.front().volume;
     admission_.ask_to_resend(id);
+    const Doubt doubt = leader_.head().volumes.at(id).doubt;
+    const bool was_given_up = leader_.head().volumes.at(id).given_up;
     for (const Record& record : step) leader_.append(record, &record != &step.front());
-    if (leader_.head().volumes.at(id).awaits_copies) co_return;
+    if (leader_.head().volumes.at(id).doubt == doubt) co_return;
     co_await leader_.amend([&](GroupState& state) {
       const auto found = state.volumes.find(id);
       if (found == state.volumes.end() || found->second.last_write != step.back().write ||
           found->second.doubt != Doubt::kNone)
         return false;
-      found->second.doubt = Doubt::kSlight;
-      found->second.awaits_copies = true;
+      found->second.doubt = doubt;
+      found->second.given_up = was_given_up;
       return true;
     });
   }
 
-  // How far a volume's records have been read.
-  struct Replay {
+  // A volume's records that the log lacks, and how far they have been read.
+  struct Missing {
+    Position first;
+    Timestamp time;  // Of that one.
     Session session;
+    bool has_begun = false;
     std::vector<Record> attachments;
     std::vector<Record> step;
   };
@@ -185,31 +235,48 @@ class Hearing {
   WriteAdmission& admission_;
   UnheardCopy copy_;
   StreamId stream_;
-  Position last_;
+  StreamExtent held_;
   Position committed_;  // As far as its own records show.
-  std::map<VolumeId, Position> first_missing_;
+  std::map<VolumeId, Missing> missing_;
   std::set<VolumeId> unclear_;
   std::set<VolumeId> comparable_;
-  std::map<VolumeId, Replay> to_put_back_;
+  Outcome outcome_;
 };
-
-}  // namespace
 
 bool awaits_copies(const GroupState& state) {
   return std::ranges::any_of(state.volumes, [](const auto& entry) { return entry.second.awaits_copies; });
 }
 
+// First etcd notes the verdict and what was put back, so that no copy can forget them unseen.
+Task<> strike_off(Leader& leader, UnheardCopy copy) {
+  co_await leader.note_served(co_await leader.tick());
+  co_await leader.update_placement([&](Placement& placement) {
+    return std::erase_if(placement.unheard, [&](const UnheardCopy& listed) {
+             return listed.epoch == copy.epoch && listed.holder.node == copy.holder.node;
+           }) > 0;
+  });
+}
+
+}  // namespace
+
+bool may_lack_writes(const GroupState& state) {
+  return std::ranges::any_of(state.volumes, [](const auto& entry) { return may_lack_writes(entry.second); });
+}
+
 Task<> hear_late_copies(LogContext& context, Leader& leader, WriteAdmission& admission) {
   const std::vector<UnheardCopy> unheard = leader.placement().unheard;
+  std::vector<UnheardCopy> with_holes;
+  std::set<Epoch> unfinished;  // More of their records may yet come back.
   for (const UnheardCopy& copy : unheard) {
-    if (!awaits_copies(leader.head())) co_return;
+    if (!may_lack_writes(leader.head())) co_return;
     Hearing hearing(context, leader, admission, copy);
-    if (!co_await hearing.hold()) continue;
-    co_await leader.update_placement([&](Placement& placement) {
-      return std::erase_if(placement.unheard, [&](const UnheardCopy& listed) {
-               return listed.epoch == copy.epoch && listed.holder.node == copy.holder.node;
-             }) > 0;
-    });
+    const Hearing::Outcome outcome = co_await hearing.hold();
+    if (!outcome.has_said_all || outcome.has_given_any) unfinished.insert(copy.epoch);
+    if (outcome.has_holes) with_holes.push_back(copy);
+    if (outcome.has_said_all && !outcome.has_holes) co_await strike_off(leader, copy);
+  }
+  for (const UnheardCopy& copy : with_holes) {
+    if (!unfinished.contains(copy.epoch)) co_await strike_off(leader, copy);
   }
   const auto is_proven = [&] { return awaits_copies(leader.head()) && leader.placement().unheard.empty(); };
   if (!is_proven()) co_return;

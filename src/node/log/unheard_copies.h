@@ -6,10 +6,11 @@
 
 namespace varve {
 
-bool awaits_copies(const GroupState& state);
+// Whether any volume's present is unproven. For so long the silent copies keep their records, and are asked.
+bool may_lack_writes(const GroupState& state);
 
-// Asks each of Placement::unheard, if a volume still waits for them. Writes that the log lacks are appended:
-// after a gap, if that journal shows that they were committed.
+// Asks each of Placement::unheard. Writes that the log lacks are appended: after a gap, if that journal shows
+// that they were committed.
 Task<> hear_late_copies(LogContext& context, Leader& leader, WriteAdmission& admission);
 
 }  // namespace varve

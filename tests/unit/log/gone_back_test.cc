@@ -13,9 +13,13 @@ struct GoneBack {
 
   // The unseen records begin `pause` after the last that both copies have.
   Task<> prepare(bool is_leader, Duration pause = {}) {
-    co_await cluster.begin(3);
+    co_await cluster.begin(nodes, policy);
     co_await host.attach();
     co_await host.write();
+    if (may_go_alone) {
+      const Record vouch = make_record(RecordKind::kVouch, encode(Vouch{cluster.world.true_time()}));
+      co_await host.attachment->wait_until_saved(host.attachment->append(vouch));
+    }
     host.attachment.reset();
     co_await sleep_for(1s);
     const LogStatus status = co_await cluster.status();
@@ -64,6 +68,40 @@ struct GoneBack {
     co_await sleep_for(100ms);
   }
 
+  // Numbers the unseen records afresh, as those of the volume `id`. Returns the state that they led to.
+  GroupState chain_unseen(VolumeId id) {
+    GroupState lost = shared;
+    for (Record& record : unseen) {
+      record.position = lost.position + 1;
+      record.time = lost.time + 1us;
+      if (record.kind != RecordKind::kTick) record.volume = id;
+      if (record.kind < RecordKind::kTick) record.write = lost.volumes.at(id).last_write + 1;
+      record.hash = record.hash_after(lost.hash);
+      lost.apply(record);
+    }
+    return lost;
+  }
+
+  // Afterwards that node is off.
+  Task<> leave_unseen_on(NodeName node) {
+    cluster.kill(node);
+    const auto journal = co_await Journal::open(cluster.machine(node).disk, 64 * kMiB);
+    co_await journal->append(stream, unseen);
+  }
+
+  Task<> damage(NodeName node, Record record) {
+    sim::SimDisk& disk = cluster.machine(node).disk;
+    co_await Journal::open(disk, 64 * kMiB);  // So that the damage does not pass for a torn write.
+    size_t flipped = 0;
+    for (const auto& [name, file] : disk.take_copy()) {
+      const auto found = std::ranges::search(file.bytes, record.payload.view());
+      if (found.empty()) continue;
+      disk.flip_bit(name, found.begin() - file.bytes.begin() + (found.size() / 2));
+      ++flipped;
+    }
+    EXPECT_EQ(flipped, 1);
+  }
+
   Task<> note_unseen() {
     const Record& last = unseen.back();
     const std::map<GroupId, LogNote> notes{
@@ -92,6 +130,9 @@ struct GoneBack {
 
   LogCluster& cluster;
   TestHost host;
+  size_t nodes = 3;
+  GroupPolicy policy;
+  bool may_go_alone = false;
   StreamId stream;
   NodeName leader;
   NodeName reverted;
@@ -397,18 +438,8 @@ TEST(GoneBack, TheSilentCopysVeryLastWriteComesBackToo) {
 // The unseen records become those of the volume `id`. Returns the state that they led to.
 Task<GroupState> lose_and_expect_back(GoneBack& test, VolumeId id) {
   LogCluster& cluster = test.cluster;
-  GroupState lost = test.shared;
-  for (Record& record : test.unseen) {
-    record.position = lost.position + 1;
-    record.time = lost.time + 1us;
-    record.volume = id;
-    if (record.kind != RecordKind::kAttach) record.write = lost.volumes.at(id).last_write + 1;
-    record.hash = record.hash_after(lost.hash);
-    lost.apply(record);
-  }
-  cluster.kill(test.other);
-  co_await (co_await Journal::open(cluster.machine(test.other).disk, 64 * kMiB))
-      ->append(test.stream, test.unseen);
+  const GroupState lost = test.chain_unseen(id);
+  co_await test.leave_unseen_on(test.other);
   cluster.heal();
   co_await sleep_for(5s);
   co_await cluster.start(test.other);
@@ -463,6 +494,162 @@ TEST(GoneBack, TheSilentCopysWritesComeBackWhateverLiesBetweenThem) {
         EXPECT_TRUE(record.time <= test.shared.time || !is_exact(state, record.time));
     });
   }
+}
+
+Task<> restart_copies(LogCluster& cluster, bool are_wiped = false) {
+  const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+  for (const NodeName& node : copies) cluster.kill(node);
+  for (const NodeName& node : copies) {
+    if (are_wiped) cluster.machine(node).disk.wipe();
+    co_await cluster.start(node);
+  }
+  co_await cluster.status();
+}
+
+Task<> expect_back_with_a_warning(GoneBack& test) {
+  co_await sleep_for(20s);
+  std::erase_if(test.unseen, std::not_fn(&Record::changes_content));
+  co_await test.expect_unseen_in_log(&Record::write);
+  const GroupState state = (co_await test.cluster.status()).state;
+  EXPECT_NE(state.outage_at(test.unseen.front().time), nullptr);
+  EXPECT_EQ(state.outage_at(state.time), nullptr);
+  EXPECT_FALSE(is_exact(state, state.time));
+  const std::string key = placement_key(test.stream.group);
+  EXPECT_TRUE((co_await load<Placement>(*test.cluster.kv, key)).value.unheard.empty());
+}
+
+// A clean stop is among the lost records. Put back, it must neither free nor hold any moment.
+TEST(GoneBack, NeitherGivingUpNorARecoveryEndsTheWaitForTheSilentCopy) {
+  for (const std::string_view steps : {"g", "r", "rg", "gr"}) {
+    SCOPED_TRACE(steps);
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      test.may_go_alone = steps.front() == 'g';
+      co_await test.prepare(false);
+      const VolumeId id = test.unseen.front().volume;
+      test.unseen.push_back(make_record(RecordKind::kDetach));
+      test.chain_unseen(id);
+      co_await test.leave_unseen_on(test.other);
+      cluster.heal();
+      co_await sleep_for(5s);
+      for (const char step : steps) {
+        if (step == 'r') co_await restart_copies(cluster);
+        if (step == 'g') co_await cluster.admin.call_leader("g", GiveUpRequest{.host = "host"}, 5s);
+        co_await cluster.drain();
+      }
+      const VolumeState before = (co_await cluster.status()).state.volumes.at(id);
+      EXPECT_EQ(before.given_up, steps != "r");
+      co_await cluster.start(test.other);
+      co_await expect_back_with_a_warning(test);
+      const VolumeState after = (co_await cluster.status()).state.volumes.at(id);
+      EXPECT_EQ(after.given_up, before.given_up);
+      EXPECT_EQ(after.must_vouch(), before.must_vouch());
+    });
+  }
+}
+
+// Damage to its last record also gives the journal a new identity.
+TEST(GoneBack, ADamagedRecordOfTheSilentCopyCostsNoOtherVolumesWrites) {
+  for (const size_t place : {size_t{0}, kUnseen / 2, kUnseen}) {
+    SCOPED_TRACE(place);
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.prepare(false);
+      const VolumeId id = test.unseen.front().volume;
+      const Record foreign = make_record(RecordKind::kTick, Bytes(std::string("not of this volume")));
+      test.unseen.insert(test.unseen.begin() + static_cast<ptrdiff_t>(place), foreign);
+      test.chain_unseen(id);
+      co_await test.leave_unseen_on(test.other);
+      co_await test.damage(test.other, foreign);
+      cluster.heal();
+      co_await sleep_for(5s);
+      co_await cluster.start(test.other);
+      co_await expect_back_with_a_warning(test);
+    });
+  }
+}
+
+TEST(GoneBack, NorDoesADamagedAttachmentThatTheLogHasTooCostAny) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(false);
+    const auto [id, volume] = *test.shared.volumes.begin();
+    const AttachRequest attach{{}, "v", kGiB, Session{77}, volume.session};
+    co_await test.host.client.call_leader("g", attach, 1s);
+    const auto log = co_await cluster.log();
+    test.shared = log->committed();
+    const Record attachment = (co_await log->read(test.shared.volumes.at(id).session_began, 1)).front();
+    test.chain_unseen(id);
+    co_await test.leave_unseen_on(test.other);
+    co_await test.damage(test.other, attachment);
+    cluster.heal();
+    co_await sleep_for(5s);
+    co_await cluster.start(test.other);
+    co_await expect_back_with_a_warning(test);
+  });
+}
+
+// The first to return is empty, or lacks an earlier write than the second does.
+TEST(GoneBack, TwoSilentCopiesMakeUpForEachOthersDamage) {
+  for (const bool is_wiped : {false, true}) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      test.nodes = 4;
+      test.policy.copies = 3;
+      co_await test.prepare(false);
+      const std::string key = placement_key(test.stream.group);
+      const NodeName third = (co_await load<Placement>(*cluster.kv, key)).value.open.holders.at(2).node;
+      cluster.etcd.cut("n4");
+      for (const NodeName& node : {test.other, third}) co_await test.leave_unseen_on(node);
+      co_await test.damage(test.other, test.unseen.at(5));
+      if (is_wiped) cluster.machine(test.other).disk.wipe();
+      if (!is_wiped) co_await test.damage(third, test.unseen.at(10));
+      cluster.heal();
+      co_await sleep_for(5s);
+      co_await cluster.start(test.other);
+      co_await sleep_for(5s);
+      co_await cluster.start(third);
+      co_await expect_back_with_a_warning(test);
+    });
+  }
+}
+
+// The disk never held the later writes without that one.
+TEST(GoneBack, AWriteThatNoCopyHasAnyMoreEndsWhatComesBack) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(false);
+    co_await test.leave_unseen_on(test.other);
+    co_await test.damage(test.other, test.unseen.at(kUnseen / 2));
+    test.unseen.resize(kUnseen / 2);
+    cluster.heal();
+    co_await sleep_for(5s);
+    co_await cluster.start(test.other);
+    co_await expect_back_with_a_warning(test);
+    EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.last_write, test.unseen.back().write);
+  });
+}
+
+TEST(GoneBack, ASilentCopyClosesNoGapThatTheLossOfEveryLaterCopyHasOpened) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.happen(false, false);
+    cluster.heal();
+    co_await sleep_for(5s);
+    co_await cluster.drain();
+    co_await sleep_for(1s);
+    TestHost second(cluster, "second");
+    co_await second.attach("w");
+    co_await sleep_for(1s);
+    second.attachment.reset();
+    co_await restart_copies(cluster, true);
+    co_await cluster.start(test.other);
+    co_await sleep_for(20s);
+    const GroupState state = (co_await cluster.status()).state;
+    EXPECT_FALSE(is_exact(state, test.unseen.front().time));
+    EXPECT_EQ(state.volumes.at(test.unseen.front().volume).phase, VolumePhase::kResync);
+    EXPECT_NE(find_outage(state.gaps, state.time), nullptr);
+  });
 }
 
 // A third node stands in for the follower as it was when it took the seal. The follower itself knows of none.

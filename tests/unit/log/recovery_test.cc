@@ -415,6 +415,90 @@ TEST(Recovery, RecordsWithoutHashesShowAForgottenEpochOnlyIfTheyCouldContinueThe
   }
 }
 
+// A recovery from `state` as an earlier release wrote it, by clocks that were a day ahead.
+Task<> plant_old_recovery(LogCluster& cluster, NodeName node, GroupId group, GroupState state,
+                          Position first) {
+  std::vector<Record> old = {make_record(RecordKind::kSnapshot, encode(state)), make_zero(0, 512)};
+  for (size_t i = 0; i < old.size(); ++i) {
+    old[i].position = first + i;
+    old[i].time = cluster.world.true_time() + 24h + (i * 1us);
+  }
+  const auto journal = co_await Journal::open(cluster.machine(node).disk, 64 * kMiB);
+  co_await journal->append({group, {uint64_t{10} << 32}}, old);
+}
+
+// Its positions and times could continue the log. So it is a successor, unless it reached the disk before the
+// log's noted record did, or began from a state that the log had left behind.
+TEST(Recovery, AStreamThatBeganBeforeTheLogsNotedRecordIsNoSuccessorWhateverItsTimes) {
+  for (const auto& [is_earlier_on_disk, has_earlier_state, is_shipped] :
+       std::vector<std::tuple<bool, bool, bool>>{{true, false, false},
+                                                 {true, false, true},
+                                                 {false, true, true},
+                                                 {false, false, false},
+                                                 {false, false, true}}) {
+    SCOPED_TRACE(
+        fmt::format("disk: {}, state: {}, shipped: {}", is_earlier_on_disk, has_earlier_state, is_shipped));
+    simulate([&](LogCluster& cluster) -> Task<> {
+      const Position far{uint64_t{1} << 52};
+      co_await cluster.begin(3);
+      TestHost host(cluster);
+      co_await host.attach();
+      host.attachment.reset();
+      const LogStatus shipped = co_await cluster.status();
+      GroupState state = shipped.state;
+      if (!has_earlier_state) {
+        state.volumes.begin()->second.session_began = far - 1;
+        state.bytes = kGiB;
+      }
+      co_await adopt_without_n3(cluster, shipped, 0);
+      if (is_earlier_on_disk) co_await plant_old_recovery(cluster, "n3", shipped.group.id, state, far);
+      co_await cluster.start("n3");
+      co_await sleep_for(1s);
+      const MoveLogRequest move{.copies = {"n1", "n3"}};
+      co_await cluster.admin.call_leader("g", move, 5s);
+      co_await host.attach();
+      co_await host.write();
+      host.attachment.reset();
+      co_await sleep_for(1s);
+      if (is_shipped) co_await cluster.drain();
+      co_await sleep_for(1s);
+
+      for (const NodeName node : {"n1", "n2", "n3"}) cluster.kill(node);
+      if (!is_earlier_on_disk) co_await plant_old_recovery(cluster, "n3", shipped.group.id, state, far);
+      const std::string key = placement_key(shipped.group.id);
+      Placement placement = (co_await load<Placement>(*cluster.kv, key)).value;
+      placement.opened = {};
+      co_await cluster.kv->commit({.changes = {{key, encode(placement)}, {notes_key("n1")}}});
+      for (const NodeName node : {"n1", "n2", "n3"}) co_await cluster.start(node);
+      EXPECT_EQ((co_await cluster.status()).state.gaps.empty(), is_earlier_on_disk || has_earlier_state);
+    });
+  }
+}
+
+// A repair or a compaction can put a record behind a true successor.
+TEST(Recovery, OnlyARecordThatCameFromItsWriterShowsWhichStreamWasFirst) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    sim::SimDisk disk(cluster.world);
+    const StreamId open{{1}, {1}};
+    const StreamId other{{1}, {2}};
+    const auto at = [](uint64_t position) {
+      Record record = make_record(RecordKind::kTick);
+      record.position = {position};
+      return std::vector{record};
+    };
+    auto journal = co_await Journal::open(disk, 64 * kMiB);
+    co_await journal->append(open, at(1));
+    co_await journal->append(open, at(2));
+    co_await journal->append(other, at(3));
+    journal.reset();
+    journal = co_await Journal::open(disk, 64 * kMiB);
+    co_await journal->fill_in(open, at(2), Journal::Room::kOrdinary);
+    co_await journal->append(open, at(3));
+    for (const uint64_t position : {1, 2, 3, 4})
+      EXPECT_EQ(co_await journal->was_appended_after(open, {position}, other, {3}), position == 3);
+  });
+}
+
 TEST(Recovery, WhatAnEarlierReleaseNotedStillShowsALoss) {
   for (const bool is_lost : {false, true}) {
     simulate([&](LogCluster& cluster) -> Task<> {
