@@ -21,7 +21,9 @@ Model testers and reviewers of 0.2.0 listed what they had seen once, only read, 
 ## An epoch that vanished
 
 In seed 1312 of `66565bc5`, all nodes went back with their memory, and later lost their last 19 ms in a blackout. The next epoch then lacked all 3 s of the one before, and went on from writes that had been shipped before the first fault.
-A gap opened, so nothing wrong was served. We suspect `drop_other_logs`, and have not traced it.
+A gap opened, so nothing wrong was served. We suspected `drop_other_logs`, wrongly: the journals had no record of that epoch when they answered the seal.
+
+It was the simulator's fault. A node that has gone back runs on its double's disk, but the blackout saved and put back the node's own, which had lain idle since the first fault. So it gave every node a disk that was 3 s old. It now takes the disk in use.
 
 ## A paused old splitter that was gone
 

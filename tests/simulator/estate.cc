@@ -50,7 +50,9 @@ void NodeMachine::live_as(NodeMachine& past) {
   past.start();
   process.enter([&] {
     life_.spawn([this, &past]() -> Task<> {
+      double_ = &past;
       const Defer ended([&] {
+        double_ = nullptr;
         past.power_cut();
         disk.put_back(past.disk.take_copy());
         index_disk.put_back(past.index_disk.take_copy());

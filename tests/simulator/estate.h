@@ -47,6 +47,7 @@ class NodeMachine : public Machine {
 
   // Until it is next killed, `past` stands for it: see snapshot.h.
   void live_as(NodeMachine& past);
+  SimDisk& disk_in_use() { return double_ != nullptr ? double_->disk : disk; }
 
   SimDisk index_disk{world()};
 
@@ -55,6 +56,7 @@ class NodeMachine : public Machine {
   Task<> live() override;
 
   SimKv& kv_;
+  NodeMachine* double_ = nullptr;  // While it lives as that.
 };
 
 struct Estate {

@@ -157,7 +157,8 @@ Task<> Nemesis::forget_last_moments() {
   estate_.excuses.forgotten_since = world_.true_time();
   std::vector<Machine*> machines;
   std::map<Machine*, SimDisk::Image> disks;
-  for (Machine& node : estate_.nodes) disks[machines.emplace_back(&node)] = node.disk.take_copy();
+  for (NodeMachine& node : estate_.nodes)
+    disks[machines.emplace_back(&node)] = node.disk_in_use().take_copy();
   for (Machine& host : hosts_) machines.push_back(&host);
   KvFaults& etcd = estate_.kv.faults();
   etcd.down = world_.chance(0.5);
