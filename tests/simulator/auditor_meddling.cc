@@ -38,6 +38,8 @@ bool Auditor::may_be_taken_back(Timestamp label) const {
 // After a failover with a silent copy, the moment itself must have been served so.
 bool Auditor::may_seem_to_lack_writes(Timestamp label) const {
   const auto was_served = [&](bool as_unproven, Timestamp from) {
+    if (as_unproven && from <= label && estate_.excuses.called_unproven[group_.name].contains(label))
+      return true;
     return std::ranges::any_of(restored_, [&](const Restored& one) {
       return one.is_unproven == as_unproven && from <= one.label && one.label <= label;
     });

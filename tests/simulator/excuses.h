@@ -68,6 +68,9 @@ struct Excuses {
   // marked as unproven.
   std::map<std::string, Timestamp> unheard_since;
 
+  // By group: moments that a restore has warned of, also if it was then cut short.
+  std::map<std::string, std::set<Timestamp>> called_unproven;
+
   Windows objects_away;  // A reader may then fail, but never be wrong.
   Windows old_buckets;   // A reader with only the bucket then has no way to know of later moments.
   std::set<std::string> may_be_rebuilt;  // The keys of the packs that were away.
