@@ -199,7 +199,16 @@ In both cases every copy of some record is gone, which is more than the copies c
 
 Nor is anything put back for a volume that was retired, or whose splitter has reported the loss. That one is in a recorded gap, and is copied again from its primary, which has the writes.
 
+## A gap that was lost with its record
+
+The simulator found it. Every copy went back, and their own ticks were shipped before the splitters were heard. The gap then reached back over those ticks, rightly. Three seconds later every disk lost the gap's record, and the recovery began
+its gap at the last release. So a shipped moment without acknowledged writes was a point again.
+
+etcd's note had that gap all along, but only readers used it. Now **a log that ends short of its note keeps all that the note refuses**: `GoneBack.AGapThatEtcdHasNotedOutlastsEveryCopyOfItsRecord`.
+By reading, the note has no warnings, so those that only lost records had are still forgotten. So is a gap whose every copy is lost before etcd has noted it: `KnownIssue.GapIsLostWithEveryCopyBeforeEtcdHasNotedIt`.
+To close that, a splitter should get its verdict only after the note, and its repeated report should move the start of a gap that is open already.
+
 ## A second model's check
 
 The limit is accepted. Every witness of the write has gone back or is silent, and what remains is a host's death. A design could only put a warning on every such death, which tells nothing apart.
-It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last two sections.
+It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last three sections.

@@ -94,8 +94,15 @@ Timestamp last_moment_before_loss(const GroupState& state, const LogEnd& end) {
   return std::min(state.time, std::max(heard, *end.verified_until));
 }
 
-Record opening_snapshot(const LogEnd& end, const Placement& placement, const std::optional<LostTail>& loss,
+struct Recorded {
+  Versioned<Placement> placement;
+  Versioned<GroupState> released;
+  Versioned<LogNote> note;
+};
+
+Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optional<LostTail>& loss,
                         const ClusterClock& clock) {
+  const Placement& placement = log.placement.value;
   GroupState state = state_at_end(end.tail);
   const Timestamp end_time = state.time;
   const Timestamp whole_until = last_moment_before_loss(state, end);
@@ -117,6 +124,7 @@ Record opening_snapshot(const LogEnd& end, const Placement& placement, const std
   add_vouches(state, placement, end.tail.end().position);
   if (has_new_vouches(placement)) state.last_news = state.position;
   if (unusual || unplaced_times(state) != unplaced) state.last_news = state.position;
+  if (end.cut_short) add_refusals(state, log.note.value, log.released.value);
   if (end.cut_short) state.lose_history(whole_until);
   if (loss) state.lose_history(loss->after);
 
@@ -181,12 +189,6 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
   co_return (co_await load<Placement>(kv, placement_key(group))).value.open.epoch == next;
 }
 
-struct Recorded {
-  Versioned<Placement> placement;
-  Versioned<GroupState> released;
-  Versioned<LogNote> note;
-};
-
 // In this order, the spans cover everything after the released record.
 Task<Recorded> load_log(Kv& kv, const GroupInfo& group, Epoch open) {
   Recorded log{.placement = co_await load<Placement>(kv, placement_key(group.id))};
@@ -233,10 +235,11 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (change.stop_leading) known.own = change.stop_leading();
   const std::optional<LogMark> own_end = known.own ? std::optional(known.own->end()) : std::nullopt;
   LogEnd end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
+  if (end.cut_short) log.note = co_await load_note(context.kv, group.id, old.value);  // As of the seal.
   times.note("seal");
 
   NewEpoch next;
-  const Record snapshot = opening_snapshot(end, old.value, change.loss, context.clock);
+  const Record snapshot = opening_snapshot(end, log, change.loss, context.clock);
   LogSpan open{.epoch = epoch_after(last_epoch(old.value)),
                .first = snapshot.position,
                .holders = std::vector<Holder>(copies.size())};

@@ -2,6 +2,7 @@
 
 #include "node/log/noted_vouches.h"
 #include "node/log/supervisor.h"
+#include "stored/format/outages.h"
 
 namespace varve {
 namespace {
@@ -45,6 +46,17 @@ LogNote make_note(Epoch epoch, const GroupState& committed, const GroupState& re
           {committed.last_news, committed.news_hash},
           committed.time,
           refusals_since(released, committed)};
+}
+
+void add_refusals(GroupState& state, const LogNote& note, const GroupState& released) {
+  const std::vector<Outage>& gaps = note.refusals.gaps;
+  for (const Outage& gap : gaps) insert_stretch(state.gaps, gap);
+  if (gaps.size() == kMostNotedGaps)  // Any later moment may have been in one that it had no room for.
+    insert_stretch(state.gaps, {std::max(gaps.back().from, released.time)});
+  if (!note.refusals.withheld) return;
+  for (const auto& [host, stretches] : *note.refusals.withheld) {
+    for (const Outage& stretch : stretches) insert_stretch(state.withheld[host], stretch);
+  }
 }
 
 Task<Versioned<LogNote>> load_note(Kv& kv, GroupId group, Placement placement) {

@@ -2,6 +2,7 @@
 // moved forward instead: the other copy's journal and etcd get records that this one has never seen.
 #include "log_cluster.h"
 #include "node/log/peer_messages.h"
+#include "world/known_issue.h"
 
 namespace varve {
 namespace {
@@ -225,6 +226,39 @@ TEST(GoneBack, ALossThatOnlyTheSplitterKnowsOfIsAGapFromItsLastRecord) {
               ErrorCode::kInGap);
     EXPECT_EQ((co_await cluster.status()).state.gaps, std::vector<Outage>({{.from = volume.clean_at}}));
   });
+}
+
+// The copies' own ticks are shipped before the splitter is heard. Then they lose the record of its gap.
+void lose_a_gaps_record(bool is_etcd_away) {
+  simulate([&](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(true);
+    cluster.heal();
+    co_await sleep_for(1s);
+    const LogStatus before = co_await cluster.status();
+    co_await cluster.drain();
+    if (is_etcd_away) cluster.etcd.cut(before.leader);
+    const auto& [id, volume] = *before.state.volumes.begin();
+    const WritesFrame ahead{before.group.id, id, volume.session, volume.session_began, volume.last_write + 1};
+    EXPECT_EQ(
+        co_await failure_of(exchange_frame(test.host.client.paths(), before.leader + ":1", ahead, {}, 1s)),
+        ErrorCode::kInGap);
+    co_await sleep_for(1s);
+    for (const NodeName& node : before.copies) cluster.kill(node);
+    cluster.heal();
+    for (const NodeName& node : before.copies) {
+      cluster.machine(node).disk.wipe();
+      co_await cluster.start(node);
+    }
+    EXPECT_NE(find_outage((co_await cluster.status()).state.gaps, before.state.time), nullptr)
+        << "the gap is forgotten";
+  });
+}
+
+TEST(GoneBack, AGapThatEtcdHasNotedOutlastsEveryCopyOfItsRecord) { lose_a_gaps_record(false); }
+
+TEST(KnownIssue, GapIsLostWithEveryCopyBeforeEtcdHasNotedIt) {
+  expect_known_issue("the gap is forgotten", lose_a_gaps_record);
 }
 
 // Their own records are later than the lost writes, and they restart before they have reached etcd. Either
