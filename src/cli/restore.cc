@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "base/io/in_use.h"
 #include "base/util/units.h"
 #include "cli/protect_command.h"
@@ -16,52 +18,76 @@ struct Options {
   std::vector<std::string> volumes;
   std::vector<std::string> onto;
   bool yes = false;
+  // With --onto, it writes every byte and compares none. That saves reading the disk, proves that the store
+  // has the data, and trusts no 32-bit checksum. Off, since it downloads all of it and cannot resume. Use it
+  // for a disk that holds nothing of the volume. See journal/restoring-what-differs.md.
+  bool full = false;
   ReadingOptions reading{.cache = 2 * kGiB};
 };
 
-Task<uint64_t> copy(Moment& moment, const Shapes& volumes, RestoreTarget& target, Disk& scratch,
-                    const Options& options, std::optional<Piece> resume_after = {}) {
+// Both leave out zeros.
+struct Sizes {
+  uint64_t data = 0;
+  uint64_t moved = 0;
+};
+
+std::set<VolumeId> ids_of(const Shapes& volumes) {
+  std::set<VolumeId> ids;
+  for (const auto& [id, volume] : volumes) ids.insert(id);
+  return ids;
+}
+
+Task<uint64_t> copy(Moment& moment, RestoreTarget& target, Disk& scratch, const Options& options,
+                    RestoreOptions how) {
   Progress progress("Restoring " + moment.source().group());
-  RestoreOptions how{.resume_after = resume_after,
-                     .progress = [&](uint64_t done, uint64_t total) { progress.update(done, total); }};
+  how.progress = [&](uint64_t done, uint64_t total) { progress.update(done, total); };
   how.batch_bytes = options.reading.cache / 4 / how.batches_in_flight;
-  for (const auto& [id, volume] : volumes) how.volumes.insert(id);
   const auto extents = co_await scratch.open("extents");
   const uint64_t bytes = co_await restore(moment, target, *extents, std::move(how));
   co_await moment.confirm_at_end();
   co_return bytes;
 }
 
-Task<uint64_t> restore_to_folder(Moment& moment, const Shapes& volumes, const Options& options,
-                                 VolumePaths& paths) {
+Task<Sizes> restore_to_folder(Moment& moment, const Shapes& volumes, const Options& options,
+                              VolumePaths& paths) {
   FolderTarget target(options.folder, (co_await moment.source().catalogue())->group.id, moment.mark().time,
                       volumes);
   if (options.reading.scratch.empty()) moment.source().archive().use_scratch(options.folder);
   try {
-    const uint64_t bytes =
-        co_await copy(moment, volumes, target, target.scratch(), options, co_await target.open());
+    const RestoreOptions how{.volumes = ids_of(volumes), .resume_after = co_await target.open()};
+    const uint64_t bytes = co_await copy(moment, target, target.scratch(), options, how);
     co_await target.finish();
     target.publish();
     co_await target.sync_names();
     for (const auto& [id, volume] : volumes) paths[volume.name] = target.path_of(volume);
-    co_return bytes;
+    co_return Sizes{bytes, bytes};
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnavailable && error.code() != ErrorCode::kExists) target.abandon();
     throw;
   }
 }
 
-Task<uint64_t> restore_onto(Moment& moment, const Shapes& volumes, const Options& options,
-                            const VolumePaths& paths) {
+Task<Sizes> restore_onto(Moment& moment, const Shapes& volumes, const Options& options,
+                         const VolumePaths& paths) {
   const ScratchFolder folder(options.reading.scratch);
   LocalDisk scratch(folder.path());
   UseCheck check;  // Of all of them, before the first is resized.
   for (const auto& [name, path] : paths) check.require_unused(path, Others::kKeepOut);
   ImageTarget target;
   for (const auto& [id, volume] : volumes) target.add(id, paths.at(volume.name), volume.size);
-  const uint64_t bytes = co_await copy(moment, volumes, target, scratch, options);
+  std::optional<uint64_t> data;
+  RestoreOptions how;
+  if (options.full) {
+    how.volumes = ids_of(volumes);
+  } else {
+    how.list_parts = [&](ExtentSink differs) -> Task<> {
+      spdlog::info("comparing the disks with that moment");
+      data = co_await target.find_differing(moment, scratch, std::move(differs));
+    };
+  }
+  const uint64_t moved = co_await copy(moment, target, scratch, options, how);
   co_await target.sync();
-  co_return bytes;
+  co_return Sizes{data.value_or(moved), moved};
 }
 
 // Scratch is needed before `folder` is made, and must be in the same file system.
@@ -96,8 +122,8 @@ Task<> run(Invocation& invocation, const Options& options) {
   co_await with_moment(invocation, reading, point, [&](Moment& moment) -> Task<> {
     const Shapes volumes = choose_volumes(moment, reading.volumes);
     co_await confirm_overwriting(paths, moment, point, options.yes);
-    const uint64_t bytes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
-                                                          : restore_onto(moment, volumes, options, paths));
+    const Sizes sizes = co_await (options.onto.empty() ? restore_to_folder(moment, volumes, options, paths)
+                                                       : restore_onto(moment, volumes, options, paths));
     const std::string time = format_time(moment.mark().time);
     Table table{{"VOLUME", "SIZE", "IMAGE"}};
     for (const auto& [id, volume] : volumes)
@@ -108,16 +134,20 @@ Task<> run(Invocation& invocation, const Options& options) {
                          paths.size() == moment.volumes().size());
     const Json result = with_caveats({{"group", moment.source().group()},
                                       {"time", time},
-                                      {"bytes", bytes},
+                                      {"bytes", sizes.data},
+                                      {"moved_bytes", sizes.moved},
                                       {"seconds", to_seconds(now() - began)},
                                       {"volumes", describe_images(volumes, paths)},
                                       {"protect", protect.json()}},
                                      moment, point);
     invocation.print(
-        result,
-        fmt::format("Restored and verified {}@{}{}: {} of data in {}.\n{}\n{}", moment.source().group(), time,
-                    result["unproven"] == true ? " (unproven)" : "", format_size(bytes),
-                    format_rough_duration(now() - began), format_table(table), protect.advice()));
+        result, fmt::format("Restored and verified {}@{}{}: {} of data in {}.{}\n{}\n{}",
+                            moment.source().group(), time, result["unproven"] == true ? " (unproven)" : "",
+                            format_size(sizes.data), format_rough_duration(now() - began),
+                            sizes.moved < sizes.data
+                                ? fmt::format(" Only {} had to be fetched.", format_size(sizes.moved))
+                                : "",
+                            format_table(table), protect.advice()));
   });
 }
 
@@ -135,10 +165,14 @@ const Registration kRestore([](CLI::App& varve) {
                   "DIR/GROUP/VOLUME.img")
       ->type_name("DIR");
   auto* volume = add_volume_option(command, options.volumes);
-  command.add_option("--onto", options.onto, "Overwrite a block device or a file instead; may be repeated")
-      ->type_name("VOLUME=PATH")
-      ->allow_extra_args(false)
-      ->excludes(volume);
+  auto* onto = command
+                   .add_option("--onto", options.onto,
+                               "Overwrite what differs on a block device or a file instead; may be repeated")
+                   ->type_name("VOLUME=PATH")
+                   ->allow_extra_args(false)
+                   ->excludes(volume);
+  command.add_flag("--full", options.full, "With --onto: fetch and write all of it, without comparing")
+      ->needs(onto);
   command.add_flag("--yes", options.yes, "Do not ask before overwriting");
   add_reading_options(command, options.reading);
   add_examples(command, {"varve restore shop@-15m --to /srv/restored",

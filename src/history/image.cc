@@ -19,29 +19,54 @@ constexpr uint64_t kShortestDirect = kMiB;
 // cache.
 constexpr uint64_t kLongestRun = 2 * kMiB;
 
-std::filesystem::path unused(std::filesystem::path path) {
-  UseCheck().require_unused(path, Others::kKeepOut);
+std::filesystem::path unused(std::filesystem::path path, Others others) {
+  UseCheck().require_unused(path, others);
   return path;
 }
 
 }  // namespace
 
-Image::Image(const std::filesystem::path& path, uint64_t size)
+Image::Image(const std::filesystem::path& path, uint64_t size) : Image(path, Others::kKeepOut) {
+  resize(size);
+}
+
+Image::Image(const std::filesystem::path& path, Others others)
     : is_device_(std::filesystem::is_block_file(path)),
-      file_(unused(path), O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
+      file_(unused(path, others), O_RDWR | (is_device_ ? O_EXCL : O_CREAT)) {
   file_.lock();
-  if (!is_device_) {
-    if (::ftruncate(file_.number(), static_cast<off_t>(size)) != 0)
-      throw_errno(fmt::format("cannot make {} {} long", path.string(), format_size(size)));
-  } else if (file_.size() < size) {
-    throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path.string(), file_.size(),
-                size);
-  }
+  // After a sync has failed in an earlier process, the cache may hold pages that the disk never got.
+  ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED);
   struct statx facts{};
   if (::statx(file_.number(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 &&
       facts.stx_dio_offset_align != 0 && facts.stx_dio_offset_align <= kPage) {
     direct_.emplace(path, O_WRONLY | O_DIRECT);
   }
+}
+
+void Image::require_room(uint64_t size) const {
+  if (is_device_ && file_.size() < size) {
+    throw Error(ErrorCode::kNoSpace, "{} has {} bytes, and the volume has {}", path().string(), file_.size(),
+                size);
+  }
+}
+
+void Image::resize(uint64_t size) const {
+  require_room(size);
+  if (!is_device_ && ::ftruncate(file_.number(), static_cast<off_t>(size)) != 0)
+    throw_errno(fmt::format("cannot make {} {} long", path().string(), format_size(size)));
+}
+
+Bytes Image::read(Range range) const {
+  Bytes content = file_.read(range.offset, range.length);
+  ::posix_fadvise(file_.number(), static_cast<off_t>(range.offset), static_cast<off_t>(range.length),
+                  POSIX_FADV_DONTNEED);
+  return content;
+}
+
+uint64_t Image::skip_hole(uint64_t offset) const {
+  const off_t data = ::lseek(file_.number(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data >= 0) return data;
+  return errno == ENXIO ? UINT64_MAX : offset;
 }
 
 uint64_t Image::free_room() const {

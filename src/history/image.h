@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/io/in_use.h"
 #include "base/io/zeroing.h"
 #include "history/moment.h"
 
@@ -14,6 +15,15 @@ class Image {
   // A file is created if it is missing, and made `size` long. A device must be that large. Throws if it is
   // in use in any way.
   Image(const std::filesystem::path& path, uint64_t size);
+
+  // The same, but it keeps its size.
+  Image(const std::filesystem::path& path, Others others);
+  void require_room(uint64_t size) const;
+  void resize(uint64_t size) const;
+
+  // As ComparedDisk's. What it reads does not stay in the page cache.
+  Bytes read(Range range) const;
+  uint64_t skip_hole(uint64_t offset) const;
 
   Descriptor& file() { return file_; }
   const std::filesystem::path& path() const { return file_.path(); }

@@ -28,6 +28,21 @@ std::string fingerprint(const fs::path& image) {
                      fs::last_write_time(image, ignored).time_since_epoch().count());
 }
 
+class ComparedImage : public ComparedDisk {
+ public:
+  explicit ComparedImage(const Image& image) : image_(image) {}
+
+  Task<Bytes> read(Range range) override {
+    return offload(Pool::kBlocking, [this, range] { return image_.read(range); });
+  }
+  Task<uint64_t> skip_hole(uint64_t offset) override {
+    return offload(Pool::kBlocking, [this, offset] { return image_.skip_hole(offset); });
+  }
+
+ private:
+  const Image& image_;
+};
+
 }  // namespace
 
 void ImageTarget::add(VolumeId volume, const fs::path& path, uint64_t size) {
@@ -94,6 +109,13 @@ Task<> ImageTarget::sync() {
   return offload(Pool::kBlocking, [this] {
     for (const auto& [volume, image] : images_) image->file().sync();
   });
+}
+
+Task<uint64_t> ImageTarget::find_differing(Moment& moment, Disk& scratch, ExtentSink differs) const {
+  std::list<ComparedImage> images;
+  ComparedDisks disks;
+  for (const auto& [volume, image] : images_) disks[volume] = &images.emplace_back(*image);
+  co_return co_await varve::find_differing(moment, disks, scratch, std::move(differs));
 }
 
 FolderTarget::FolderTarget(fs::path folder, GroupId group, Timestamp time, Shapes volumes)

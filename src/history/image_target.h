@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/io/local_disk.h"
+#include "history/comparison.h"
 #include "history/image.h"
 #include "history/point.h"
 #include "history/restore.h"
@@ -23,6 +24,9 @@ class ImageTarget : public RestoreTarget {
   Task<> reached(Piece done) override;
 
   Task<> sync();
+
+  // As the function of that name, for all the images.
+  Task<uint64_t> find_differing(Moment& moment, Disk& scratch, ExtentSink differs) const;
 
  protected:
   bool are_new_files_ = false;

@@ -47,6 +47,7 @@ class Restore {
         parts.push_back(range_of(volume, at, std::min(size, at + step)));
     }
     co_await parallel_for(parts.size(), kPartsInFlight, [&](size_t i) { return list(parts[i]); });
+    if (options_.list_parts) co_await options_.list_parts(std::bind_front(&Restore::take, this));
     try {
       target_.expect(total_);
     } catch (const Error& error) {
@@ -100,6 +101,17 @@ class Restore {
       const auto turn = co_await sorting_.acquire();
       co_await sorter_.add(scan.extents);
     }
+  }
+
+  Task<> take(Extents extents) {
+    Extents holes;
+    std::ranges::copy_if(extents, std::back_inserter(holes), &Extent::is_zeros);
+    std::erase_if(extents, std::mem_fn(&Extent::is_zeros));
+    for (const Extent& extent : extents) total_ += extent.length;
+    std::ranges::copy(scattered_runs(extents), std::back_inserter(scattered_));
+    if (!holes.empty()) co_await target_.zero(std::move(holes));
+    const auto turn = co_await sorting_.acquire();
+    co_await sorter_.add(extents);
   }
 
   // What is in the journals is always written again: an earlier run may have seen a newer catalogue, in which

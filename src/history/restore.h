@@ -25,7 +25,7 @@ class RestoreTarget {
 
   virtual Task<> write(std::vector<Filled> parts) = 0;
 
-  // Ranges of one volume that no write will cover, in order.
+  // Ranges that no write will cover, in order.
   virtual Task<> zero(Extents holes) = 0;
 
   // Of extents that an earlier restore wrote, those that it cannot show to be there still.
@@ -35,8 +35,12 @@ class RestoreTarget {
   virtual Task<> reached(Piece done) = 0;
 };
 
+// Takes extents in order of address, some of which may be zeros. Calls may overlap, but never their ranges.
+using ExtentSink = std::function<Task<>(Extents)>;
+
 struct RestoreOptions {
-  std::set<VolumeId> volumes;
+  std::set<VolumeId> volumes;                    // These are restored whole,
+  std::function<Task<>(ExtentSink)> list_parts;  // and of others what this lists.
   std::optional<Piece> resume_after;
   std::function<void(uint64_t done, uint64_t total)> progress;
   size_t batch_bytes = 32 * kMiB;
@@ -45,7 +49,7 @@ struct RestoreOptions {
   std::optional<QueuePlace> place;
 };
 
-// Every byte is verified before it is written. Returns how many are not zeros.
+// Every byte is verified before it is written. Returns how many of those are not zeros.
 Task<uint64_t> restore(Moment& moment, RestoreTarget& target, File& scratch, RestoreOptions options);
 
 }  // namespace varve
