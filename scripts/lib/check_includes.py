@@ -12,7 +12,7 @@ ORDER = """
     base/util base/runtime base/io
     clients/net clients/s3 clients/etcd
     stored/format stored/fold stored/pack stored/timeline stored/catalogue
-    config protocol history
+    config protocol history history/standby
     host/nbd host/device host/splitter host/service
     node/access node/journal node/log node/link node/index node/reduce node/catalogue node/history node/ship
     node/hosts node/lock node/collect node/etcd node/admin node/web node/wiring

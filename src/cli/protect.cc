@@ -2,11 +2,14 @@
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "base/util/units.h"
 #include "cli/command.h"
 #include "cli/listening.h"
 #include "config/pki.h"
 #include "history/point.h"
+#include "history/standby/local_folder.h"
 #include "host/device/keeper.h"
 #include "host/service/giving.h"
 #include "host/service/hook_shell.h"
@@ -112,6 +115,10 @@ Task<> run(Invocation& invocation, const Options& options) {
       .copy_rate = options.copy_rate, .hooks = invocation.config().hooks, .shell = service::run_in_shell};
   settings.splitter.claims = parse_claims(options.from, settings.paths);
   if (!options.supersede.empty()) settings.splitter.supersedes_until = parse_time(options.supersede);
+  if (!options.from.empty() || !options.supersede.empty()) {
+    const auto disks = std::views::values(settings.paths);
+    co_await standby::release_disks({disks.begin(), disks.end()});
+  }
   std::vector<std::string> names;
   for (const auto& [name, path] : settings.paths) names.push_back(name);
   splitter::Announcer announcer(invocation.cluster(), VARVE_VERSION, names);

@@ -37,6 +37,12 @@ class Source {
   // While the pin lives, retention keeps this moment too, even if it is not shipped yet.
   Task<> hold(Timestamp moment);
 
+  // From the store alone, in place of the first load: for a caller that has just found the newest.
+  void begin_with(Catalogue catalogue) {
+    id_ = catalogue.group.id;
+    use(std::move(catalogue));
+  }
+
   // The one that was loaded last, or the newest if there is none yet.
   Task<std::shared_ptr<const Catalogue>> catalogue();
 

@@ -24,6 +24,17 @@ class Auditor {
 
   Task<bool> wait_until_shipped(Duration patience);
 
+  // What a standby's disks hold is judged as a restore of that moment.
+  void add_standby(Timestamp label, Images images, bool is_unproven) {
+    restored_.push_back({{"the standby's moment", Latest{}},
+                         true,
+                         label,
+                         world_.true_time(),
+                         world_.true_time(),
+                         std::move(images),
+                         is_unproven});
+  }
+
   // Compares every restore with what the applications did.
   void judge() const;
 

@@ -10,6 +10,7 @@
 #include "simulator/auditor.h"
 #include "simulator/nemesis.h"
 #include "simulator/snapshot.h"
+#include "simulator/standby.h"
 
 namespace varve::sim {
 namespace {
@@ -51,6 +52,7 @@ class Run {
 
   Task<> all() {
     co_await begin();
+    if (has_standby_) following_.spawn(standby_.run(auditors_));
     co_await with_timeout(kLongestStorm, "undoing the faults", storm());
     spdlog::info("the faults are over");
     if (estate_.plan.adoption) co_return co_await end_with_an_adoption();
@@ -62,10 +64,12 @@ class Run {
     if (estate_.plan.short_memory && world_.chance(0.7)) co_await collect_while_packs_are_away();
     if (estate_.plan.short_memory || estate_.plan.absences || world_.chance(0.2))
       co_await collect_and_check();
+    following_.cancel();
     for (Machine& host : hosts_) host.kill();
     if (auditors_.size() > 1 && world_.chance(0.2)) co_await delete_last_group();
     admitting.cancel();
     for (Machine& node : estate_.nodes) node.power_cut();
+    if (has_standby_) co_await standby_.catch_up(auditors_);
     co_await audit_store();
     judge();
   }
@@ -117,6 +121,8 @@ class Run {
     for (Machine& host : hosts_) host.kill();
     for (Machine& node : estate_.nodes) node.power_cut();
     co_await adopter.collect_and_check();
+    following_.cancel();
+    if (has_standby_) co_await standby_.catch_up(auditors_);
     for (Auditor& auditor : auditors_) co_await auditor.audit_adopted();
     judge();
   }
@@ -217,6 +223,9 @@ class Run {
   World& world_;
   std::deque<HostMachine> hosts_;
   std::deque<Auditor> auditors_;
+  StandbyMachine standby_{estate_};
+  bool has_standby_ = estate_.plan.short_memory || world_.chance(0.3);
+  Scope following_;
   Scope latecomers_;
 };
 

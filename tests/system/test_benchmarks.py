@@ -43,7 +43,9 @@ SHORT_RUNS = [
     "restarts --faults 2 --hosts 2",
     "restore fresh --size 16",
     "restore_many --groups 5 --size 20",
+    "second_site --scale 1 --seconds 1",
     "soak --minutes 0.1 --rate 1MB/s",
+    "standby --groups 3 --size 2 --rate 1 --seconds 2",
     "steady even --minutes 4 --round 5 --rate 0.5",
     "storm --nodes 3 --groups 4 --hosts 2 --rate 0.2MB/s --calm 1 --shortage 2",
     "streams {captures} rows --set node.disk_cache=64MiB",
@@ -95,7 +97,7 @@ def test_a_short_run_reaches_its_end(command, folder, captures):
     module, *arguments = (word.format(folder=folder, captures=captures) for word in command.split())
     if module == "restarts" and not (os.geteuid() == 0 and os.path.exists("/dev/loop-control")):
         pytest.skip("needs root and loop devices")
-    if module == "cold_database" and not (CAN_MOUNT and PROGRAMS):
+    if module in ("cold_database", "second_site") and not (CAN_MOUNT and PROGRAMS):
         pytest.skip("needs root, FUSE and PostgreSQL")
     arguments += ["--scratch", folder]
     result = run(sys.executable, "-m", f"bench.{module}", *arguments, cwd=ROOT, expect=None, timeout=800)

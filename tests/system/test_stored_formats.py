@@ -97,6 +97,9 @@ class OldEstate:
         old_kit = [f"--set=store.{name}={store[name]}" for name in ("url", "access_key", "secret_key")]
         old_kit += ["--from-store", self.kit]
         lab.varve("restore", f"lapsed@{self.facts['in_gap']}", "--to", self.folder / "x", *old_kit, expect=4)
+        if (self.folder / "standby").exists():
+            kept = lab.json("standby", "adopted", "--once", "--to", self.folder / "standby", *old_kit)
+            assert kept["groups"][0]["moved_bytes"] == 0
         groups = {group["name"] for group in lab.json("group", "list", *old_kit)}
         assert groups == {"lapsed"} | {point.split("@")[0] for point in self.facts["points"]}
         # Nothing shows that a copy of the target has the writes of a fill that kept no sums, so it asks.

@@ -1,44 +1,14 @@
 #include "node/web/metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include "clients/net/role.h"
 #include "node/access/credential_list.h"
+#include "node/web/metrics_page.h"
 
 namespace varve {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-class Page {
- public:
-  // The labels of the figures that follow.
-  void about(Labels labels) { labels_ = std::move(labels); }
-
-  // A name that ends in _total is a counter.
-  void add(const std::string& name, const char* help, double value) {
-    const auto type =
-        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    auto& family =
-        families_.try_emplace(name, prometheus::MetricFamily{"varve_" + name, help, type}).first->second;
-    family.metric.push_back({.label = labels_, .counter = {value}, .gauge = {value}});
-  }
-
-  void add(const std::string& name, const char* help, std::optional<Duration> value) {
-    if (value) add(name, help, to_seconds(*value));
-  }
-
-  std::string text() const {
-    std::vector<prometheus::MetricFamily> families;
-    for (const auto& [name, family] : families_) families.push_back(family);
-    return prometheus::TextSerializer().Serialize(families);
-  }
-
- private:
-  Labels labels_;
-  std::map<std::string, prometheus::MetricFamily> families_;
-};
+using Page = MetricsPage;
+using Labels = Page::Labels;
 
 void add_node(Page& page, const NodeReport& node) {
   page.about({{"node", node.info.name}});

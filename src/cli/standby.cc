@@ -1,0 +1,203 @@
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/util/names.h"
+#include "cli/reading.h"
+#include "cli/scratch.h"
+#include "cli/standby_report.h"
+#include "history/standby/local_folder.h"
+
+namespace varve::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using standby::LocalFolder;
+using State = standby::GroupStatus::State;
+
+constexpr Duration kMetricsEvery = 5s;
+constexpr Duration kLeastPause = 100ms;
+
+struct Options {
+  standby::Options service{.disk_cache = 64 * kGiB};
+  std::string folder;
+  std::vector<std::string> onto;
+  std::string at;
+  std::string metrics;
+  bool once = false;
+  bool status = false;
+  bool release = false;
+  ReadingOptions reading{.cache = 2 * kGiB};
+};
+
+// Throws with the code of the first. With --all, a group that is released or deleted is no failure.
+void require_no_trouble(const StandbyGroups& groups, const Options& options) {
+  std::vector<std::string> lines;
+  std::optional<ErrorCode> code;
+  for (const auto& [group, status] : groups) {
+    const bool is_named = std::ranges::count(options.service.groups, group) > 0;
+    if (!status.trouble || (status.state != State::kFailing && !is_named)) continue;
+    code = code.value_or(status.trouble->code());
+    lines.push_back(fmt::format("{}: {}", group, status.trouble->what()));
+  }
+  if (code) throw Error(*code, "{}", fmt::join(lines, "\n"));
+}
+
+// --status and --release, which need no store.
+Task<> run_locally(Invocation& invocation, const Options& options) {
+  StandbyGroups groups;
+  for (const std::string& group : options.service.groups) {
+    if (!LocalFolder(fs::path(options.folder) / group).is_begun())
+      throw Error(ErrorCode::kNotFound, "no standby has kept {} in {}", group, options.folder);
+    groups[group];
+  }
+  if (options.service.all) {
+    for (const std::string& group : standby::groups_in(options.folder)) groups[group];
+  }
+  auto next = groups.begin();
+  co_await parallel_for(groups.size(), standby::kReleasesAtOnce, [&](size_t) -> Task<> {
+    auto& [group, status] = *next++;
+    LocalFolder folder(fs::path(options.folder) / group);
+    try {
+      status.held = options.release ? co_await folder.release() : folder.peek().whole_moment();
+      status.state = folder.is_released() ? State::kReleased : State::kFollowing;
+      if (!status.held) {
+        throw Error(ErrorCode::kFailed, "its disks {}hold no whole moment",
+                    folder.is_released() ? "are released, but " : "");
+      }
+    } catch (const Error& error) {
+      status.state = State::kFailing;
+      status.trouble = error;
+    }
+  });
+  print_standby(invocation, groups, options.folder, options.release);
+  require_no_trouble(groups, options);
+}
+
+// A link with a wrong name would never be used, so a new one is checked against the store.
+Task<> link_disks(const Bucket& bucket, const Options& options) {
+  for (const auto& [name, disk] : parse_volume_paths(options.onto, "--onto")) {
+    const size_t slash = name.find('/');
+    if (slash == std::string::npos) throw Error(ErrorCode::kUsage, "--onto takes GROUP/VOLUME=PATH");
+    const std::string group = name.substr(0, slash);
+    const std::string volume = name.substr(slash + 1);
+    check_name("group", group);
+    check_name("volume", volume);
+    if (!options.service.all && std::ranges::count(options.service.groups, group) == 0)
+      throw Error(ErrorCode::kUsage, "--onto {} names none of the standby's groups", name);
+    if (!fs::exists(disk)) throw Error(ErrorCode::kUsage, "{} does not exist", disk.string());
+    const fs::path link = fs::path(options.folder) / group / standby::image_name(volume);
+    std::error_code error;
+    if (fs::canonical(link, error) == fs::canonical(disk)) continue;
+    if (!(co_await find_catalogue(bucket, group)).state.find_volume(volume))
+      throw Error(ErrorCode::kNotFound, "the store's {} has no volume {}", group, volume);
+    fs::create_directories(link.parent_path(), error);
+    fs::create_symlink(fs::absolute(disk), link, error);
+    if (error)
+      throw Error(ErrorCode::kFailed, "cannot link {} to {}: {}", link.string(), disk.string(),
+                  error.message());
+  }
+}
+
+// It has no name, so a kill leaves nothing behind.
+Task<std::unique_ptr<File>> open_cache(const fs::path& parent) {
+  const ScratchFolder folder(parent);
+  LocalDisk disk(folder.path());
+  co_return co_await disk.open("downloads");
+}
+
+Task<> run(Invocation& invocation, const Options& options) {
+  standby::Options settings = options.service;
+  if (settings.groups.empty() && !settings.all)
+    throw Error(ErrorCode::kUsage, "name the groups, or give --all");
+  if (options.folder.empty()) throw Error(ErrorCode::kUsage, "--to needs a folder");
+  for (const std::string& group : settings.groups) check_name("group", group);
+  if (options.status || options.release) co_return co_await run_locally(invocation, options);
+  if (options.reading.kit.empty()) throw Error(ErrorCode::kUsage, "a standby needs --from-store KIT");
+  if (options.reading.cache < 64 * kMiB) throw Error(ErrorCode::kUsage, "--cache must be at least 64MiB");
+  if (settings.every < kLeastPause) throw Error(ErrorCode::kUsage, "--every must be at least 100ms");
+  if (!options.at.empty()) settings.at = parse_point(options.at);
+
+  const Bucket bucket = invocation.open_kit(options.reading.kit);
+  if (std::error_code error; !fs::create_directories(options.folder, error) && error)
+    throw Error(ErrorCode::kFailed, "cannot make the folder {}: {}", options.folder, error.message());
+  co_await link_disks(bucket, options);
+  if (settings.all) settings.found = standby::groups_in(options.folder);
+  settings.given_up = options.reading.given_up;
+  settings.memory = options.reading.cache;
+  // Half is for what was downloaded, and half for the frames of it that keep being needed.
+  const fs::path scratch = options.reading.scratch.empty() ? options.folder : options.reading.scratch;
+  settings.disk_cache = std::min(settings.disk_cache, scratch_room(scratch, 0) / 2) / 2;
+  settings.set_up_archive = [scratch, room = settings.disk_cache](Archive& archive) {
+    archive.packs.scratch().emplace(scratch).take_at_most(room);
+  };
+  const auto cache = co_await open_cache(scratch);
+  const auto open_folder = [&](const std::string& group) {
+    return std::make_unique<LocalFolder>(fs::path(options.folder) / group);
+  };
+  standby::Service service(bucket, open_folder, *cache, settings);
+  const auto write_metrics = [&]() -> Task<> {
+    if (!options.metrics.empty())
+      co_await write_standby_metrics(service.groups(), settings.delay, options.metrics);
+  };
+
+  if (options.once) {
+    co_await service.catch_up();
+    co_await write_metrics();
+    print_standby(invocation, service.groups(), options.folder, true);
+    co_return require_no_trouble(service.groups(), options);
+  }
+  co_await write_metrics();
+  service.start();
+  Scope reporting;
+  reporting.spawn(repeat("writing the metrics", std::min(kMetricsEvery, settings.every), write_metrics));
+  spdlog::info("keeping {} in {}",
+               settings.all ? "every group" : fmt::to_string(fmt::join(settings.groups, ", ")),
+               options.folder);
+  co_await invocation.wait_for_stop();
+  co_await service.stop();
+  print_standby(invocation, service.groups(), options.folder, true);
+}
+
+const Registration kStandby([](CLI::App& varve) {
+  auto [command, options] =
+      add_command(varve, "standby", "Keep disks at another site current, from the store alone", run);
+  command.add_option("GROUP", options.service.groups, "The groups to keep");
+  command.add_flag("--all", options.service.all, "Every group, also those that are made later");
+  command.add_option("--to", options.folder, "Keep DIR/GROUP/VOLUME.img for each volume")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--onto", options.onto, "Make that image a link to a device or a file; may be repeated")
+      ->type_name("GROUP/VOLUME=PATH")
+      ->allow_extra_args(false);
+  auto* delay = add_duration(command, "--delay", options.service.delay, "Stay this far behind the present");
+  add_duration(command, "--every", options.service.every, "How often to ask the store about each group");
+  auto* once = command.add_flag("--once", options.once, "Catch up, and exit");
+  command.add_option("--at", options.at, "With --once: go to this point, forward or back")
+      ->type_name("POINT")
+      ->needs(once)
+      ->excludes(delay);
+  command.add_flag("--drop-differences", options.service.drops_differences,
+                   "Overwrite disks that hold something else, without saving what differs");
+  command
+      .add_flag("--take-back", options.service.takes_back,
+                "With --once: use disks that were released, or that another program has written")
+      ->needs(once);
+  auto* status = command.add_flag("--status", options.status, "Only show the disks' moments; needs no store")
+                     ->excludes(once);
+  command
+      .add_flag("--release", options.release,
+                "Hand the disks over for `varve protect`, at a whole moment; needs no store")
+      ->excludes(once, status);
+  command.add_option("--metrics", options.metrics, "Keep figures for Prometheus in this file")
+      ->type_name("FILE");
+  add_size(command, "--disk-cache", options.service.disk_cache,
+           "Room for what has been fetched, in DIR or --scratch; at most a quarter of what is free");
+  add_reading_options(command, options.reading);
+  command.get_option("--scratch")->description("For temporary files, if not DIR");
+  add_examples(command, {"varve standby --all --to /srv/standby --from-store recovery-kit.toml",
+                         "varve standby shop --to /srv/delayed --from-store recovery-kit.toml --delay 1h",
+                         "varve standby --all --to /srv/standby --release"});
+});
+
+}  // namespace
+}  // namespace varve::cli

@@ -1,0 +1,84 @@
+#include "cli/standby_report.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include "base/runtime/offload.h"
+#include "base/util/units.h"
+#include "cli/protect_command.h"
+#include "cli/restore_groups.h"
+#include "node/web/metrics_page.h"
+
+namespace varve::cli {
+
+void print_standby(Invocation& invocation, const StandbyGroups& groups,
+                   const std::filesystem::path& directory, bool is_final) {
+  Json list = Json::array();
+  Table table{{"GROUP", "STATE", "MOMENT", "POSITION", "AGE"}};
+  ProtectCommand all;
+  std::string remarks;
+  for (const auto& [group, status] : groups) {
+    const std::string state(name_of(status.state));
+    Json entry{{"group", group},
+               {"state", state},
+               {"time", nullptr},
+               {"position", nullptr},
+               {"moved_bytes", status.sum.moved_bytes},
+               {"saved", status.sum.saved}};
+    table.push_back({group, state, "none", "", ""});
+    if (const auto& held = status.held) {
+      VolumePaths paths;
+      for (const auto& [id, volume] : held->volumes)
+        paths[volume.name] = directory / group / standby::image_name(volume.name);
+      ProtectCommand protect;
+      if (is_final && !(status.trouble && status.state == standby::GroupStatus::State::kReleased)) {
+        for (ProtectCommand* command : {&protect, &all})
+          command->add_restored(group, held->position, paths, true);
+      }
+      entry.update({{"time", format_time(held->time)},
+                    {"position", held->position.value},
+                    {"unproven", held->is_unproven},
+                    {"warnings", held->warnings},
+                    {"volumes", describe_images(held->volumes, paths)},
+                    {"protect", protect.json()}});
+      table.back() = {group, state, format_time(held->time), std::to_string(held->position.value),
+                      format_rough_duration(std::max<Duration>(0s, runtime().wall_time() - held->time))};
+      for (const std::string& warning : held->warnings) remarks += fmt::format("\n{}.", warning);
+    }
+    if (status.trouble)
+      entry.update({{"error", status.trouble->what()}, {"exit_code", exit_code_of(status.trouble->code())}});
+    list.push_back(std::move(entry));
+  }
+  if (const std::string advice = all.advice(); !advice.empty()) remarks += "\n" + advice;
+  invocation.print({{"groups", list}, {"protect", all.json()}}, format_table(table) + remarks);
+}
+
+Task<> write_standby_metrics(const StandbyGroups& groups, Duration delay, std::filesystem::path file) {
+  MetricsPage page;
+  const Timestamp present = runtime().wall_time();
+  page.add("standby_updated_timestamp_seconds", "When the standby last wrote these figures.",
+           present.time_since_epoch());
+  for (const auto& [group, status] : groups) {
+    using enum standby::GroupStatus::State;
+    page.about({{"group", group}, {"state", std::string(name_of(status.state))}});
+    page.add("standby_state", "The group's state at the standby, as a label.", 1);
+    page.about({{"group", group}});
+    page.add("standby_moved_bytes_total", "Bytes fetched and written to the group's disks.",
+             static_cast<double>(status.sum.moved_bytes));
+    if (status.state == kReleased || status.state == kDeleted) continue;
+    page.add("standby_whole", "Whether the group's disks hold a moment.", status.held ? 1 : 0);
+    if (status.held) {
+      page.add("standby_lag_seconds", "The age of that moment, less the standby's delay.",
+               present - delay - status.held->time);
+    }
+  }
+  co_await offload(Pool::kBlocking, [&] {
+    const Descriptor draft(std::filesystem::path(file) += ".new", O_WRONLY | O_CREAT | O_TRUNC);
+    draft.write_from(as_view(page.text()), 0);
+    if (::fchmod(draft.number(), 0644) != 0 || ::rename(draft.path().c_str(), file.c_str()) != 0)
+      throw_errno("cannot replace " + file.string());
+  });
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,66 @@
+// Where a standby keeps one group: its disks, and beside them its own state. The simulator replaces it.
+#pragma once
+
+#include "history/comparison.h"
+
+namespace varve::standby {
+
+// Names are relative to the group's folder. Files that are not whole yet are in this one.
+constexpr std::string_view kStateFolder = ".varve-standby";
+
+inline std::string image_name(const std::string& volume) { return volume + ".img"; }
+
+// Stored: fields may only be appended.
+struct DiskStamp {
+  std::string identity;  // The same after a reboot, and another for any other disk that has a name.
+  std::string changes;   // Another after any write through this machine, and for a device after a reboot.
+  bool operator==(const DiskStamp&) const = default;
+};
+
+// A file or a device. Nobody else had it open for writing, and no splitter can take it while this lives.
+class StandbyDisk : public ComparedDisk {
+ public:
+  virtual bool is_device() const = 0;
+
+  // Throws kNoSpace for a device that is smaller. A larger one keeps its size, and its bytes beyond.
+  virtual void require_room(uint64_t size) const = 0;
+  virtual Task<> resize(uint64_t size) = 0;
+
+  // In order of address.
+  virtual Task<> write(std::span<const Filled> parts) = 0;
+  virtual Task<> zero(Range range) = 0;
+  virtual Task<> lay_out(Range /*range*/) { co_return; }  // As Image's.
+  virtual Task<> sync() = 0;
+  virtual Task<DiskStamp> stamp() = 0;
+};
+
+class Folder {
+ public:
+  virtual ~Folder() = default;
+
+  // For messages.
+  virtual std::string path_of(const std::string& name) const = 0;
+
+  // Whether a standby has ever locked it.
+  virtual bool is_begun() const = 0;
+
+  // Whether its disks have been handed to a splitter. That is set without the lock, to ask its holder to
+  // leave.
+  virtual bool is_released() const = 0;
+  virtual Task<> end_release() = 0;
+
+  // Throws kExists if another process has it. The rest may be called only afterwards.
+  virtual Task<> lock() = 0;
+  virtual Disk& state() = 0;
+
+  virtual bool has(const std::string& name) const = 0;
+
+  // Only a file in kStateFolder is created if it is missing.
+  virtual Task<std::unique_ptr<StandbyDisk>> open(std::string name) = 0;
+
+  // Both are durable, and do nothing if the file is not there. A rename replaces nothing.
+  virtual Task<> rename(std::string from, std::string to) = 0;
+  virtual Task<> remove(std::string name) = 0;
+};
+
+}  // namespace varve::standby

@@ -1,0 +1,227 @@
+#include "history/standby/local_folder.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/io/identity.h"
+#include "base/runtime/background.h"
+#include "base/runtime/offload.h"
+#include "base/util/units.h"
+#include "history/image.h"
+
+namespace varve::standby {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLockPause = 20ms;
+constexpr Duration kLockPatience = 10min;  // A standby first ends the step that it is writing.
+constexpr Duration kLookPatience = 5s;     // One hung disk must not keep a splitter from serving the others.
+
+const std::string kReleased = fmt::format("{}/released", kStateFolder);
+const std::string kHandedOver = fmt::format("{}/handed-over", kStateFolder);
+
+void sync_folder(const fs::path& folder) { Descriptor(folder, O_RDONLY | O_DIRECTORY).sync(); }
+
+// The columns are those of the kernel's Documentation/block/stat.rst.
+uint64_t sectors_changed(dev_t device) {
+  constexpr size_t kWritten = 6;
+  constexpr size_t kDiscarded = 13;
+  std::array<uint64_t, kDiscarded + 1> columns{};
+  std::ifstream counts(fmt::format("/sys/dev/block/{}:{}/stat", major(device), minor(device)));
+  for (uint64_t& column : columns) counts >> column;
+  return columns[kWritten] + columns[kDiscarded];
+}
+
+class LocalStandbyDisk : public StandbyDisk {
+ public:
+  explicit LocalStandbyDisk(const fs::path& path)
+      : image_(path, Others::kMayRead),
+        identity_(image_.is_device() ? lasting_name_of(path) : identity_of(path)) {}
+
+  bool is_device() const override { return image_.is_device(); }
+  void require_room(uint64_t size) const override { image_.require_room(size); }
+
+  Task<Bytes> read(Range range) override {
+    return offload(Pool::kBlocking, [this, range] { return image_.read(range); });
+  }
+  Task<uint64_t> skip_hole(uint64_t offset) override {
+    return offload(Pool::kBlocking, [this, offset] { return image_.skip_hole(offset); });
+  }
+  Task<> resize(uint64_t size) override {
+    return offload(Pool::kBlocking, [this, size] {
+      if (image_.file().size() != size) image_.resize(size);
+    });
+  }
+  Task<> write(std::span<const Filled> parts) override {
+    return offload(Pool::kBlocking, [this, parts] { image_.write(parts, false); });
+  }
+  Task<> zero(Range range) override {
+    return offload(Pool::kBlocking, [this, range] { image_.zero(range.offset, range.length); });
+  }
+  Task<> lay_out(Range range) override {
+    return offload(Pool::kBlocking, [this, range] { image_.lay_out(range); });
+  }
+
+  // The stamp has a file's time, which only fsync() makes durable.
+  Task<> sync() override {
+    return offload(Pool::kBlocking, [this] {
+      if (::fsync(image_.file().number()) != 0) throw_errno("cannot sync " + image_.path().string());
+    });
+  }
+
+  Task<DiskStamp> stamp() override {
+    return offload(Pool::kBlocking, [this] {
+      struct stat facts{};
+      if (::fstat(image_.file().number(), &facts) != 0)
+        throw_errno("cannot look at " + image_.path().string());
+      return DiskStamp{
+          identity_,
+          is_device() ? fmt::format("{} {}", identity_of(image_.path()), sectors_changed(facts.st_rdev))
+                      : fmt::format("{} {}.{}", facts.st_size, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec)};
+    });
+  }
+
+ private:
+  Image image_;
+  std::string identity_;
+};
+
+// A disk may be named by its link in a standby's folder, or by a link that leads there.
+std::set<fs::path> unreleased_folders(const std::vector<fs::path>& disks) {
+  std::set<fs::path> places;
+  std::error_code ignored;
+  for (const fs::path& disk : disks) {
+    for (const fs::path& path : {fs::absolute(disk, ignored), fs::canonical(disk, ignored)}) {
+      const LocalFolder folder(path.parent_path());
+      if (path.extension() == ".img" && folder.is_begun() && !folder.has(kHandedOver))
+        places.insert(fs::canonical(path.parent_path(), ignored));
+    }
+  }
+  return places;
+}
+
+}  // namespace
+
+bool LocalFolder::has(const std::string& name) const {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(path_ / name, ignored));
+}
+
+bool LocalFolder::is_released() const { return has(kReleased); }
+
+Task<> LocalFolder::end_release() {
+  co_await remove(kHandedOver);
+  co_await remove(kReleased);
+}
+
+Task<> LocalFolder::mark(std::string name) {
+  co_await offload(Pool::kBlocking, [&] {
+    Descriptor(path_ / name, O_WRONLY | O_CREAT).sync();
+    sync_folder(path_ / kStateFolder);
+  });
+}
+
+Task<> LocalFolder::lock() {
+  state_ =
+      co_await offload(Pool::kBlocking, [this] { return std::make_unique<LocalDisk>(path_ / kStateFolder); });
+}
+
+Task<std::unique_ptr<StandbyDisk>> LocalFolder::open(std::string name) {
+  co_return co_await offload(Pool::kBlocking, [&]() -> std::unique_ptr<StandbyDisk> {
+    const bool is_draft = name.starts_with(kStateFolder);
+    if (!is_draft && ::access(path_of(name).c_str(), F_OK) != 0) throw_errno("cannot open " + path_of(name));
+    auto disk = std::make_unique<LocalStandbyDisk>(path_ / name);
+    if (is_draft) sync_folder(path_ / kStateFolder);
+    return disk;
+  });
+}
+
+Task<> LocalFolder::rename(std::string from, std::string to) {
+  co_await offload(Pool::kBlocking, [&] {
+    if (has(from) && has(to)) throw Error(ErrorCode::kExists, "{} is in the way: move it", path_of(to));
+    if (::rename(path_of(from).c_str(), path_of(to).c_str()) != 0 && errno != ENOENT)
+      throw_errno("cannot rename " + path_of(from));
+    sync_folder(path_);
+    sync_folder(path_ / kStateFolder);
+  });
+}
+
+Task<> LocalFolder::remove(std::string name) {
+  co_await offload(Pool::kBlocking, [&] {
+    if (::unlink(path_of(name).c_str()) != 0 && errno != ENOENT)
+      throw_errno("cannot remove " + path_of(name));
+    sync_folder((path_ / name).parent_path());
+  });
+}
+
+StandbyNote LocalFolder::peek() const {
+  try {
+    const Descriptor file(path_ / kStateFolder / kNoteFile, O_RDONLY);
+    return decode_note(file.read(0, file.size()));
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return {};
+  }
+}
+
+Task<std::optional<Held>> LocalFolder::release() {
+  co_await mark(kReleased);
+  for (const Instant deadline = now() + kLockPatience; !state_;) {
+    try {
+      co_await lock();
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kExists || now() > deadline) throw;
+    }
+    if (!state_) co_await sleep_for(kLockPause);
+  }
+  StandbyNote note = co_await load_note(*this);
+  co_await finish_step(*this, note);
+  co_await mark(kHandedOver);
+  co_return note.whole_moment();
+}
+
+std::vector<std::string> groups_in(const fs::path& directory) {
+  std::vector<std::string> groups;
+  std::error_code error;
+  for (fs::directory_iterator next(directory, error), end; !error && next != end; next.increment(error)) {
+    if (LocalFolder(next->path()).is_begun()) groups.push_back(next->path().filename());
+  }
+  if (error) throw Error(ErrorCode::kFailed, "cannot list {}: {}", directory.string(), error.message());
+  std::ranges::sort(groups);
+  return groups;
+}
+
+Task<> release_disks(std::vector<fs::path> disks) {
+  std::set<fs::path> places;
+  try {
+    places = co_await with_timeout(kLookPatience, "looking at the disks",
+                                   in_background([disks] { return unreleased_folders(disks); }));
+  } catch (const Error& error) {
+    spdlog::warn("no standby is told to release its disks: {}", error.what());
+  }
+  for (const fs::path& place : places) {
+    const LocalFolder folder(place);
+    if (folder.is_released() || folder.peek().whole_moment()) continue;
+    throw Error(ErrorCode::kUsage,
+                "{} is a standby's, and holds no whole moment. To use its disks all the same, first run "
+                "`varve standby {} --to {} --release`",
+                place.string(), place.filename().string(), place.parent_path().string());
+  }
+  auto next = places.begin();
+  co_await parallel_for(places.size(), kReleasesAtOnce, [&](size_t) -> Task<> {
+    const fs::path& place = *next++;
+    LocalFolder folder(place);
+    if (const std::optional<Held> held = co_await folder.release()) {
+      spdlog::info("the standby has released {}, at position:{} ({})", place.string(), held->position.value,
+                   format_time(held->time));
+    }
+  });
+}
+
+}  // namespace varve::standby

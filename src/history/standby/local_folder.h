@@ -1,0 +1,47 @@
+// A standby's DIR/GROUP on the local file system. Each VOLUME.img is a file, or a link to a file or a device.
+#pragma once
+
+#include "base/io/local_disk.h"
+#include "history/standby/note.h"
+
+namespace varve::standby {
+
+constexpr size_t kReleasesAtOnce = 64;
+
+class LocalFolder : public Folder {
+ public:
+  explicit LocalFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::string path_of(const std::string& name) const override { return path_ / name; }
+  bool is_begun() const override { return has(std::string(kStateFolder)); }
+  bool is_released() const override;
+  Task<> end_release() override;
+  Task<> lock() override;
+  Disk& state() override { return *state_; }
+  bool has(const std::string& name) const override;
+  Task<std::unique_ptr<StandbyDisk>> open(std::string name) override;
+  Task<> rename(std::string from, std::string to) override;
+  Task<> remove(std::string name) override;
+
+  // It needs no lock.
+  StandbyNote peek() const;
+
+  // Hands the disks over: once it returns, no standby writes them until it is told to take them back. Returns
+  // the moment that they were left at, if they hold one.
+  Task<std::optional<Held>> release();
+
+ private:
+  Task<> mark(std::string name);
+
+  std::filesystem::path path_;
+  std::unique_ptr<LocalDisk> state_;
+};
+
+// Those of which a standby has kept something in DIR, by name.
+std::vector<std::string> groups_in(const std::filesystem::path& directory);
+
+// For a splitter that is about to open these. It releases the groups of those that are a standby's, or throws
+// if one holds no moment.
+Task<> release_disks(std::vector<std::filesystem::path> disks);
+
+}  // namespace varve::standby

@@ -1,0 +1,77 @@
+#include "history/standby/note.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/util/codec.h"
+#include "base/util/sealed.h"
+
+namespace varve::standby {
+namespace {
+
+constexpr SealedKind kNoteKind{"varve standby", 1};
+
+}  // namespace
+
+StandbyNote decode_note(const Bytes& stored) { return decode<StandbyNote>(kNoteKind.open(stored)); }
+
+Task<StandbyNote> load_note(Folder& folder) {
+  const std::optional<Bytes> stored = co_await folder.state().load(kNoteFile);
+  try {
+    co_return stored ? decode_note(*stored) : StandbyNote();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kFailed, "the note in {} cannot be used: {}. {}",
+                folder.path_of(std::string(kStateFolder)), error.what(), kHowToTakeBack);
+  }
+}
+
+Task<> save_note(Folder& folder, const StandbyNote& note) {
+  return folder.state().save(kNoteFile, kNoteKind.seal(encode(note)));
+}
+
+Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks) {
+  if (!note.pending || !note.held) co_return;
+  const PendingStep step = *note.pending;
+  const Shapes volumes = note.held->volumes;
+  for (const auto& [from, to] : step.renames) co_await folder.rename(from, to);
+  for (const auto& [id, volume] : volumes) {
+    if (disks.contains(id)) continue;
+    disks[id] = co_await folder.open(image_name(volume.name));
+    if ((co_await disks[id]->stamp()).identity != note.disks[volume.name].identity) {
+      throw Error(ErrorCode::kFailed,
+                  "{} is not the disk that the standby was writing. Put that one back. {}",
+                  folder.path_of(image_name(volume.name)), kHowToTakeBack);
+    }
+  }
+  for (const auto& [id, volume] : volumes) co_await disks[id]->resize(volume.size);
+  const auto file = co_await folder.state().open(kRedoFile);
+  try {
+    const Redo redo(*file, step.redo_length);
+    co_await redo.for_each(volumes, [&](const RedoBatch& batch) { return write_batch(batch, disks); });
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDamaged) throw;
+    throw Error(ErrorCode::kFailed, "the disks are between two moments, and {} is damaged: {}. {}",
+                folder.path_of(fmt::format("{}/{}", kStateFolder, kRedoFile)), error.what(), kHowToTakeBack);
+  }
+  auto next = volumes.begin();
+  co_await parallel_for(volumes.size(), volumes.size(), [&](size_t) -> Task<> {
+    const auto& [id, volume] = *next++;
+    co_await disks[id]->sync();
+    note.disks[volume.name] = co_await disks[id]->stamp();
+  });
+  note.pending.reset();
+  co_await save_note(folder, note);
+  co_await file->resize(0);
+}
+
+Task<> take_back(Folder& folder) {
+  try {
+    StandbyNote note = co_await load_note(folder);
+    if (!folder.is_released()) co_await finish_step(folder, note);
+  } catch (const Error& error) {
+    spdlog::debug("the disks are taken as they are: {}", error.what());
+  }
+  co_await folder.state().remove(kNoteFile);
+  co_await folder.end_release();
+}
+
+}  // namespace varve::standby

@@ -1,0 +1,57 @@
+// What a standby knows of a group's disks, and all that it can do with them without the store.
+// These structs are stored: fields may only be appended. See docs/format/standby.md.
+#pragma once
+
+#include "history/standby/redo.h"
+
+namespace varve::standby {
+
+constexpr const char* kNoteFile = "note";
+
+struct Held {
+  GroupId group;
+  Timestamp time;
+  Position position;
+  Shapes volumes;
+  uint64_t sequence = 0;  // Of the catalogue that it came from.
+  bool is_unproven = false;
+  std::vector<std::string> warnings;
+  bool operator==(const Held&) const = default;
+};
+
+// What is left to do until the disks hold the moment. Any of it may have been done already.
+struct PendingStep {
+  uint64_t redo_length = 0;
+  std::map<std::string, std::string> renames;
+};
+
+struct StandbyNote {
+  std::optional<Held> held;
+  std::optional<PendingStep> pending;
+  std::map<std::string, DiskStamp> disks;      // By volume: those that hold the moment, as they were left.
+  std::map<std::string, std::string> filling;  // By volume: the identity of each that is written in place.
+  std::string changed;                         // A volume whose disk was found to hold another's writes.
+
+  // The moment, unless some disk is known not to hold it even after the pending step.
+  std::optional<Held> whole_moment() const {
+    return held && changed.empty() && disks.size() == held->volumes.size() ? held : std::nullopt;
+  }
+};
+
+StandbyNote decode_note(const Bytes& stored);
+
+// These need the folder's lock.
+Task<StandbyNote> load_note(Folder& folder);
+Task<> save_note(Folder& folder, const StandbyNote& note);
+
+// Does the note's pending step, if it has one. It opens those of the disks that it is not given.
+Task<> finish_step(Folder& folder, StandbyNote& note, OpenDisks disks = {});
+
+// From now on the disks count as old ones that the standby has never seen, and it may write them again.
+Task<> take_back(Folder& folder);
+
+// The end of a refusal.
+constexpr std::string_view kHowToTakeBack =
+    "To overwrite the group's disks, after saving what differs, run the standby with --take-back --once";
+
+}  // namespace varve::standby

@@ -1,0 +1,289 @@
+#include "history/standby/service.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/util/defer.h"
+#include "base/util/units.h"
+#include "history/standby/catalogue_watch.h"
+
+namespace varve::standby {
+namespace {
+
+using State = GroupStatus::State;
+
+constexpr Duration kHeedEvery = 250ms;
+constexpr int kLooksPerRoster = 3;
+constexpr int kLooksPerForgetting = 120;
+
+// A step that fails may have downloaded much. So the pause doubles, up to so many of the usual.
+constexpr int kLongestPause = 64;
+
+// An archive's scratch file only grows, so each is used for this long.
+constexpr Duration kArchiveLasts = 1h;
+
+}  // namespace
+
+std::string_view name_of(State state) {
+  constexpr std::array kNames{"starting", "following", "failing", "released", "deleted"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+// One group.
+class Service::Follower {
+ public:
+  Follower(Service& service, std::string group, bool is_once)
+      : service_(service), group_(std::move(group)), is_once_(is_once) {}
+
+  Task<> run() {
+    while (!service_.is_stopping_) {
+      if (!is_released()) co_await race(follow(), until_told_to_leave());
+      if (is_released() && status_.state != State::kReleased) {
+        report(State::kReleased,
+               Error(ErrorCode::kFailed, "its disks have been released to a splitter. {}", kHowToTakeBack));
+        folder_ = service_.open_folder_(group_);
+        is_locked_ = false;
+        note_.reset();
+      }
+      if (is_once_) break;
+      co_await sleep_for(kHeedEvery);
+    }
+  }
+
+ private:
+  bool is_released() const { return !takes_back_ && folder_->is_released(); }
+
+  Task<> until_told_to_leave() {
+    while (is_writing_ || !(service_.is_stopping_ || is_released())) co_await sleep_for(kHeedEvery);
+  }
+
+  Task<> follow() {
+    for (int pauses = 1;;) {
+      const Instant began = now();
+      try {
+        co_await attempt();
+        report(State::kFollowing, std::nullopt);
+        pauses = 1;
+      } catch (const Error& error) {
+        const bool is_deleted = is_looking_ && is_locked_ && error.code() == ErrorCode::kNotFound;
+        report(is_deleted ? State::kDeleted : State::kFailing, error);
+        if (error.code() == ErrorCode::kDamaged) service_.forget_downloads();
+        const bool is_dear = is_deleted || (is_stepping_ && error.code() != ErrorCode::kUnavailable &&
+                                            error.code() != ErrorCode::kExists);
+        pauses = is_dear ? std::min(2 * pauses, kLongestPause) : 1;
+        if (is_stepping_) {
+          status_.held = note_->pending ? std::nullopt : note_->whole_moment();
+          note_.reset();
+        }
+      }
+      if (is_once_) co_return;
+      co_await sleep_until(began + (pauses * options_.every));
+    }
+  }
+
+  void report(State state, std::optional<Error> trouble) {
+    const bool is_news =
+        state != status_.state || (trouble && status_.trouble && trouble->code() != status_.trouble->code());
+    if (is_news && !is_once_ && trouble) spdlog::warn("{}: {}", group_, trouble->what());
+    if (is_news && !is_once_ && !trouble && status_.held)
+      spdlog::info("{}: following, from {}", group_, format_time(status_.held->time));
+    status_.state = state;
+    status_.trouble = std::move(trouble);
+  }
+
+  // What was begun is finished before the store is asked for anything.
+  Task<> attempt() {
+    is_looking_ = is_stepping_ = false;
+    if (folder_->is_begun()) co_await open();
+    Catalogue catalogue = co_await look();
+    // The moment may fall into a gap while it is fetched. A service finds that at its next look.
+    do {
+      co_await advance(std::move(catalogue));
+      if (!is_once_) break;
+      catalogue = co_await look();
+    } while (status_.held && is_lost(*status_.held, catalogue.state));
+  }
+
+  Task<> open() {
+    if (note_) co_return;
+    if (!is_locked_) co_await folder_->lock();
+    is_locked_ = true;
+    if (is_released()) throw Error(ErrorCode::kExists, "its disks are being released");
+    const Defer written([this] { is_writing_ = false; });
+    is_writing_ = true;
+    if (takes_back_) co_await take_back(*folder_);
+    takes_back_ = has_seen_disks_ = false;
+    StandbyNote note = co_await load_note(*folder_);
+    co_await finish_step(*folder_, note);
+    status_.held = note.whole_moment();
+    note_ = std::make_unique<StandbyNote>(std::move(note));
+  }
+
+  Task<Catalogue> look() {
+    const auto turn = co_await service_.looks_.acquire();
+    is_looking_ = true;
+    Catalogue catalogue = co_await watch_.look();
+    is_looking_ = false;
+    co_return catalogue;
+  }
+
+  // Unlike `latest`, it stays before an added volume's first copy, and does not log its warnings each time.
+  Task<Timestamp> choose_time(Source& source) const {
+    if (options_.at) co_return co_await resolve_point(source, *options_.at);
+    const auto catalogue = co_await source.catalogue();
+    const GroupState& state = catalogue->state;
+    const bool is_delayed = options_.delay > 0s;
+    const Timestamp limit =
+        is_delayed ? std::min(state.time, runtime().wall_time() - options_.delay) : state.time;
+    auto time = point_at_or_before(limit, state, {catalogue->timeline.all_since});
+    if (!time)
+      time = point_at_or_before(limit, state, co_await load_retention(service_.bucket_, catalogue->timeline));
+    if (time && !catalogue->later_is_damaged) co_return *time;
+    const Timestamp latest = co_await resolve_point(source, Latest{});  // It says what is wrong.
+    if (!is_delayed) co_return latest;
+    throw Error(ErrorCode::kNotRetained, "it has no point that is {} old yet",
+                format_duration(options_.delay));
+  }
+
+  void require_successor(const Catalogue& catalogue) {
+    const std::optional<Held>& held = note_->held;
+    if (!note_->changed.empty()) {
+      throw Error(ErrorCode::kFailed, "another program has written {}. {}",
+                  folder_->path_of(image_name(note_->changed)), kHowToTakeBack);
+    }
+    if (held && held->group != catalogue.group.id)
+      throw Error(ErrorCode::kFailed, "its disks hold another group of that name. {}", kHowToTakeBack);
+    if (held && held->sequence > catalogue.sequence) {
+      watch_.forget();
+      throw Error(ErrorCode::kFailed, "the bucket has gone back: it ends at {}, and the disks hold {}. {}",
+                  format_time(catalogue.state.time), format_time(held->time), kHowToTakeBack);
+    }
+  }
+
+  Task<> advance(Catalogue newest) {
+    const std::shared_ptr<Archive> archive = service_.archive();
+    Source source(*archive, group_);
+    source.give_up(options_.given_up);
+    source.begin_with(std::move(newest));
+    const auto catalogue = co_await source.catalogue();
+    const Timestamp time = co_await choose_time(source);
+    co_await open();
+    require_successor(*catalogue);
+    const std::optional<Held> before = note_->held;
+    const bool is_sound = has_seen_disks_ && before && !is_lost(*before, catalogue->state);
+    if (is_sound && before->time == time && before->sequence == catalogue->sequence) co_return;
+
+    is_stepping_ = true;
+    Caveats caveats = caveats_of(
+        source, options_.at.value_or(options_.delay > 0s ? Point(Resolved{time}) : Latest{}), time);
+    std::unique_ptr<Moment> target;
+    {
+      const auto turn = co_await service_.limits_.short_steps.acquire();
+      target = co_await Moment::open(source, {time});
+    }
+    const Held held{catalogue->group.id,        time,
+                    target->position(),         target->volumes(),
+                    catalogue->sequence,        caveats.is_unproven,
+                    std::move(caveats.warnings)};
+    if (!is_once_ && held.warnings.size() > (before ? before->warnings.size() : 0))
+      spdlog::warn("{}", fmt::join(held.warnings, ". "));
+    if (is_sound && before->position == held.position && before->volumes == held.volumes) {
+      note_->held = held;
+      co_await save_note(*folder_, *note_);
+    } else {
+      co_await step(*target, held);
+    }
+    status_.held = held;
+    is_stepping_ = false;
+  }
+
+  Task<> step(Moment& target, const Held& held) {
+    OpenDisks disks;
+    const StepResult result = co_await prepare_step(*folder_, *note_, target, held, disks, service_.limits_,
+                                                    options_.drops_differences);
+    const Defer written([this] { is_writing_ = false; });
+    is_writing_ = true;
+    co_await save_note(*folder_, *note_);
+    co_await finish_step(*folder_, *note_, std::move(disks));
+    has_seen_disks_ = true;
+    status_.sum.moved_bytes += result.moved_bytes;
+    std::ranges::copy(result.saved, std::back_inserter(status_.sum.saved));
+    if (!result.saved.empty())
+      spdlog::warn("{}: what was overwritten is saved in {}", group_, fmt::join(result.saved, ", "));
+  }
+
+  Service& service_;
+  const Options& options_ = service_.options_;
+  std::string group_;
+  bool is_once_;
+  GroupStatus& status_ = service_.groups_[group_];
+  CatalogueWatch watch_{service_.bucket_, group_};
+  std::unique_ptr<Folder> folder_ = service_.open_folder_(group_);
+  std::unique_ptr<StandbyNote> note_;  // Null if it may not be the stored one.
+  bool takes_back_ = options_.takes_back;
+  bool is_locked_ = false;
+  bool has_seen_disks_ = false;  // A step has found them as the note says.
+  bool is_looking_ = false;
+  bool is_stepping_ = false;
+  bool is_writing_ = false;  // The disks may be between two moments.
+};
+
+Service::Service(const Bucket& bucket, OpenFolder open_folder, File& cache, Options options)
+    : open_folder_(std::move(open_folder)),
+      options_(std::move(options)),
+      store_(bucket.store, cache, options_.disk_cache),
+      bucket_{store_, bucket.key} {}
+
+Service::~Service() = default;
+
+void Service::add(const std::vector<std::string>& groups, bool is_once) {
+  for (const std::string& group : groups) {
+    if (groups_.contains(group)) continue;
+    followers_.spawn([this, group, is_once]() -> Task<> {
+      Follower follower(*this, group, is_once);
+      co_await follower.run();
+    });
+  }
+}
+
+Task<> Service::catch_up() {
+  add(options_.groups, true);
+  add(options_.found, true);
+  const auto add_the_rest = [this]() -> Task<> {
+    if (options_.all) add(co_await find_group_names(bucket_), true);
+  };
+  co_await finally(add_the_rest(), followers_.join());
+}
+
+void Service::start() {
+  add(options_.groups, false);
+  add(options_.found, false);
+  if (!options_.all) return;
+  finding_.spawn(repeat("listing the store's groups", kLooksPerRoster * options_.every,
+                        [this]() -> Task<> { add(co_await find_group_names(bucket_), false); }));
+}
+
+Task<> Service::stop() {
+  is_stopping_ = true;
+  finding_.cancel();
+  co_await followers_.join();
+}
+
+std::shared_ptr<Archive> Service::archive() {
+  if (!archive_ || now() > archive_made_ + kArchiveLasts) {
+    archive_ = std::make_shared<Archive>(bucket_, options_.memory);
+    options_.set_up_archive(*archive_);
+    archive_made_ = now();
+  }
+  return archive_;
+}
+
+// One group that stays damaged must not keep the cache empty for all.
+void Service::forget_downloads() {
+  if (now() < may_forget_at_) return;
+  may_forget_at_ = now() + kLooksPerForgetting * options_.every;
+  store_.clear();
+  archive_ = nullptr;
+}
+
+}  // namespace varve::standby

@@ -1,0 +1,128 @@
+#include "simulator/standby.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varve::sim {
+namespace {
+
+constexpr size_t kMemory = 8 * kMiB;
+constexpr uint8_t kJunk = 0xdd;
+
+}  // namespace
+
+SimFolder& StandbyMachine::folder_of(const std::string& group) {
+  return folders_.try_emplace(group, estate_.world).first->second;
+}
+
+void StandbyMachine::power_cut() {
+  Machine::power_cut();
+  for (auto& [group, folder] : folders_) folder.disk.power_cut();
+}
+
+Task<> StandbyMachine::with_service(Duration delay, std::function<Task<>(standby::Service&)> use) {
+  World& world = estate_.world;
+  const auto store = estate_.store.attach(name());
+  const auto cache = co_await disk.open("cache");
+  standby::Options options{.all = true,
+                           .delay = delay,
+                           .every = spread(world, 200ms, 3s),
+                           .memory = kMemory,
+                           .disk_cache = world.chance(0.2) ? 0 : spread(world, 4 * kKiB, 4 * kMiB)};
+  for (const auto& [group, folder] : folders_) options.found.push_back(group);
+  standby::Service service(
+      {*store, estate_.key}, [this](const std::string& group) { return folder_of(group).attach(); }, *cache,
+      options);
+  co_await use(service);
+}
+
+Task<> StandbyMachine::live() {
+  const Duration delay = estate_.world.chance(0.2) ? spread(estate_.world, 100ms, 20s) : 0s;
+  co_await with_service(delay, [this](standby::Service& service) -> Task<> {
+    service.start();
+    co_await stop_.wait();
+    co_await service.stop();
+    has_stopped_ = true;
+    co_await stop_.wait();
+  });
+}
+
+// Some volumes begin on an old file, or on a device that is larger than they will ever be.
+Task<> StandbyMachine::install() {
+  World& world = estate_.world;
+  for (const VolumePlan& volume : estate_.plan.volumes) {
+    if (!world.chance(0.3)) continue;
+    const bool is_device = world.chance(0.5);
+    const std::vector junk(is_device ? 2 * volume.size : world.below(2 * volume.size), kJunk);
+    co_await folder_of(estate_.plan.groups[volume.group].name)
+        .put(standby::image_name(volume.name), Bytes(junk), is_device);
+  }
+}
+
+Task<> StandbyMachine::interrupt() {
+  World& world = estate_.world;
+  co_await sleep_for(spread(world, 100ms, 8s));
+  if (world.chance(0.7)) {
+    co_await folder_of(pick(world, estate_.plan.groups).name).changed.wait_for(10s);
+    co_await sleep_for(spread(world, 1us, 3ms));
+  }
+  if (world.chance(0.2)) {
+    has_stopped_ = false;
+    stop_.notify();
+    while (!has_stopped_) co_await sleep_for(50ms);
+    for (auto& [group, folder] : folders_) {
+      const auto attached = folder.attach();
+      const standby::StandbyNote note = co_await standby::load_note(*attached);
+      require(!note.pending, "a standby that has stopped cleanly leaves {} between two moments", group);
+    }
+  }
+  spdlog::info("the standby goes down");
+  world.chance(0.5) ? kill() : power_cut();
+}
+
+Task<std::optional<standby::Held>> StandbyMachine::audit(const std::string& group, Auditor& auditor) {
+  SimFolder& folder = folder_of(group);
+  const std::optional<standby::Held> held = co_await folder.finish();
+  if (!held) co_return held;
+  Images images;
+  for (const auto& [id, volume] : held->volumes) {
+    const Bytes content = co_await folder.content(standby::image_name(volume.name));
+    require(content.size() == volume.size || folder.is_device(standby::image_name(volume.name)),
+            "the standby's {}/{} has the wrong size", group, volume.name);
+    images[volume.name].assign(content.data(), content.data() + volume.size);
+  }
+  spdlog::info("the standby holds {} as of {}", group, clock_text(held->time));
+  auditor.add_standby(held->time, std::move(images), held->is_unproven);
+  co_return held;
+}
+
+Task<> StandbyMachine::run(std::deque<Auditor>& auditors) {
+  World& world = estate_.world;
+  co_await install();
+  while (true) {
+    start();
+    co_await interrupt();
+    for (size_t group = 0; group < auditors.size(); ++group) {
+      if (world.chance(0.6)) co_await audit(estate_.plan.groups[group].name, auditors[group]);
+    }
+    if (world.chance(0.2)) co_await sleep_for(spread(world, 1s, 30s));  // Its moments may expire.
+  }
+}
+
+Task<> StandbyMachine::catch_up(std::deque<Auditor>& auditors) {
+  kill();
+  std::map<std::string, standby::GroupStatus> results;
+  co_await with_service(0s, [&](standby::Service& service) -> Task<> {
+    co_await service.catch_up();
+    results = service.groups();
+  });
+  for (size_t index = 0; index < auditors.size(); ++index) {
+    const std::string& group = estate_.plan.groups[index].name;
+    const auto held = co_await audit(group, auditors[index]);
+    const auto latest = co_await estate_.attempt(restore_point(estate_, group, Latest{}, true));
+    const std::optional<Error>& trouble = results[group].trouble;
+    require(!latest || (held && held->time == latest->label), "the standby does not reach {}@latest: {}",
+            group, trouble ? trouble->what() : "it sees no trouble");
+  }
+}
+
+}  // namespace varve::sim

@@ -1,0 +1,227 @@
+#include <sstream>
+
+#include "history/standby/service.h"
+#include "node/collect/jobs.h"
+#include "reader.h"
+#include "world/sim_standby.h"
+
+namespace varve {
+namespace {
+
+using State = standby::GroupStatus::State;
+using testing::HasSubstr;
+
+constexpr uint64_t kVolume = 8 * kMiB;
+
+// A protected volume of unique bytes, and its standby.
+struct Sites {
+  explicit Sites(Estate& in) : estate(in) {
+    host.primary->tamper(make_write(0, unique_bytes(in.world, kVolume)));
+  }
+
+  Task<> begin() {
+    co_await host.protect();
+    co_await estate.ship();
+  }
+
+  Task<> write_pages(int count) {
+    for (; count > 0; --count) {
+      const uint64_t page = estate.world.below(kVolume / (4 * kKiB));
+      co_await host.make(make_write(page * 4 * kKiB, unique_bytes(estate.world, 4 * kKiB)));
+    }
+    co_await estate.ship();
+  }
+
+  Task<> with_service(standby::Options options, std::function<Task<>(standby::Service&)> use) {
+    sim::SimDisk scratch(estate.world);
+    const auto cache = co_await scratch.open("cache");
+    options.groups = {"g"};
+    options.disk_cache = 64 * kMiB;
+    standby::Service service(
+        {*estate.admin_store, {}}, [this](const std::string&) { return folder.attach(); }, *cache, options);
+    co_await use(service);
+  }
+
+  Task<standby::GroupStatus> catch_up(standby::Options options = {}) {
+    standby::GroupStatus status;
+    co_await with_service(std::move(options), [&](standby::Service& service) -> Task<> {
+      co_await service.catch_up();
+      status = service.groups().at("g");
+    });
+    co_return status;
+  }
+
+  Task<std::string> refusal() {
+    const standby::GroupStatus status = co_await catch_up();
+    co_return status.trouble ? status.trouble->what() : "none";
+  }
+
+  Task<bool> holds(Bytes content) { co_return co_await folder.content("v.img") == content; }
+  Task<bool> is_current() { return holds(host.primary->content()); }
+
+  // The image with the saved ranges laid over it.
+  Task<Bytes> with_saved(const standby::GroupStatus& status) {
+    std::string image((co_await folder.content("v.img")).text());
+    std::istringstream ranges{std::string((co_await folder.content(status.sum.saved.at(0))).text())};
+    const Bytes saved = co_await folder.content(status.sum.saved.at(1));
+    for (size_t offset = 0, length = 0; ranges >> offset >> length;) {
+      image.resize(std::max(image.size(), offset + length));
+      image.replace(offset, length, saved.text().substr(offset, length));
+    }
+    co_return Bytes(image);
+  }
+
+  Estate& estate;
+  TestHost host{estate, kVolume};
+  sim::SimFolder folder{estate.world};
+};
+
+Bytes with_text(const Bytes& content, size_t offset, std::string_view text) {
+  return Bytes(std::string(content.text()).replace(offset, text.size(), text));
+}
+
+TEST(Standby, MovesOnlyTheChangesAndReadsNoDisk) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    EXPECT_EQ((co_await sites.catch_up()).sum.moved_bytes, kVolume);
+    co_await sites.write_pages(20);
+    const uint64_t read = sites.folder.disk.bytes_read();
+    EXPECT_LE((co_await sites.catch_up()).sum.moved_bytes, 80 * kKiB);
+    EXPECT_LT(sites.folder.disk.bytes_read() - read, 100 * kKiB);  // That is the redo.
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Standby, IsWholeWithNoStoreAfterAPowerCutAtEachWrite) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.catch_up();
+    for (int writes = 1; writes <= 8; ++writes) {
+      co_await sites.write_pages(6);
+      co_await sites.with_service({}, [&](standby::Service& service) -> Task<> {
+        service.start();
+        for (int left = std::min(writes, 5); left > 0; --left) co_await sites.folder.changed.wait();
+        if (writes > 5) co_await sleep_for((writes - 5) * 700us);
+      });
+      sites.folder.disk.power_cut();
+      EXPECT_TRUE(co_await sites.folder.finish());
+      EXPECT_TRUE(co_await sites.is_current());
+    }
+  });
+}
+
+TEST(Standby, CatchesUpByWhatDiffersOnceItsMomentHasExpired) {
+  const auto body = [](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const Timestamp first = (co_await sites.catch_up()).held.value().time;
+    for (bool is_kept = true; is_kept;) {
+      co_await sites.write_pages(5);
+      co_await sleep_for(20s);
+      co_await await_job(estate.admin, CollectRequest{}, 15s);
+      TestReader reader(estate, false);
+      is_kept = co_await failure_of(reader.open(Resolved{first})) != ErrorCode::kNotRetained;
+    }
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_LT(status.sum.moved_bytes, kVolume / 50);
+    EXPECT_TRUE(status.sum.saved.empty());
+    EXPECT_TRUE(co_await sites.is_current());
+  };
+  simulate(body, {.keep_all = 1s, .keep = {}});
+}
+
+TEST(Standby, SavesAllThatItOverwritesOnAnOldDisk) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const Bytes old =
+        with_text(with_text(sites.host.primary->content(), 70'000, "unshipped"), kVolume, "grown");
+    co_await sites.folder.put("v.img", old);
+    co_await sites.host.make(make_zero(kMiB + 5, 9000));
+    co_await sites.write_pages(20);
+    const standby::GroupStatus status = co_await sites.catch_up();
+    EXPECT_LT(status.sum.moved_bytes, kVolume / 50);
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_TRUE(co_await sites.with_saved(status) == old);
+  });
+}
+
+TEST(Standby, LeavesADiskThatAnotherHasWrittenUntilItIsTakenBack) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.catch_up();
+    co_await sites.folder.put("v.img", sites.host.primary->content());
+    co_await sites.write_pages(3);
+    EXPECT_EQ(co_await sites.refusal(), "none");
+
+    const Bytes used = with_text(sites.host.primary->content(), estate.world.below(kVolume - 4), "mine");
+    co_await sites.folder.put("v.img", used);
+    co_await sites.write_pages(3);
+    for (int run = 0; run < 2; ++run) {
+      const std::string refusal = co_await sites.refusal();
+      EXPECT_THAT(refusal, HasSubstr("another program has written v.img"));
+    }
+    EXPECT_TRUE(co_await sites.holds(used));
+    EXPECT_FALSE(co_await sites.folder.finish());
+
+    const standby::GroupStatus status = co_await sites.catch_up({.takes_back = true});
+    EXPECT_TRUE(co_await sites.is_current());
+    EXPECT_TRUE(co_await sites.with_saved(status) == used);
+  });
+}
+
+TEST(Standby, DoesNotFollowABucketThatHasGoneBack) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    const auto old = estate.store.objects();
+    co_await sites.write_pages(3);
+    co_await sites.catch_up();
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    estate.store.objects() = old;
+    EXPECT_EQ((co_await sites.catch_up()).state, State::kFailing);
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+TEST(Standby, StaysBehindByItsDelayAndLetsGoWhenReleased) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.with_service({.delay = 5min}, [&](standby::Service& service) -> Task<> {
+      service.start();
+      co_await sleep_for(6min);
+      const Bytes before = sites.host.primary->content();
+      co_await sites.write_pages(3);
+      co_await sleep_for(4min);
+      EXPECT_TRUE(co_await sites.holds(before));
+      co_await sleep_for(70s);
+      EXPECT_TRUE(co_await sites.is_current());
+
+      sites.folder.is_released = true;
+      const Bytes released = sites.host.primary->content();
+      co_await sites.write_pages(3);
+      co_await sleep_for(6min);
+      EXPECT_TRUE(co_await sites.holds(released));
+      EXPECT_EQ(service.groups().at("g").state, State::kReleased);
+    });
+  });
+}
+
+// As a chance match of a checksum would look.
+TEST(Comparison, DoesNotTrustALoneMatchInAPackThatDiffers) {
+  simulate([](Estate& estate) -> Task<> {
+    Sites sites(estate);
+    co_await sites.begin();
+    co_await sites.folder.put("v.img", with_text(unique_bytes(estate.world, kVolume), 0,
+                                                 sites.host.primary->content().text().substr(0, 4 * kKiB)));
+    EXPECT_EQ((co_await sites.catch_up({.drops_differences = true})).sum.moved_bytes, kVolume);
+    EXPECT_TRUE(co_await sites.is_current());
+  });
+}
+
+}  // namespace
+}  // namespace varve

@@ -1,0 +1,46 @@
+// A standby's folder of one group, on a simulated disk. It outlives the processes that use it.
+#pragma once
+
+#include "history/standby/note.h"
+#include "world/sim_disk.h"
+
+namespace varve::sim {
+
+class SimFolder {
+ public:
+  explicit SimFolder(World& world) : disk(world) {}
+
+  // For one process.
+  std::unique_ptr<standby::Folder> attach();
+
+  // As another program would. A new device has the size of its content for good.
+  Task<> put(std::string name, Bytes content, bool is_device = false);
+
+  Task<Bytes> content(std::string name);
+  bool is_device(const std::string& name) const { return names_.at(name)->is_device; }
+  std::vector<std::string> names() const;
+
+  // Brings the disks to their moment without a store, as a release does.
+  Task<std::optional<standby::Held>> finish();
+
+  SimDisk disk;
+  bool is_released = false;
+  Signal changed;  // By a standby: an image, or a name.
+
+ private:
+  struct Inode {
+    std::string file;
+    bool is_device = false;
+    uint64_t changes = 0;
+  };
+  class Handle;
+  class Opened;
+
+  std::shared_ptr<Inode> find_or_make(const std::string& name);
+
+  std::map<std::string, std::shared_ptr<Inode>> names_;
+  uint64_t inodes_ = 0;
+  bool is_begun_ = false;
+};
+
+}  // namespace varve::sim
