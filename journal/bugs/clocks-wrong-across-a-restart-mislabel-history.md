@@ -123,3 +123,11 @@ It is accepted as a limit where the hosts restart in that outage too. Nothing th
 
 It is not accepted for a host that runs on, as in the known-issue test. The two histories leave the same records, but not the same host. In one its wall clock has run evenly against its raw monotonic clock, and in the other it has lost 300 ms.
 Only a pause of that host by just its error would hide that. A host that reported its clock's corrections would let the successor refuse the one and serve the other. That is not built, so this case stays open.
+
+## Closed: unconfirmed times
+
+The hosts' objection now goes into the log before the write is labelled, and [its times have a warning](../unconfirmed-times.md) until the store has spoken. That covers a lost leader, a silent store, a reader without a leader, and fast nodes that have had only one frame.
+The two histories above still leave the same records. Both get the warning, which is true of both, and neither loses a time.
+Nodes that are fast by less than a write's latency are [within the precision of a time](../unconfirmed-times.md#what-precision-a-time-has).
+
+`StoreClock.ThatHadNoSayOnASpellLeavesItsTimesWithAWarning` replaces the known-issue test. The two accepted limits stand.

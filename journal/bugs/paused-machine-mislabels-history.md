@@ -74,3 +74,17 @@ It is not accepted as a limit, and the row stays open.
 - The second line holds, but only for a power cut that finds a record on the leader's disk alone, and only for times from that record on. It is not every power cut: since copies hold late records, the two histories above leave different disks, as the acknowledged write is on a copy too.
 - The third line holds.
 - No line covers a pause of under twice the last write's latency. That follows from the allowance, which was chosen for throughput.
+
+## Closed: unconfirmed times
+
+The table lacked a fourth way: [serve those times with a warning](../unconfirmed-times.md). The successor does so from a write that only the leader had stored. A pause that a copy lets pass is shorter than that write's own time in flight, or has the warning too.
+A tick whose label the copy's answer has shown to be wrong is made again, so a bookmark shows the true time.
+
+`Log.ABlackoutAsALeaderWakesWithItsHostLeavesNoWrongTimeExact` replaces the known-issue test. `Log.ASlowWriteHidesNoPauseFromTheCopy` and `Log.ATickAsALeaderWakesHasTheTrueTime` have the other two parts.
+
+## Every copy is paused too
+
+A copy's clock is taken to be independent of its leader's. If the host and every copy stand still together, they confirm each other until the leader's next round, and nothing is noted if it is lost first.
+With three nodes that is the limit of most nodes that are wrong with the hosts. With five it is a minority, so it is open: `KnownIssue.PauseOfAHostAndEveryCopyMislabelsTheLastWritesOfALostLeader`.
+
+If all three then lose power, the disks are those of a power cut just after an acknowledged write. So it can be closed only by asking most nodes before each acknowledgement, or by a warning on the last second and the outage of every power cut.

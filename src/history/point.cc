@@ -1,15 +1,14 @@
 #include "history/point.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <charconv>
-#include <set>
 
 #include "base/util/names.h"
 #include "base/util/units.h"
 #include "history/last_change.h"
+#include "history/point_refusal.h"
 #include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 
@@ -20,138 +19,7 @@ constexpr Duration kClockSlack = 500ms;  // A time this far ahead is waited for.
 constexpr Duration kWaitForVouch = 3s;
 constexpr Duration kWaitForDoubt = 10s;  // From a restart of every copy, for running splitters to reconnect.
 constexpr Duration kWaitForLeader = 3s;  // For a shipped moment, which can be read without one.
-constexpr Duration kWaitForPositions = 2s;  // For a refusal, which names its nearest points by time anyway.
-constexpr Duration kWaitForVerdict = 30s;   // Two searches of the store's clock, and the pauses before them.
-
-constexpr std::string_view kPositionLabel = "position:";
-
-std::string nearest_points(Timestamp time, const GroupState& state, const Retention& kept) {
-  const auto before = point_at_or_before(time, state, kept, Naming::kByTime);
-  const auto after = point_at_or_after(time, state, kept, Naming::kByTime);
-  if (before && after)
-    return fmt::format("The nearest points are {} and {}.", format_time(*before), format_time(*after));
-  if (before || after) return fmt::format("The nearest point is {}.", format_time(before ? *before : *after));
-  return "The group has no point to restore yet.";
-}
-
-// Throws `refusal`, which ends with the nearest points of `time`, and adds their positions.
-Task<> refuse(Source& source, Error refusal, Timestamp time, const GroupState& state, const Retention& kept) {
-  std::vector<std::string> positions;
-  const auto look_up = [&]() -> Task<> {
-    std::vector<std::string> found;
-    for (const auto point : {point_at_or_before(time, state, kept, Naming::kByTime),
-                             point_at_or_after(time, state, kept, Naming::kByTime)}) {
-      if (point)
-        found.push_back(
-            fmt::format("{}{}", kPositionLabel, (co_await last_change(source, {*point})).position));
-    }
-    positions = std::move(found);
-  };
-  try {
-    co_await with_timeout(kWaitForPositions, "looking positions up", look_up());
-  } catch (const Error& error) {
-    spdlog::debug("the nearest points have no positions: {}", error.what());
-  }
-  if (positions.empty()) throw std::move(refusal);
-  throw Error(refusal.code(), "{} In the log: {}.", refusal.what(), fmt::join(positions, " and "));
-}
-
-std::string how_to_give_up(const std::set<std::string>& hosts, bool is_shipped) {
-  return fmt::format(
-      "run `varve give-up {}`{}", fmt::join(hosts, " "),
-      is_shipped ? fmt::format(" (without a cluster, add `--give-up {}`)", fmt::join(hosts, " --give-up "))
-                 : "");
-}
-
-// Says whose word `time` waits for, and how to go on.
-std::string explain_unsettled(const GroupState& state, Timestamp time, bool is_shipped) {
-  std::vector<std::string> volumes;
-  std::set<std::string> hosts;
-  for (const auto& [id, volume] : state.volumes) {
-    if (volume.settled_until(state.time) >= time) continue;
-    volumes.push_back(fmt::format("{} on {}", volume.name, volume.awaited_host()));
-    hosts.insert(volume.awaited_host());
-  }
-  return fmt::format(
-      "it may be inside a gap, since no splitter has vouched for {}. Start the splitter, or if the "
-      "host is gone for good, {}",
-      fmt::join(volumes, ", "), how_to_give_up(hosts, is_shipped));
-}
-
-std::set<std::string> hosts_withholding(const GroupState& state, Timestamp time) {
-  std::set<std::string> hosts;
-  for (const auto& [host, stretches] : state.withheld) {
-    if (find_outage(stretches, time) != nullptr) hosts.insert(host);
-  }
-  return hosts;
-}
-
-// Nothing unless the first copies of some volumes are why `time` is no point of the others.
-std::string explain_copying(const GroupState& state, Timestamp time) {
-  std::set<std::string> copied;
-  for (const FirstCopy& copy : state.copying) {
-    if (copy.when.contains(time)) copied.insert(copy.volume);
-  }
-  if (copied.empty()) return {};
-  std::vector<std::string> others;
-  for (const auto& [id, volume] : state.volumes) {
-    if (!copied.contains(volume.name)) others.push_back(volume.name);
-  }
-  constexpr size_t kMostNamed = 8;
-  others.resize(std::min(others.size(), kMostNamed));
-  return fmt::format("the first copy of {} had not ended{}", fmt::join(copied, ", "),
-                     others.empty()
-                         ? ""
-                         : fmt::format(". To have other volumes at that moment, name them to `varve "
-                                       "restore`, as with `--volume {}`",
-                                       fmt::join(others, " --volume ")));
-}
-
-std::string explain_open_gap(const GroupState& state, const Outage& gap) {
-  std::vector<std::string> volumes;
-  for (const auto& [id, volume] : state.volumes) {
-    if (volume.phase == VolumePhase::kResync)
-      volumes.push_back(fmt::format("{} on {}", volume.name, volume.host));
-  }
-  return fmt::format(
-      "protection has lapsed since {}, until a splitter has copied {}, or `varve volume retire` has "
-      "taken it out",
-      format_time(gap.from), fmt::join(volumes, ", "));
-}
-
-// These two can befall a moment that was a point.
-bool is_in_gap_or_withheld(const GroupState& state, Timestamp time) {
-  return time <= state.time &&
-         (find_outage(state.gaps, time) != nullptr || !hosts_withholding(state, time).empty());
-}
-
-std::pair<ErrorCode, std::string> explain(Timestamp time, const GroupState& state, bool is_shipped) {
-  const Outage* gap = find_outage(state.gaps, time);
-  if (time > state.time && (!is_shipped || time > runtime().wall_time()))
-    return {ErrorCode::kNotRetained, "it is in the future"};
-  if (gap != nullptr && gap->to) {
-    return {ErrorCode::kInGap,
-            fmt::format("protection lapsed from {} to {}", format_time(gap->from), format_time(*gap->to))};
-  }
-  if (gap != nullptr) return {ErrorCode::kInGap, explain_open_gap(state, *gap)};
-  if (time > state.time) return {ErrorCode::kNotRetained, "it has not reached the store"};
-  if (!state.first_point || time < *state.first_point)
-    return {ErrorCode::kNotRetained, "it is before the end of the first copy"};
-  if (std::string why = explain_copying(state, time); !why.empty()) return {ErrorCode::kNotRetained, why};
-  if (const Outage* unfinished = find_outage(state.first_copies, time)) {
-    return {ErrorCode::kNotRetained,
-            !unfinished->to && state.is_rolling_back()
-                ? "a rollback has begun, and has not ended on every volume"
-                : "a start after a crash, a rollback, or a new volume's first copy, had not ended"};
-  }
-  if (time > state.settled_until()) return {ErrorCode::kInGap, explain_unsettled(state, time, is_shipped)};
-  if (const auto hosts = hosts_withholding(state, time); !hosts.empty()) {
-    return {ErrorCode::kInGap,
-            fmt::format("it may lack writes of {}, which never vouched for it. To restore it as unproven, {}",
-                        fmt::join(hosts, ", "), how_to_give_up(hosts, is_shipped))};
-  }
-  return {ErrorCode::kNotRetained, "retention has thinned it away"};
-}
+constexpr Duration kWaitForVerdict = 30s;  // Two searches of the store's clock, and the pauses before them.
 
 // The newest state once `time` is settled, or once it is clear that it will not be soon.
 Task<GroupState> wait_until_settled(Source& source, GroupState state, Timestamp time) {
@@ -194,16 +62,6 @@ GroupState without_spoiled(const Catalogue& catalogue, const GroupState& state, 
   GroupState whole = state;
   for (const Outage& spoiled : catalogue.spoiled) insert_stretch(whole.mistimed, spoiled);
   return point_at_or_before(Timestamp::max(), whole, kept, Naming::kByTime) ? whole : state;
-}
-
-Error refusal_of(std::string_view group, Timestamp time, const GroupState& state, const Retention& kept,
-                 bool is_shipped) {
-  if (state.volumes.empty() && !state.first_point)
-    return {ErrorCode::kNotRetained, "group {} has no volume {}yet", group,
-            is_shipped ? "in the store " : ""};
-  const auto [code, reason] = explain(time, state, is_shipped);
-  return {code,   "{}@{} cannot be restored: {}. {}", group, format_time(time),
-          reason, nearest_points(time, state, kept)};
 }
 
 Task<> check_against(Source& source, const Catalogue& catalogue, Timestamp time, const GroupState& state,
@@ -466,6 +324,17 @@ Caveats caveats_of(const Source& source, const Point& point, Timestamp time) {
         fmt::format("{}@{} is suspect: it has every saved write, but a primary may have been changed "
                     "behind its splitter's back at some time after {}",
                     source.group(), format_time(time), format_time(stretch->from)));
+  }
+  const std::vector<Outage> unconfirmed = unconfirmed_times(state);
+  if (const Outage* stretch = find_outage(unconfirmed, time);
+      stretch != nullptr && needs_clock(point, time, state)) {
+    caveats.warnings.push_back(
+        fmt::format("{}@{} has an unconfirmed time: it is a whole moment, but no second clock has borne out "
+                    "when the writes "
+                    "after {}{} were made, so it may be an earlier or a later one of that stretch. A "
+                    "bookmark or a position needs no clock",
+                    source.group(), format_time(time), format_time(stretch->from),
+                    stretch->to ? " and before " + format_time(*stretch->to) : ""));
   }
   if (source.may_lack_gaps()) {
     caveats.warnings.push_back(

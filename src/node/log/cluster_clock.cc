@@ -15,7 +15,6 @@ namespace {
 // A round calls every node, so a large cluster has fewer.
 constexpr Duration kPauseForEachNode = 80ms;
 constexpr Duration kLeastPause = 1s;
-constexpr Duration kLongestPause = 10s;
 constexpr size_t kReadingsAtOnce = 32;
 constexpr Duration kLongestUsefulReading = 500ms;
 
@@ -34,26 +33,8 @@ constexpr Duration kWakeEvery = 250ms;
 constexpr Duration kShortestLeap = 3 * kWakeEvery;
 constexpr Duration kLongLeap = 1min;
 
-// So that a host whose clock races cannot hold writes up, nor a store whose servers disagree fill the logs.
+// So that a host whose clock races cannot hold writes up.
 constexpr Duration kBetweenFalseAlarms = 10s;
-constexpr Duration kBetweenOutsideNews = 10s;
-constexpr Duration kSlowestOutsideNews = kBetweenOutsideNews + kLongestPause + 5s;
-constexpr Duration kDateLasts = 1min;
-
-// From this lead on, one date from the store is enough for the judge.
-constexpr Duration kPlainLead = kStoreResolution + 1s;
-
-// Finding when the store's second turns takes many requests.
-constexpr Duration kLongestSearch = 3s;
-constexpr Duration kBetweenDates = 5ms;
-constexpr Duration kSearchLasts = 10min;
-
-// No sum of two leads overflows.
-constexpr Timestamp kLatestClock{std::chrono::years(140)};
-
-Duration offset_of(Timestamp wall, Instant at) {
-  return std::clamp(wall, Timestamp{}, kLatestClock).time_since_epoch() - at.time_since_epoch();
-}
 
 // The thread may be preempted between reading the two clocks.
 Duration own_offset() {
@@ -81,32 +62,6 @@ size_t count_near(const auto& round, Duration offset, Duration distance) {
       round, [&](const auto& peer) { return abs(peer.second.offset - offset) <= distance; });
 }
 
-// Whether two readings of the hosts' clocks are too close for `lead` to have arisen between them.
-bool shows_alike(Duration one, Duration other, Duration lead) { return abs(one - other) < abs(lead) / 2; }
-
-// Earlier leaders may have been lost before the store had spoken. Returns since when those just before
-// `proof`'s saw the hosts as it does, or did not hear them.
-Timestamp shared_since(std::span<const ClockReading> readings, const ClockReading& proof, Duration lead) {
-  Timestamp since = proof.after;
-  const ClockReading* later = &proof;
-  for (const ClockReading& reading : readings | std::views::reverse) {
-    if (reading.life == later->life && !runs_on(reading, *later)) break;
-    if (reading.outside.hosts &&
-        !shows_alike(*reading.outside.hosts, proof.outside.hosts.value_or(lead), lead))
-      break;
-    if (reading.life != proof.life) {
-      // The judge ends a lost leader's dispute by the next reading's `after`.
-      if (later == &proof && (reading.least != 0s || reading.most != 0s)) break;
-      // A reading does not follow small changes, so an old one may be no more than a slow frame.
-      if (abs(lead) < kHostResolution && later->after - reading.time > kSearchLasts)
-        return std::min(since, later->after - kSearchLasts);
-      since = std::min(since, reading.after);
-    }
-    later = &reading;
-  }
-  return since;
-}
-
 }  // namespace
 
 ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store)
@@ -119,6 +74,7 @@ ClusterClock::ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, 
   tasks_.spawn(run());
   tasks_.spawn(watch());
   tasks_.spawn(follow_outside());
+  if (store_ != nullptr) tasks_.spawn(ask_about_slow_frames());
 }
 
 bool ClusterClock::is_checked() const { return answered_ == alarms_ && now() - awake_ <= kShortestLeap; }
@@ -148,7 +104,9 @@ void ClusterClock::raise_alarm() {
 
 void ClusterClock::hear(const std::string& host, Timestamp sent, Duration lead_at_most) {
   const Duration limit = offset_ + std::clamp<Duration>(lead_at_most, -24h, 24h);
-  if (hosts_.hear(host, offset_of(sent, now()), limit, offset_) <= kTimeTolerance + margin_) return;
+  const Duration gain = hosts_.hear(host, offset_of(sent, now()), limit, offset_);
+  if (hosts_.has_news()) weigh_objection();
+  if (gain <= kTimeTolerance + margin_) return;
   Instant& heeded_from = false_alarms_.try_emplace(host, now()).first->second;
   if (now() < heeded_from) return;
   heeded_from = now() + kBetweenFalseAlarms;
@@ -210,6 +168,7 @@ Task<> ClusterClock::run() {
         }
       }
       note_outside();
+      weigh_objection();
       compared_.notify();
     } else {
       co_await sleep_for(50ms);
@@ -343,7 +302,11 @@ void ClusterClock::move_to(Duration offset, const Round& round) {
     spdlog::warn("{} by {}",
                  has_parted_ ? "this machine's clocks were off" : "most nodes' clocks have stepped",
                  format_rough_duration(abs(move)));
-    if (!has_parted_) confirmed_ = time();  // Labels kept to the old clocks until now.
+    if (!has_parted_) {
+      confirmed_ = time();  // Labels kept to the old clocks until now.
+      judged_at_ = {};
+      judged_lead_ = {};
+    }
     // A label was not off by that much if a copy, which was not paused with us, had it sooner.
     if (witness_ && abs(witness_->answered - witness_->label) < abs(move) / 2 &&
         round.contains(witness_->node)) {
@@ -374,174 +337,6 @@ void ClusterClock::note_event() {
   reading_.outside = {};
   event_at_ = now();
   false_alarms_.clear();
-}
-
-// Any answer has a date.
-Task<std::optional<LeadBounds>> ClusterClock::ask_store() {
-  if (store_ == nullptr) co_return std::nullopt;
-  try {
-    co_await with_timeout(kLongestUsefulReading, "asking the store",
-                          store_->get("clock", Urgency::kMetadata));
-  } catch (const Error&) {  // The other clocks decide.
-  }
-  const std::optional<StoreDate> date = store_->last_date();
-  if (!date || now() - date->at > kLongestUsefulReading) co_return std::nullopt;
-  // It is the middle of a second, at the middle of a round trip that has ended.
-  const Duration lead = offset_of(date->time, date->at) - offset_;
-  const Duration error = 500ms + (now() - date->at);
-  co_return LeadBounds{lead - error, lead + error};
-}
-
-// Each date bounds the store's clock, and those around the turn of a second do so to a round trip. Nothing if
-// the store does not answer.
-Task<std::optional<bool>> ClusterClock::does_store_back(LeadBounds hosts) {
-  const Duration lead = abs(std::clamp<Duration>(0s, hosts.least, hosts.most));
-  std::optional<LeadBounds> store;
-  bool has_failed = false;
-  for (const Instant end = now() + kLongestSearch; now() < end;) {
-    if (const std::optional<LeadBounds> date = co_await ask_store()) {
-      store =
-          store ? LeadBounds{std::max(store->least, date->least), std::min(store->most, date->most)} : *date;
-      if (rules_out({store->least - hosts.most, store->most - hosts.least}, 0s)) co_return false;
-      if (store->most - store->least < lead / 2) co_return rules_out(*store, 0s);
-    } else {
-      has_failed = true;
-    }
-    co_await sleep_for(std::max(lead / 5, kBetweenDates));
-  }
-  if (store && rules_out(*store, 0s)) co_return true;
-  co_return has_failed ? std::nullopt : std::optional(outside_rival_ != 0s);
-}
-
-Duration ClusterClock::proven_lead(LeadBounds hosts) const {
-  const Duration lead = rules_out(hosts, 0s) ? std::clamp<Duration>(0s, hosts.least, hosts.most) : 0s;
-  const bool is_rival =
-      !rules_out(hosts, outside_rival_) || abs(lead - outside_rival_) < abs(outside_rival_) / 4;
-  return is_rival ? outside_rival_ : lead;
-}
-
-bool ClusterClock::was_sought(Duration lead) const {
-  return search_ && event_at_ < search_->began &&
-         abs(lead - search_->lead) <= kTimeTolerance + abs(search_->lead) / 4;
-}
-
-// A search speaks for all times before its end, so a host whose clock keeps stepping holds none for long.
-std::optional<Timestamp> ClusterClock::unjudged_after(const GroupState& log) {
-  if (has_news_for(log)) {
-    const std::vector<Outage> refused = unplaced_times(log);
-    for (const Outage& stretch : unplaced_with_news(log)) {
-      if (!stretch.to && std::ranges::count(refused, stretch) == 0) return stretch.from;
-    }
-  }
-  const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
-  const Duration lead = hosts ? proven_lead(*hosts) : 0s;
-  if (store_ == nullptr || lead == 0s || was_sought(lead)) return std::nullopt;
-  const std::optional<StoreDate> date = store_->last_date();
-  if (search_ && search_->has_failed && (!date || date->at <= search_->ended)) return std::nullopt;
-  if (!search_ || event_at_ >= search_->began) return Timestamp{};
-  return time() - (now() - search_->ended);
-}
-
-// If the hosts prove a lead and the store shows the same, they dispute the nodes' time, until one of them
-// rules that lead out.
-Task<> ClusterClock::follow_outside() {
-  while (true) {
-    // Readers wait for this, also where rounds are rare or no other node answers.
-    co_await compared_.wait_for(2 * kLeastPause);
-    const std::optional<LeadBounds> hosts = hosts_.lead(offset_, event_at_);
-    if (!hosts) continue;
-    Duration lead = proven_lead(*hosts);
-    if (lead == 0s) {
-      rival_after_ = time() - kSlowestOutsideNews;
-      if (search_ && outside_rival_ != 0s) search_->lead = {};
-    } else {
-      const bool is_new = !was_sought(lead);
-      const Duration pause = is_new ? kBetweenOutsideNews : outside_rival_ != 0s ? kDateLasts : kSearchLasts;
-      if (search_ && now() - search_->began < pause) continue;
-      // If this node is lost before the verdict, its successor must find the lead in the log.
-      if (auto& noted = reading_.outside.hosts; noted && !shows_alike(*noted, hosts->least, lead)) {
-        noted = hosts->least;
-        reading_.after = time() - kSlowestOutsideNews;
-        ++reading_.version;
-        compared_.notify();
-      }
-      const Instant began = now();
-      const std::optional<bool> is_backed = co_await does_store_back(*hosts);
-      search_ = Search{is_backed ? lead : 0s, began, now(), !is_backed};
-      if (!is_backed || event_at_ > began) continue;
-      if (abs(lead) >= kPlainLead) {
-        outside_noted_at_ = now() - kBetweenOutsideNews;
-        note_outside();
-        compared_.notify();
-        continue;
-      }
-      if (!*is_backed) {
-        lead = {};
-        rival_after_ = time() - kSlowestOutsideNews;
-      }
-    }
-    if (std::exchange(outside_rival_, lead) == lead) continue;
-    rival_version_ = ++reading_.version;
-    spdlog::warn("the store's and the hosts' clocks lead the cluster's time by {} s", to_seconds(lead));
-    compared_.notify();
-  }
-}
-
-OutsideLeads ClusterClock::read_outside() {
-  OutsideLeads leads;
-  if (const auto hosts = hosts_.lead(offset_, event_at_)) leads.hosts = hosts->least;
-  const std::optional<StoreDate> date = store_ != nullptr ? store_->last_date() : std::nullopt;
-  if (date && date->at >= event_at_ && now() - date->at < kDateLasts)
-    leads.store = offset_of(date->time, date->at) - offset_;
-  return leads;
-}
-
-void ClusterClock::note_outside() {
-  const OutsideLeads read = read_outside();
-  const bool may_change = now() - outside_noted_at_ >= kBetweenOutsideNews;
-  const auto note = [&](std::optional<Duration>& noted, std::optional<Duration> lead, Duration resolution) {
-    if (!lead || (noted && (!may_change || abs(*lead - *noted) < resolution * 3 / 4))) return;
-    if (noted) {
-      reading_.after = time() - kSlowestOutsideNews;
-      outside_noted_at_ = now();
-    }
-    noted = lead;
-    ++reading_.version;
-  };
-  note(reading_.outside.store, read.store, kStoreResolution);
-  note(reading_.outside.hosts, read.hosts, kHostResolution);
-}
-
-bool ClusterClock::has_news_for(const GroupState& log) const {
-  const auto& readings = log.clock_readings;
-  return readings.empty() || readings.back().life != reading_.life ||
-         readings.back().version != reading_.version;
-}
-
-ClockReading ClusterClock::read_for(const GroupState& log, Timestamp time) const {
-  ClockReading reading = reading_;
-  reading.time = time;
-  reading.clock = this->time();
-  if (outside_rival_ < 0s) reading.least = std::min(reading.least, outside_rival_);
-  if (outside_rival_ > 0s) reading.most = std::max(reading.most, outside_rival_);
-  if (log.clock_readings.empty() || log.clock_readings.back().life != reading.life) {
-    reading.after = log.time;
-    if (outside_rival_ != 0s) reading.after = shared_since(log.clock_readings, reading, outside_rival_);
-    return reading;
-  }
-  const ClockReading& last = log.clock_readings.back();
-  // A pause costs no time in a log whose labels are all from before it.
-  reading.ends_error =
-      last.version < error_version_ && (last.stepped != reading.stepped || log.time > error_after_);
-  reading.after = std::clamp(reading.ends_error ? error_after_ : reading.after, last.time, time);
-  if (outside_rival_ != 0s && last.version < rival_version_) {
-    for (const ClockReading& earlier : log.clock_readings) {
-      if (runs_on(earlier, reading))
-        reading.after = std::min(reading.after, std::max(earlier.after, rival_after_));
-    }
-    reading.after = shared_since(log.clock_readings, reading, outside_rival_);
-  }
-  return reading;
 }
 
 Duration ClusterClock::own_error() const { return dispute_ != 0s ? dispute_ : own_offset() - offset_; }

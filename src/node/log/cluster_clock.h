@@ -1,6 +1,7 @@
 // The time that labels records: the median of the nodes' wall clocks, carried between rounds of readings on
 // the monotonic clock. It judges no label. It says what the clocks read, and logs keep that for their readers
-// (stored/format/clock_readings.h). See docs/design/time.md.
+// (stored/format/clock_readings.h). outside_clocks.cc has the store's and the hosts' part. See
+// docs/design/time.md.
 #pragma once
 
 #include "clients/net/rpc.h"
@@ -13,6 +14,8 @@ namespace varve {
 
 class ClusterClock {
  public:
+  static constexpr Duration kLongestPause = 10s;  // Between two rounds.
+
   ClusterClock(NodeName self, Directory& directory, RpcClient& rpc, ObjectStore* store = nullptr);
 
   Timestamp time() const { return Timestamp(now().time_since_epoch() + offset_); }
@@ -45,6 +48,10 @@ class ClusterClock {
 
   // The present reading, for the next record of `log`, which is labelled `time`.
   ClockReading read_for(const GroupState& log, Timestamp time) const;
+
+  // What `log` must have as its `unconfirmed_after` before its next record. It is set while the hosts object
+  // to this clock, and the store has not spoken on that.
+  std::optional<Timestamp> unconfirmed_after(const GroupState& log) const;
 
   // Notified after each round.
   Signal& compared() { return compared_; }
@@ -95,6 +102,9 @@ class ClusterClock {
   void move_to(Duration offset, const Round& round);
   void note_event();
   void note_outside();
+  void weigh_objection();
+  void note_verdict(Duration lead);
+  Task<> ask_about_slow_frames();
 
   NodeName self_;
   Directory& directory_;
@@ -129,6 +139,9 @@ class ClusterClock {
   uint64_t rival_version_ = 0;  // the reading that first had it,
   Timestamp rival_after_;       // and when it may have begun.
   std::optional<Search> search_;
+  Duration objection_{};    // A lead of the hosts on which the store has not spoken.
+  Duration judged_lead_{};  // The last one on which it has.
+  Timestamp judged_at_;     // When there last was no objection. Zero until then, after a start or a step.
   Signal alarmed_;
   Signal compared_;
   Scope tasks_;

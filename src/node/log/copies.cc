@@ -39,8 +39,9 @@ Task<OpenReply> Copies::handle(OpenRequest request) {
   std::vector<Record> opening = {request.snapshot};
   verify(opening);
   verify(request.tail);
+  // The opening goes first, since it tells a later seal where the tail came from.
   co_await parallel_for(2, 2, [&](size_t part) {
-    return part == 0 ? persist_missing({request.stream.group, request.tail_epoch}, std::move(request.tail),
+    return part == 1 ? persist_missing({request.stream.group, request.tail_epoch}, std::move(request.tail),
                                        Journal::Room::kEmergency)
                      : persist(request.stream, std::move(opening), Journal::Room::kEmergency);
   });
@@ -154,6 +155,7 @@ Task<SealReply> Copies::handle(SealRequest request) {
   if (const auto extent = journal_.streams().find(request.stream); extent != journal_.streams().end()) {
     reply.extent = extent->second;
   }
+  reply.has_later_try = !tries_after(request.stream).empty();
   reply.later_until = co_await successors_until(journal_, std::move(request));
   co_return reply;
 }

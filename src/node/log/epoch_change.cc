@@ -94,6 +94,16 @@ Timestamp last_moment_before_loss(const GroupState& state, const LogEnd& end) {
   return std::min(state.time, std::max(heard, *end.verified_until));
 }
 
+// A leader that was paused with its host labels too early until a copy answers. So a write that it left in
+// flight was sent at some time from its label to `recovered`. If a copy stored it, the error is at most the
+// allowance, and is harmless once the write has been in flight for as long again.
+void doubt_labels(GroupState& state, const LogEnd& end, Timestamp recovered) {
+  for (const auto& [position, label] : end.in_flight) {
+    if (position > end.witnessed || recovered - label < 2 * kLongestAllowance)
+      return leave_unconfirmed(state, label - 1ns, recovered);
+  }
+}
+
 struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
@@ -110,6 +120,7 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   const Timestamp time = std::max({cluster_time, end_time + 1ns, end.served_until + 1ns});
   const std::vector<Outage> unplaced = unplaced_times(state);
   if (clock.has_news_for(state)) add_reading(state, clock.read_for(state, time));
+  doubt_labels(state, end, time);
   if (end.doubt != Doubt::kNone || !end.unheard.empty()) {
     cast_doubt(state, end, placement, time);
     add_lost_volumes(state, end, placement);
@@ -267,6 +278,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     next.placement = old.value;
     next.placement.open = open;
     next.placement.abandoned.clear();
+    const uint64_t called_off = std::exchange(next.placement.tries_called_off, 0);
     std::ranges::copy(end.unheard, std::back_inserter(next.placement.unheard));
     if (!may_lack_writes(next.state)) next.placement.unheard.clear();
     const size_t vouches = old.value.vouches.size();
@@ -287,7 +299,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
     if (tries == kTriesToSwap ||
         ((end.from_disks || change.loss) && before != std::pair(old.revision, released.revision)) ||
         old.value.attachments != next.placement.attachments || old.value.vouches.size() != vouches ||
-        old.value.tries_called_off != next.placement.tries_called_off) {
+        old.value.tries_called_off != called_off) {
       throw Error(ErrorCode::kUnavailable, "the placement changed meanwhile");
     }
   }

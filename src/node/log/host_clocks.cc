@@ -18,6 +18,9 @@ constexpr Duration kLeastHeardFor = 900ms;
 // A host whose frames all seem later than this has a clock that has stepped back.
 constexpr Duration kSlowNetwork = 50ms;
 
+// A smaller change waits for the next round, so that no frame pays for a median.
+constexpr Duration kLeastNews = 1ms;
+
 // Two clocks part by less than one part in this many.
 constexpr int kDriftBound = 5000;
 
@@ -42,7 +45,11 @@ Duration HostClocks::hear(const std::string& host, Duration offset, Duration lim
   }
   clock.greatest = std::max(clock.greatest, offset);
   clock.limit = std::min(clock.limit, limit);
-  const Duration shown = std::max(clock.greatest, clock.before);
+  const auto [shown, most] = clock.bounds();
+  if (std::max(abs(shown - clock.told.least), abs(most - clock.told.most)) > kLeastNews) {
+    clock.told = {shown, most};
+    has_news_ = true;
+  }
   // It falls slowly, or the end of each busy spell would look like a gain.
   clock.expected -= (instant - std::exchange(clock.heard, instant)) / kDriftBound;
   if ((is_new && ends_window) || shown < clock.expected - kSlowNetwork)
@@ -53,17 +60,28 @@ Duration HostClocks::hear(const std::string& host, Duration offset, Duration lim
 }
 
 std::optional<LeadBounds> HostClocks::lead(Duration own, Instant since) {
+  return median(own, [&](const Host& clock, LeadBounds lead) {
+    const bool is_proven =
+        lead.least > kTimeTolerance || (lead.least <= lead.most && lead.most < -kTimeTolerance);
+    return clock.heard > (is_proven ? since : std::max(since, clock.first_heard) + kLeastHeardFor);
+  });
+}
+
+std::optional<LeadBounds> HostClocks::first_word(Duration own) {
+  has_news_ = false;
+  return median(own, [](const Host&, LeadBounds) { return true; });
+}
+
+std::optional<LeadBounds> HostClocks::median(Duration own,
+                                             const std::function<bool(const Host&, LeadBounds)>& counts) {
   std::erase_if(hosts_, [](const auto& entry) { return now() - entry.second.heard > kSilentHost; });
   std::vector<Duration> leads;
   std::vector<Duration> limits;
   for (const auto& [name, clock] : hosts_) {
-    const Duration least = std::max(clock.greatest, clock.before) - own;
-    const Duration most = std::min(clock.limit, clock.limit_before) - own;
-    const bool is_proven =
-        clock.heard > since && (least > kTimeTolerance || (least <= most && most < -kTimeTolerance));
-    if (!is_proven && clock.heard <= std::max(since, clock.first_heard) + kLeastHeardFor) continue;
-    leads.push_back(least);
-    limits.push_back(std::max(least, most));
+    const LeadBounds lead{clock.bounds().least - own, clock.bounds().most - own};
+    if (!counts(clock, lead)) continue;
+    leads.push_back(lead.least);
+    limits.push_back(std::max(lead.least, lead.most));
   }
   if (leads.empty()) return std::nullopt;
   return LeadBounds{median_of(std::move(leads)), median_of(std::move(limits))};

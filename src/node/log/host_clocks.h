@@ -3,6 +3,8 @@
 // answer's way only makes it look fast, which bounds it from the other side.
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -11,6 +13,13 @@
 #include "base/util/time.h"
 
 namespace varve {
+
+// No sum of two leads overflows.
+constexpr Timestamp kLatestClock{std::chrono::years(140)};
+
+inline Duration offset_of(Timestamp wall, Instant at) {
+  return std::clamp(wall, Timestamp{}, kLatestClock).time_since_epoch() - at.time_since_epoch();
+}
 
 // How far a clock may be ahead of the cluster's time.
 struct LeadBounds {
@@ -28,6 +37,12 @@ class HostClocks {
   // prove a lead.
   std::optional<LeadBounds> lead(Duration own, Instant since);
 
+  // The same of all that have been heard lately, though only once.
+  std::optional<LeadBounds> first_word(Duration own);
+
+  // Whether a frame may have changed that since it was last asked for.
+  bool has_news() const { return has_news_; }
+
   void forget() { hosts_.clear(); }
 
  private:
@@ -40,9 +55,15 @@ class HostClocks {
     Instant heard;
     Duration limit{};  // The least, in the same two windows.
     Duration limit_before{};
+    LeadBounds told{};  // Its offset's bounds, when they last made news.
+
+    LeadBounds bounds() const { return {std::max(greatest, before), std::min(limit, limit_before)}; }
   };
 
+  std::optional<LeadBounds> median(Duration own, const std::function<bool(const Host&, LeadBounds)>& counts);
+
   std::map<std::string, Host> hosts_;
+  bool has_news_ = false;
 };
 
 }  // namespace varve

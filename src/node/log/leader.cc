@@ -180,12 +180,15 @@ void Leader::sequence(Record record, Timestamp clock) {
 Timestamp Leader::read_clock() {
   invariant(replicator_ != nullptr, "an epoch is open");
   const Timestamp clock = context_.clock.time();
-  if (!context_.clock.has_news_for(head_)) return clock;
+  const bool has_reading = context_.clock.has_news_for(head_);
+  if (!has_reading && context_.clock.unconfirmed_after(head_) == head_.unconfirmed_after) return clock;
   GroupState state = head_;
-  add_reading(state, context_.clock.read_for(state, next_time(clock)));
-  const bool is_news = unplaced_times(state) != unplaced_times(head_);
+  if (has_reading) add_reading(state, context_.clock.read_for(state, next_time(clock)));
+  state.unconfirmed_after = context_.clock.unconfirmed_after(state);
+  const bool is_verdict = unplaced_times(state) != unplaced_times(head_);
+  const bool is_news = is_verdict || (head_.unconfirmed_after && !state.unconfirmed_after);
   sequence(is_news ? make_news(std::move(state)) : make_record(RecordKind::kSnapshot, encode(state)), clock);
-  if (is_news) last_verdict_ = head_.position;
+  if (is_verdict) last_verdict_ = head_.position;
   return clock;
 }
 
@@ -208,11 +211,16 @@ Task<> Leader::wait_until_committed(Position position) {
 
 Task<Timestamp> Leader::tick() {
   const Instant deadline = now() + kTickPatience;
-  co_await wait_for_room(deadline);
-  const Position position = append(make_record(RecordKind::kTick));
-  const Timestamp time = head_.time;
-  co_await with_timeout(deadline - now(), "committing to the group's log", wait_until_committed(position));
-  co_return time;
+  while (true) {
+    co_await wait_for_room(deadline);
+    const Position position = append(make_record(RecordKind::kTick));
+    const Timestamp time = head_.time;
+    co_await with_timeout(deadline - now(), "committing to the group's log", wait_until_committed(position));
+    // If this node has just woken, the copy's answer has put its clock right, and the next label is true.
+    const std::vector<Outage> unplaced = unplaced_times(committed_);
+    const Outage* error = find_outage(unplaced, time);
+    if (error == nullptr || !error->to || *error->to > committed_.time) co_return time;
+  }
 }
 
 // A successor seals a copy first. While this node is changing the epoch itself, that may be one of the next.

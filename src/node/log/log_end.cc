@@ -35,6 +35,27 @@ void count_witnesses(LogEnd& end, const SealedCopies& sealed, Position released,
   }
 }
 
+void note_in_flight(LogEnd& end, std::span<const Record> records) {
+  for (const Record& record : records) {
+    end.in_flight.erase(end.in_flight.begin(), end.in_flight.upper_bound(last_committed_before(record)));
+    if (record.changes_content()) end.in_flight[record.position] = record.time;
+  }
+}
+
+// A successor that failed may have sent a journal records that its clock was never asked about.
+Position last_witnessed(const SealedCopies& sealed, const Placement& placement) {
+  Position last = placement.open.first;
+  for (const auto& [node, answer] : sealed.answers()) {
+    if (node == placement.leader()) continue;
+    if (answer.live) {
+      last = std::max(last, answer.live->end().position);
+    } else if (answer.extent && !answer.has_later_try && placement.tries_called_off == 0) {
+      last = std::max(last, answer.extent->last);
+    }
+  }
+  return last;
+}
+
 // Rebuilds the end from the journals, starting at the newest snapshot or the released state.
 Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placement,
                     const GroupState& released, const SealedCopies& sealed) {
@@ -64,6 +85,7 @@ Task<LogEnd> replay(LogContext& context, GroupId group, const Placement& placeme
     end.cut_short = records.empty() || !records.front().may_follow(end.tail.end());
     if (end.cut_short) break;
     next = records.back().position + 1;
+    note_in_flight(end, records);
     std::ranges::move(records, std::back_inserter(end.tail.records));
     end.tail.commit_through(committed);
   }
@@ -106,6 +128,9 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
     const bool is_outdated = later_until > live->committed.time;
     LogEnd end{std::move(*live), is_outdated, is_outdated ? Doubt::kStrong : Doubt::kNone, 0, is_outdated};
     end.served_until = known.note.value.time;
+    // The opening confirms this node's own clock, and with it the labels that it gave.
+    if (!known.own) note_in_flight(end, end.tail.records);
+    end.witnessed = last_witnessed(sealed, placement);
     if (!is_outdated) count_witnesses(end, sealed, released.position, known.note.value.last.position);
     if (leader == answers.end() || !leader->second.live) end.rests_on = known.note;
     co_return end;
@@ -148,6 +173,7 @@ Task<LogEnd> find_log_end(LogContext& context, GroupId group, const Placement& p
   if (last < note.value.news.position && std::ranges::none_of(answers, reaches_note))
     end.verified_until = std::max(released.time, placement.opened.time);
   end.served_until = note.value.time;
+  end.witnessed = last_witnessed(sealed, placement);
   end.noted = note.value.last.position;
   end.believable = believable.size();
   if (!awaited) {

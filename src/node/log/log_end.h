@@ -35,6 +35,10 @@ struct LogEnd {
 
   // What the end was compared with, if the epoch's leader may yet note more.
   std::optional<Versioned<LogNote>> rests_on;
+
+  // The labels of the last writes, which their leader is not known to have confirmed.
+  std::map<Position, Timestamp> in_flight;
+  Position witnessed;  // Another copy than the leader's took the records up to here from that leader.
 };
 
 // What splitters have told this process, by host and volume. Only a volume's own host is believed.

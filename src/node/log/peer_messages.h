@@ -8,6 +8,9 @@
 
 namespace varve {
 
+// A copy stores no unconfirmed record whose label its own clock shows may be too early by more than this.
+constexpr Duration kLongestAllowance = 100ms;
+
 struct OpenReply {
   uint64_t journal = 0;
   uint64_t life = 0;
@@ -48,6 +51,7 @@ struct SealReply {
   uint64_t journal = 0;
   Timestamp later_until;       // If the log ends before this time, the placement has forgotten a later epoch.
   bool has_gone_back = false;  // To a snapshot with its memory.
+  bool has_later_try = false;  // So `extent` may end with a tail that a successor has sent.
 };
 
 // The node takes no more appends in this epoch, so its leader can commit nothing that the reply lacks.

@@ -75,12 +75,14 @@ void Replicator::Copy::on_answer(const FrameBody& answer) {
 }
 
 // The next record may come a round trip later than this one was answered. So a copy that is far away or busy,
-// or whose clock is wrong, holds none while it stays so.
+// or whose clock is wrong, holds none while it stays so. Its clock is known only to that round trip, so both
+// count against the longest allowance.
 void Replicator::hear_clock(Copy& copy, Position received, Timestamp wall_time) {
   const Timestamp label = between(copy.synced, received).back().time;
   context_.clock.hear_copy(copy.node, label, wall_time);
   const Duration round_trip = std::max<Duration>(context_.clock.time() - label, 0s);
-  copy.next_allowance = wall_time - label + round_trip + kTimeTolerance;
+  copy.next_allowance =
+      wall_time - label + std::min(round_trip, kLongestAllowance - round_trip) + kTimeTolerance;
 }
 
 void Replicator::append(Record record) {

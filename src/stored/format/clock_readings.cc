@@ -196,6 +196,10 @@ bool can_replace_last(std::vector<ClockReading> readings, ClockReading reading) 
   return judge(readings, readings.size(), verdict) == judge(readings);
 }
 
+void join_oldest(std::vector<Outage>& stretches) {
+  while (stretches.size() > kMaxMistimed) insert_stretch(stretches, {stretches[0].from, stretches[1].to});
+}
+
 }  // namespace
 
 bool runs_on(const ClockReading& earlier, const ClockReading& later) {
@@ -210,8 +214,24 @@ std::vector<Outage> unplaced_times(const GroupState& log) {
   return judge(log.clock_readings, log.clock_readings.size(), log.mistimed);
 }
 
+std::vector<Outage> unconfirmed_times(const GroupState& log) {
+  std::vector<Outage> times = log.unconfirmed;
+  if (log.unconfirmed_after) insert_stretch(times, {.from = *log.unconfirmed_after});
+  return times;
+}
+
+void leave_unconfirmed(GroupState& log, Timestamp from, Timestamp to) {
+  if (from < to) insert_stretch(log.unconfirmed, {from, to});
+  join_oldest(log.unconfirmed);
+}
+
 void add_reading(GroupState& log, ClockReading reading) {
   std::vector<ClockReading>& readings = log.clock_readings;
+  // Only the clock that gave the labels can be borne out.
+  if (log.unconfirmed_after && !readings.empty() && !runs_on(readings.back(), reading)) {
+    leave_unconfirmed(log, *log.unconfirmed_after, reading.time);
+    log.unconfirmed_after.reset();
+  }
   // A leader that gave way before it had heard a host would hide a step between those around it.
   if (const size_t count = readings.size(); count > 1) {
     const ClockReading& last = readings.back();
@@ -239,8 +259,7 @@ void add_reading(GroupState& log, ClockReading reading) {
     if (stretch.from < to && std::ranges::count(left, stretch) == 0)
       insert_stretch(log.mistimed, {stretch.from, to});
   }
-  while (log.mistimed.size() > kMaxMistimed)
-    insert_stretch(log.mistimed, {log.mistimed[0].from, log.mistimed[1].to});
+  join_oldest(log.mistimed);
 }
 
 bool time_stands_still(const GroupState& log) {

@@ -21,6 +21,13 @@ bool decide_for(const OutsideLeads& outside, Duration lead, Duration other);
 // In order, and disjoint.
 std::vector<Outage> unplaced_times(const GroupState& log);
 
+// The times that are served with a warning, since no independent clock has borne their labels out. In order,
+// and disjoint.
+std::vector<Outage> unconfirmed_times(const GroupState& log);
+
+// Nothing can bear out the labels between these two any more.
+void leave_unconfirmed(GroupState& log, Timestamp from, Timestamp to);
+
 // Appends `reading`, and drops those that no longer tell anything.
 void add_reading(GroupState& log, ClockReading reading);
 

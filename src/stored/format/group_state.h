@@ -205,6 +205,10 @@ struct GroupState {
 
   std::vector<ClockReading> clock_readings;  // In order.
 
+  // Times whose labels no independent clock has borne out: for good, and so far. Ask unconfirmed_times().
+  std::vector<Outage> unconfirmed;
+  std::optional<Timestamp> unconfirmed_after;
+
   LogMark mark() const { return {position, hash}; }
 
   // `record` must follow `position`, or be a snapshot, and must have passed check_record().

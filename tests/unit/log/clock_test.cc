@@ -1,6 +1,7 @@
 // A log keeps the time that most nodes agree on.
 #include "log_cluster.h"
 #include "stored/format/clock_readings.h"
+#include "stored/format/outages.h"
 #include "world/known_issue.h"
 
 namespace varve {
@@ -124,8 +125,8 @@ TEST(Log, ClocksThatGoBackAndReturnLeaveEarlierTimesUsable) {
 struct Spells {
   explicit Spells(LogCluster& in) : cluster(in), host(in) {}
 
-  Task<> begin() {
-    co_await cluster.begin(3);
+  Task<> begin(size_t count = 3) {
+    co_await cluster.begin(count);
     co_await cluster.admin.call_leader("g", MoveLogRequest{.copies = {"n1", "n2"}}, 5s);
     co_await host.attach();
     before = co_await pass();
@@ -149,8 +150,12 @@ struct Spells {
   }
 
   // No time that is served gives a write before it was sent, or lacks one that had been acknowledged.
-  Task<> expect_true_labels() {
-    const std::vector<Outage> unplaced = unplaced_times((co_await cluster.status()).state);
+  Task<> expect_true_labels(bool may_warn = false) {
+    const GroupState state = (co_await cluster.status()).state;
+    std::vector<Outage> unplaced = unplaced_times(state);
+    for (const Outage& stretch : unconfirmed_times(state)) {
+      if (may_warn) insert_stretch(unplaced, stretch);
+    }
     uint64_t number = 0;
     for (const Record& record : co_await cluster.read_all()) {
       if (record.kind != RecordKind::kWrite || !writes.contains(++number)) continue;
@@ -501,7 +506,7 @@ Task<> kill_under_a_write(Spells& test, Duration paused_for, bool kills_all) {
     for (const NodeName& node : killed) co_await test.cluster.start(node);
   });
   co_await test.pass();
-  co_await test.expect_true_labels();
+  co_await test.expect_true_labels(kills_all && paused_for > 0s);
 }
 
 TEST(Log, AFailoverOrABlackoutUnderAWriteCostsNoTime) {
@@ -520,9 +525,80 @@ TEST(Log, ALeaderThatIsLostAsItWakesWithItsHostMislabelsNothing) {
     with_spells([&](Spells& test) { return kill_under_a_write(test, span, false); }, 20);
 }
 
-TEST(KnownIssue, BlackoutAsALeaderWakesWithItsHostMislabelsAWriteInItsOwnJournal) {
-  expect_known_issue("is labelled", [](bool is_paused) {
-    with_spells([&](Spells& test) { return kill_under_a_write(test, is_paused ? 40ms : 0ms, true); }, 20);
+TEST(Log, ABlackoutAsALeaderWakesWithItsHostLeavesNoWrongTimeExact) {
+  for (const Duration span : {40ms, 300ms})
+    with_spells([&](Spells& test) { return kill_under_a_write(test, span, true); }, 20);
+}
+
+TEST(Log, ABlackoutAfterAnAcknowledgedWriteLeavesEveryTimeExact) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        co_await test.write();
+        co_await test.restart(0s);
+        EXPECT_TRUE(unconfirmed_times((co_await test.cluster.status()).state).empty());
+      },
+      20);
+}
+
+TEST(Log, ASlowWriteHidesNoPauseFromTheCopy) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        test.cluster.network.set_latency(60ms, 61ms);
+        for (int i = 0; i < 2; ++i) co_await test.write();
+        const NodeName leader = (co_await test.cluster.status()).leader;
+        co_await sleep_for(test.cluster.world.between(0s, 1s));
+        co_await stand_still_with_host(test.cluster.machine(leader).process, 110ms);
+        co_await parallel_for(2, 2, [&](size_t part) -> Task<> {
+          if (part == 0) co_return co_await test.write();
+          co_await sleep_for(150ms);  // The copy's answer is on its way.
+          test.cluster.kill(leader);
+          test.cluster.network.set_latency(100us, 1ms);
+        });
+        co_await test.pass();
+        co_await test.expect_true_labels();
+      },
+      8);
+}
+
+TEST(Log, ATickAsALeaderWakesHasTheTrueTime) {
+  with_spells(
+      [](Spells& test) -> Task<> {
+        const LogStatus status = co_await test.cluster.status();
+        auto& leader = test.cluster.machine(status.leader);
+        co_await stand_still_with_host(leader.process, 100ms);
+        const Timestamp asked = test.cluster.world.true_time();
+        Timestamp time;
+        Scope ticking;
+        leader.process.enter([&] {
+          ticking.spawn(
+              [&]() -> Task<> { time = co_await leader.running->logs->find(status.group.id)->tick(); });
+        });
+        co_await sleep_for(1s);
+        EXPECT_GE(time, asked - kTimeTolerance);
+      },
+      8);
+}
+
+TEST(KnownIssue, PauseOfAHostAndEveryCopyMislabelsTheLastWritesOfALostLeader) {
+  expect_known_issue("is labelled", [](bool is_copy_paused) {
+    simulate(
+        [&](LogCluster& cluster) -> Task<> {
+          Spells test(cluster);
+          co_await test.begin(5);
+          co_await sleep_for(cluster.world.between(0s, 1s));
+          const std::vector<NodeName> copies = (co_await cluster.status()).copies;
+          co_await parallel_for(is_copy_paused ? 2 : 1, 2, [&](size_t part) {
+            return part == 0 ? stand_still_with_host(cluster.machine(copies[0]).process, 40ms)
+                             : stand_still(cluster.machine(copies[1]).process, 40ms);
+          });
+          co_await test.write();
+          for (const NodeName& node : copies) cluster.kill(node);
+          co_await sleep_for(2s);
+          for (const NodeName& node : copies) co_await cluster.start(node);
+          co_await test.pass();
+          co_await test.expect_true_labels(true);
+        },
+        8);
   });
 }
 

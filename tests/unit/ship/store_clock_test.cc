@@ -1,7 +1,6 @@
 // The store's clock and a host's, as witnesses of a spell in which all nodes' clocks were wrong.
 #include "stored/format/clock_readings.h"
 #include "unit/ship/rig.h"
-#include "world/known_issue.h"
 
 namespace varve::rig {
 namespace {
@@ -100,6 +99,7 @@ class Witnesses {
   struct Answer {
     bool is_served = true;
     bool has_waited = false;
+    bool is_exact = false;
   };
 
   // What a reader gets through the cluster.
@@ -110,7 +110,8 @@ class Witnesses {
     const Instant began = now();
     Answer answer;
     try {
-      co_await resolve_point(source, point);
+      const Timestamp time = co_await resolve_point(source, point);
+      answer.is_exact = caveats_of(source, point, time).warnings.empty();
     } catch (const Error& error) {
       EXPECT_TRUE(std::string_view(error.what()).starts_with("the nodes' clocks")) << error.what();
       answer.is_served = false;
@@ -120,9 +121,9 @@ class Witnesses {
   }
 
   // The nodes restart, and two writes show the host's clock from both sides. Returns the log's time then.
-  Task<Timestamp> restart_and_write(Errors errors) {
+  Task<Timestamp> restart_and_write(Errors errors, int writes = 2) {
     co_await restart_with(errors, 0s);
-    for (int i = 0; i < 2; ++i) co_await site_.write("g", 0, noise(100, runtime().random()));
+    for (int i = 0; i < writes; ++i) co_await site_.write("g", 0, noise(100, runtime().random()));
     co_return (co_await state()).time;
   }
 
@@ -273,9 +274,10 @@ TEST(StoreClock, ClearsATimeThatOnlyAWrongHostDisputes) {
       const Timestamp time = co_await test.restart_and_write({.host = error});
       EXPECT_FALSE((co_await test.ask_for(Latest{})).has_waited);
       EXPECT_TRUE((co_await test.ask_for(time)).is_served);
+      EXPECT_TRUE((co_await test.ask_for(time - 1s)).is_exact);  // In the outage.
       for (int i = 0; i < 20; ++i) {
         const auto answer = co_await test.ask_for(co_await test.work(1s));
-        EXPECT_TRUE(answer.is_served && !answer.has_waited);
+        EXPECT_TRUE(answer.is_exact && !answer.has_waited);
       }
     });
   }
@@ -301,7 +303,7 @@ TEST(StoreClock, IsNotAwaitedWithRightClocks) {
     const Timestamp time = co_await test.restart_and_write({});
     EXPECT_FALSE(co_await test.holds_readers());
     const auto answer = co_await test.ask_for(time);
-    EXPECT_TRUE(answer.is_served && !answer.has_waited);
+    EXPECT_TRUE(answer.is_exact && !answer.has_waited);
   });
 }
 
@@ -357,18 +359,37 @@ TEST(StoreClock, SpeaksForAnEarlierLeaderThatHeardOnlyTheHosts) {
   }
 }
 
-TEST(KnownIssue, SpellOfEveryNodeThatEndsBeforeTheStoresVerdictIsServed) {
-  expect_known_issue("a wrong time is served", [](bool is_short) {
-    with_witnesses([&](Witnesses& test) -> Task<> {
-      co_await test.begin();
-      co_await test.work();
-      co_await test.restart_and_write({.nodes = -300ms});
-      const Timestamp wrong = co_await test.work(0s) - 100ms;  // Before the last write was sent.
-      if (!is_short) co_await test.work();
-      co_await test.restart_with({});
-      co_await test.work();
-      EXPECT_TRUE(co_await test.refuses(wrong)) << "a wrong time is served";
-    });
+TEST(StoreClock, ThatHadNoSayOnASpellLeavesItsTimesWithAWarning) {
+  for (const Duration error : {-15000ms, -300ms, -40ms, 40ms, 300ms, 15000ms}) {
+    for (const int writes : {1, 2}) {
+      SCOPED_TRACE(fmt::format("{} s, {} writes", to_seconds(error), writes));
+      with_witnesses([&](Witnesses& test) -> Task<> {
+        co_await test.begin();
+        const Timestamp before = co_await test.work();
+        co_await test.restart_and_write({.nodes = error}, writes);
+        const Timestamp wrong = co_await test.work(0s) + error / 2;  // Between the last write and its label.
+        co_await test.restart_with({});
+        const Timestamp after = co_await test.work();
+        EXPECT_FALSE((co_await test.ask_for(wrong)).is_exact);
+        for (const Timestamp right : {before, after}) EXPECT_TRUE((co_await test.ask_for(right)).is_exact);
+      });
+    }
+  }
+}
+
+TEST(StoreClock, ThatIsDownLeavesAWarningOnlyUntilItClearsTheNodes) {
+  with_witnesses([&](Witnesses& test) -> Task<> {
+    co_await test.begin();
+    const Timestamp before = co_await test.work();
+    test.set_store_down(true);
+    test.step_to({.host = 300ms});
+    const Timestamp disputed = co_await test.work();
+    const std::vector<Outage> unconfirmed = unconfirmed_times(co_await test.state());
+    EXPECT_NE(find_outage(unconfirmed, disputed), nullptr);
+    EXPECT_EQ(find_outage(unconfirmed, before), nullptr);
+    test.set_store_down(false);
+    co_await test.work();
+    EXPECT_TRUE((co_await test.ask_for(disputed)).is_exact);
   });
 }
 
