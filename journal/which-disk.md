@@ -86,7 +86,7 @@ The log heard of an acknowledged write after 0.1 s, and that it was noted after 
 and history mixed both disks' writes until a comparison found that, or for good if they were overwritten first.
 
 **The tally is now synced before the report.** So whatever the log knows as acknowledged is noted, and the rule above refuses the clone. A disk that lied about a sync still has that write in its note, and needs no operator.
-If the sync fails or takes over 1 s, the report goes anyway, since the log's list of ranges must stay short. A note that lacks a reported write then has all of its disk compared before it is served, and a difference opens a gap and pins the moment before.
+If the sync fails or takes over 1 s, the report goes anyway, since the log's list of ranges must stay short. A note that lacks a reported write then has all of its disk compared in the background, with its moments unproven meanwhile. A difference opens a gap and pins the moment before.
 
 | Option | |
 | --- | --- |

@@ -8,8 +8,6 @@ The judge asks that an unproven volume be as it once was. That is the right dema
 
 By reading, the released splitter could do the same with a flushed write. Now every saved write outlasts the power cut on the primary, so it takes less luck.
 
-It is [closed](#closed-compare-before-serving) by the first option below. The sections before that one tell of the design that it replaced, which is last in c1e7fadf.
-
 ## Options
 
 | | Cost |
@@ -53,34 +51,24 @@ The moment is never called exact. Its warning should say that earlier writes may
 It now says that earlier writes may be missing though later ones are there, and `tests/system/test_doubt.py` asserts that.
 Every unproven stretch gets those words, also one that can lack only its last writes, since a stored stretch does not say why it is unproven.
 
-## Closed: compare before serving
+## The design that lost: compare before serving
 
-Every remainder had one cause: the log took a write before anyone knew that history mirrored the primary. Checksums only kept the evidence, and evidence can be lost with its host.
+Every remainder has one cause: the log takes a write before anyone knows that history mirrors the primary. So d79a5e8b built the first option. While a recheck was due, the log took nothing from that splitter.
+That closed the row, and replaced about 290 lines of checksums with 130. It needed three details:
 
-**While a recheck is due, the log takes nothing from that splitter.** No vouch, no step, no write, and no end of a gap. The moments until then are a prefix of what the disk held, whatever becomes of the host.
+- The comparison preceded the step that follows the primary, which could otherwise bring in part of a lost write without the lost one before it.
+- A host that had started alone compared before its gap could close.
+- A small volume waited for the host's other volumes of its group, since its writes may depend on one that a large volume has lost.
 
-| Option | |
-| --- | --- |
-| **Compare before serving** | Built. It needs nothing to outlast anything |
-| Serve, and refuse the new moments until they are proved | It needs no store at the start. But it keeps the checksums, and a host that dies in the recheck takes hours of right moments with it, or `give-up` restores the hole after all |
-| Serve inside a gap if the store is away | That is what a `gap` group does. A `slow` group has asked to wait instead |
+We took it back, because of who pays.
 
-Three details were found by reading.
+| | Compare before serving | Serve at once |
+| --- | --- | --- |
+| A site's power cut, with honest disks | Each application waits for a whole read of its primaries: by arithmetic 17 minutes for a TB at 1 GB/s | No wait |
+| The same, and the store is still down | A `slow` group's application does not start, and a `gap` group gets a gap | No wait and no gap |
+| Every journal's disk lied, and the host then loses the trace | A gap | A moment with a hole, which restores with a warning that says so |
 
-- The comparison precedes the step that follows the primary, and leaves its ranges out. Or else the step could bring in part of a lost write without the lost one before it.
-- A host that started alone compares before it rejoins. Its gap used to close once what it wrote alone was copied, with the hole still there.
-- A small volume would finish first, and take writes that depend on one that a large volume has lost. So it waits for the host's other volumes of its group. Other hosts do not wait: for them this host is silent, and their moments are unproven as they were.
+The first two rows are the common fault, and the manual promises that a host starts after a crash while the store is down. The design had to reverse `Starting.AfterASitesPowerCutNeedsNoStore` and weaken three more fault tests, which should have stopped us sooner. All four are as they were.
 
-What cannot be read is not shown to be equal, so a bad sector or a damaged pack now opens a gap in a recheck.
-
-### Cost
-
-After a crash of a host together with its nodes, the application waits for one read of each primary, eight at a time, and for the store. By arithmetic that is 17 minutes for a TB at 1 GB/s. It was not timed.
-**So a `slow` host no longer starts after a site's power cut while the store is down.** A crash of the host alone still reads nothing and needs no store.
-
-The checksums, their file, their comparison and the write path's baseline are gone, about 290 lines. The comparison at the start is about 130.
-
-### Tests
-
-`Blackout.ALostWriteLeavesNoHoleWhateverBecomesOfItsTrace` loses the host or its state directory, copies the range, and overwrites it with and without a state directory that works. Each runs on honest disks too, which must give no gap.
-`Blackout.AHostThatStartsAloneForWantOfTheStoreClosesItsGapOnlyWithTheLostWrite` and `Blackout.NoVolumeGoesOnBeforeAnotherOfItsHostHasFoundItsLoss` have the last two details.
+Its scenarios stay. `Blackout.AMomentWithAHoleIsNeverExactWhateverBecomesOfTheLostWritesTrace`, `Blackout.AMomentWithAHoleIsNeverExactInAGapGroup` and `Blackout.AMomentIsNotExactWhileAnotherVolumeHasYetToFindItsLoss` require the warning or a refusal.
+`KnownIssue.OverwrittenLostWriteLeavesAHole` shows what is left.

@@ -29,10 +29,6 @@ struct Host {
   std::map<std::string, Instant> last_alone;  // By group: when one of its volumes was last seen alone.
   std::map<std::string, Instant> next_stall_warning;  // By group.
 
-  // By group: the volumes that are starting, and may yet find that the log has lost their writes.
-  std::map<std::string, std::set<std::string>> unchecked;
-  Instant last_digests;  // When a comparison at a start last got on. Others may be waiting for their turn.
-
   // Calls `use` with each reply to `request`, in order, until the volume's end or the request's.
   Task<> read_history(ReadVolumeRequest request, Duration patience,
                       std::function<Task<>(const VolumeRuns&)> use) {

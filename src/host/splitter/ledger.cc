@@ -29,6 +29,7 @@ Task<> Ledger::load(uint64_t size) {
     tallied.sighting.traces = note_.sighting.traces;
     note_.sighting = std::move(tallied.sighting);
   }
+  if (!note_.recheck) co_await overwritten_.discard();
   dirty_ = fine_map(size);
   dirty_.mark(note_.dirty);
   coarse_ = coarse_map(size);

@@ -3,6 +3,7 @@
 
 #include "base/runtime/scope.h"
 #include "host/splitter/note_file.h"
+#include "host/splitter/overwritten.h"
 #include "host/splitter/tally.h"
 
 namespace varve::splitter {
@@ -27,6 +28,7 @@ class Ledger {
   bool has_saved(uint64_t version) const { return saved_ >= version; }
 
   Tally& tally() { return tally_; }
+  Overwritten& overwritten() { return overwritten_; }
 
   // Any later load() gives at least this `acknowledged`, unless the state directory goes back in time.
   WriteId noted() const;
@@ -58,6 +60,7 @@ class Ledger {
   size_t volumes_;
   Note note_;
   Tally tally_;
+  Overwritten overwritten_{disk_, file_ + ".overwritten"};
   DirtyMap dirty_;
   DirtyMap coarse_;  // Covers dirty_.
   bool saved_max_stall_ = false;

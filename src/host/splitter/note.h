@@ -10,9 +10,9 @@ namespace varve::splitter {
 // A running splitter saves its note at least this often, and writes to no primary on an older one.
 constexpr Duration kNoteLasts = 30s;
 
-// See start_check.h.
+// See recheck.h.
 struct Recheck {
-  uint64_t unused_reached = 0;
+  uint64_t reached = 0;
   bool found_difference = false;
 };
 

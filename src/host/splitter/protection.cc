@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/util/defer.h"
 #include "host/splitter/follow.h"
 #include "host/splitter/stall_watch.h"
 
@@ -32,9 +31,6 @@ Protection::~Protection() {
 }
 
 Task<> Protection::start() {
-  std::set<std::string>& unchecked = replica_.host.unchecked[replica_.name.group];
-  unchecked.insert(replica_.name.volume);
-  const Defer started([&] { unchecked.erase(replica_.name.volume); });
   try {
     co_await replica_.open();
   } catch (const Error& error) {
@@ -172,7 +168,6 @@ Task<> Protection::join() {
   const std::vector<Range> in_doubt =
       co_await replica_.judge_primary(view, may_start_alone() ? patience() : 4 * kPatience);
   if (!is_serving()) co_await opener_.lineage().confirm();
-  if (note_.recheck) co_await recheck(view, in_doubt);
   log_ = std::make_unique<Attachment>(replica_.host.cluster, view, note_.epoch, [this](Epoch epoch) {
     note_.epoch = epoch;
     return replica_.ledger.save();
@@ -190,8 +185,6 @@ Task<> Protection::join() {
   if (can_end_doubt_before_gap(view.state)) co_await repeat_vouch_of_etcd();
   const bool lapsed = admit_differences(view);
   co_await vouch();
-  note_.recheck.reset();
-  replica_.host.unchecked[replica_.name.group].erase(replica_.name.volume);
   if (path.is_alone() && log_->progress().journal_pressure > kTooFullToReturn) {
     while (log_->progress().journal_pressure > kCrowded) {
       co_await sleep_for(kVouchEvery);
@@ -210,15 +203,6 @@ Task<> Protection::join() {
   co_await save_and_serve();
   reported_ = {};
   report_check();
-}
-
-// A write to this volume may depend on one that another has lost. So one that has no gap to open waits for
-// the host's other volumes of its group.
-Task<> Protection::recheck(const VolumeView& view, std::span<const Range> in_doubt) {
-  co_await start_check_.run(view, in_doubt, may_start_alone() ? kPatience : Duration::max());
-  if (has_to_copy() || is_serving()) co_return;
-  std::set<std::string>& unchecked = replica_.host.unchecked[replica_.name.group];
-  for (unchecked.erase(replica_.name.volume); !unchecked.empty();) co_await glance();
 }
 
 Task<> Protection::until_log_fails() { return log_->wait_until_saved(WriteId{UINT64_MAX}); }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "host/splitter/session_opener.h"
-#include "host/splitter/start_check.h"
 
 namespace varve::splitter {
 
@@ -96,7 +95,6 @@ class Protection {
   Task<> start_alone();
   Task<> end_protection();
   Task<> join();
-  Task<> recheck(const VolumeView& view, std::span<const Range> in_doubt);
   bool admit_differences(VolumeView& view);
   Task<> until_log_fails();
   Task<> stay();
@@ -124,7 +122,6 @@ class Protection {
   Replica& replica_;
   Note& note_;
   SessionOpener opener_;
-  StartCheck start_check_{replica_};
   std::unique_ptr<Attachment> log_;
   Stage stage_ = Stage::kRecovering;
   History history_ = History::kWhole;

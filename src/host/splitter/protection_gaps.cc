@@ -42,11 +42,10 @@ void Protection::lapse() {
   Lapse details{note_.recheck && note_.recheck->found_difference, note_.found_loss, note_.outside_change};
   const bool is_a_stranger = note_.outside_change || note_.synced.position == Position{};
   details.cannot_vouch = !is_serving() && is_a_stranger && !note_.started_alone && !note_.found_loss;
-  has_found_difference_ = has_found_difference_ || note_.outside_change || details.found_by_recheck;
+  has_found_difference_ = has_found_difference_ || note_.outside_change;
   details.differs = has_found_difference_;
   const bool was_compared = !is_serving() && opener_.lineage().holds_a_point() && !note_.comparison.has_cause;
-  details.forestalls_comparison =
-      details.found_by_recheck || (replica_.ledger.dirty().all() && !was_compared);
+  details.forestalls_comparison = replica_.ledger.dirty().all() && !was_compared;
   if (note_.started_alone) {
     // If it was an earlier process that started alone, nothing tells when.
     const Timestamp since = alone_since_ ? replica_.log_time_at(*alone_since_) : Timestamp{};
@@ -130,6 +129,7 @@ Task<> Protection::wait_for_calm() {
 }
 
 Task<> Protection::correct(const std::vector<Range>& ranges) {
+  if (note_.recheck) note_.recheck->found_difference = true;
   for (const Range& range : ranges) {
     replica_.ledger.mark_dirty(range);
     replica_.sentry.pages().forget(range);  // Or else a checkpoint would find the same change again.

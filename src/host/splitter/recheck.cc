@@ -41,6 +41,8 @@ Task<> Rechecker::run() {
     try {
       if (note_.comparison.unread.empty()) replica_.note_trouble(Trouble::kComparison, "");
       if (!protection_.is_protected()) continue;
+      Overwritten& overwritten = replica_.ledger.overwritten();
+      if (!note_.recheck && overwritten.is_in_use()) co_await overwritten.discard();
       // One that opened it under the splitter which this has replaced.
       if (!std::exchange(has_searched, true)) co_await replica_.primary.search_for_writers();
       if ((!is_due() || !note_.comparison.unread.empty()) && now() >= ask_log_at_)
@@ -58,8 +60,9 @@ Task<> Rechecker::run() {
 // What cannot be read is left out, since a rollback may be what mends it.
 bool Rechecker::has_doubt() const {
   const Comparison& comparison = note_.comparison;
-  const bool has_covered = comparison.began && comparison.reached >= replica_.primary.size();
-  return comparison.has_cause && (!has_covered || comparison.is_due_again);
+  const bool has_covered = comparison.began && comparison.reached >= replica_.primary.size() &&
+                           (!note_.recheck || note_.recheck->reached == comparison.reached);
+  return (comparison.has_cause || note_.recheck) && (!has_covered || comparison.is_due_again);
 }
 
 // It may write at any time, and leave no trace, so no comparison settles anything.
@@ -133,6 +136,7 @@ Task<> Rechecker::compare_next_span() {
   const auto turn = co_await take_turn();
   if (!is_due()) co_return;
   Comparison& comparison = note_.comparison;
+  if (note_.recheck && note_.recheck->reached != comparison.reached) comparison.ask();
   // What cannot be read must not put the next one off.
   if (comparison.is_due_again && comparison.reached >= replica_.primary.size()) comparison.ask();
   if (!comparison.began) {
@@ -141,6 +145,7 @@ Task<> Rechecker::compare_next_span() {
     comparison.began = time;
   }
   const Timestamp began = *comparison.began;
+  const bool is_for_doubt = note_.recheck.has_value();
   // What could not be read is tried again once all else has been compared.
   const bool is_retry = !comparison.unread.empty() && comparison.reached >= replica_.primary.size();
   const Range span = is_retry ? comparison.unread : Range{comparison.reached, kSpan};
@@ -150,15 +155,19 @@ Task<> Rechecker::compare_next_span() {
   Range unread = co_await verify(replica_, protection_, options, status_);
   if (!is_retry) unread = hull_of(unread, comparison.unread);
   const uint64_t reached = is_retry ? comparison.reached : status_.progress;
-  const auto is_outdated = [&] { return comparison.began != began; };
+  const auto is_outdated = [&] {
+    return comparison.began != began || is_for_doubt != note_.recheck.has_value();
+  };
   const bool is_complete = reached >= status_.total && unread.empty();
   if (is_complete && !is_outdated()) co_await report_equal(replica_, protection_, began, false);
   if (reached >= status_.total) ++passes_;
   if (is_outdated()) co_return;
   comparison.reached = reached;
   comparison.unread = unread;
+  if (note_.recheck) note_.recheck->reached = reached;
   if (is_complete) {
     comparison = {.is_asked_for = comparison.is_due_again, .has_cause = comparison.is_due_again};
+    note_.recheck.reset();
     spdlog::info("{} has been compared with its history", replica_.name.text());
   }
   co_await replica_.ledger.save();

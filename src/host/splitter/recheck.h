@@ -1,6 +1,8 @@
 // Compares a volume's checksums with its history's in the background: when the note asks for it, and weekly.
 //
-// What differs is copied inside a short gap, and the points since the last comparison become suspect.
+// What differs is copied inside a short gap, and the points since the last comparison become suspect. The
+// note's `recheck` is the exception. It means that the host and every copy of its log stopped at once, so
+// that a difference may be a saved write which the journals dropped. The gap then reaches back to that stop.
 #pragma once
 
 #include "host/splitter/protection.h"
@@ -27,7 +29,7 @@ class Rechecker {
   Task<> rule_out_writers(OrderStatus& status);
 
  private:
-  bool is_due() const { return note_.comparison.is_asked_for; }
+  bool is_due() const { return note_.recheck || note_.comparison.is_asked_for; }
   bool has_doubt() const;
   Task<> require_no_writer();
   Task<> consult_schedule(Duration head_start);

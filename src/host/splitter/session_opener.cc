@@ -21,10 +21,16 @@ Task<> report_lost_writes(ClusterClient& cluster, VolumeView view, WriteId ackno
   }
 }
 
-// After a crash: the log may lack writes of this primary, or the note cannot speak for some of the log's.
-bool may_differ_unseen(const Note& note, const VolumeView& view) {
-  return view.state.doubt != Doubt::kNone ||
-         (note.is_written_through && view.state.unacknowledged.reported.write > note.acknowledged);
+// Its state directory had failed, so the note cannot tell this host from a clone.
+bool lacks_a_reported_write(const Note& note, const VolumeView& view) {
+  return note.is_written_through && view.state.unacknowledged.reported.write > note.acknowledged;
+}
+
+Task<> begin_recheck(Replica& replica, const char* reason) {
+  replica.ask_for_comparison(reason);
+  std::optional<Recheck>& recheck = replica.ledger.note().recheck;
+  recheck = Recheck{.found_difference = recheck && recheck->found_difference};
+  return replica.ledger.save();
 }
 
 }  // namespace
@@ -109,9 +115,10 @@ Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
   if (objection) {
     replica_.distrust(*objection);
     note_.acknowledged = view.state.noted;  // Less would pass for a snapshot at the next attempt.
-  } else if (!knows_last_write && may_differ_unseen(note_, view) && !replica_.ledger.dirty().all()) {
-    note_.recheck = note_.recheck.value_or(Recheck{});
-    co_await replica_.ledger.save();
+  } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {
+    co_await begin_recheck(replica_, "it stopped together with its nodes");
+  } else if (lacks_a_reported_write(note_, view) && !knows_last_write && !replica_.ledger.dirty().all()) {
+    co_await begin_recheck(replica_, "its state directory lacks a write that was acknowledged");
   }
   note_.group = view.group.id;
   note_.has_ended = false;

@@ -5,6 +5,7 @@
 #include "base/util/defer.h"
 #include "base/util/units.h"
 #include "host/splitter/digest_check.h"
+#include "host/splitter/overwritten_check.h"
 #include "protocol/report_messages.h"
 
 namespace varve::splitter {
@@ -212,7 +213,9 @@ class Verification {
 }  // namespace
 
 Task<Range> verify(Replica& replica, Protection& protection, VerifyOptions options, OrderStatus& status) {
-  co_return co_await Verification(replica, protection, options, status).run();
+  const Range unread = co_await Verification(replica, protection, options, status).run();
+  if (options.repair && replica.ledger.note().recheck) co_await compare_overwritten(replica, protection);
+  co_return unread;
 }
 
 std::string describe_unread(Range unread) {

@@ -143,6 +143,7 @@ Task<> Volume::verify_whole(const Order& order, OrderStatus& status) {
   if (status.bytes > 0 && !repair) co_return;
   if (!unread.empty()) throw Error(ErrorCode::kFailed, "{}", describe_unread(unread));
   co_await report_equal(replica_, protection_, began, true);
+  if (repair) replica_.ledger.note().recheck.reset();
 }
 
 Task<> Volume::resize(uint64_t size) {

@@ -16,6 +16,10 @@ constexpr size_t kBatchBytes = kMiB;
 constexpr uint64_t kReportAfterBytes = 8 * kMiB;
 constexpr uint64_t kLeastCountedBytes = kReportAfterBytes / 256;
 
+// A baseline is renewed before it takes much memory, and before retention can thin its moment away.
+constexpr size_t kMostChangedRanges = 20'000;
+constexpr Duration kBaselineLasts = 1min;
+
 bool must_wait_for(const Record& later, const Record& earlier) {
   return later.kind == RecordKind::kResize || earlier.kind == RecordKind::kResize ||
          !changed_by(later).within(changed_by(earlier)).empty();
@@ -67,13 +71,31 @@ void WritePath::enqueue(Change change) {
   const Edit& edit = change.edit;
   for (Watch* watch : watches_) watch->add(edit.record);
   change.arrived = now();
-  if (log_ != nullptr) change.write = log_->append(edit.record);
+  if (log_ != nullptr) append(change, queue_.all());
   if (alone_) {
     change.state = State::kAlone;
     ready_.notify();
   }
   queue_.push_back(std::move(change));
   ++submitted_;
+}
+
+void WritePath::append(Change& change, std::span<const Change> earlier) {
+  change.write = log_->append(change.edit.record);
+  const Note& note = ledger_.note();
+  // In a gap history differs anyway.
+  if (!note.recheck || ledger_.dirty().any() || !note.added_data.empty()) return baseline_.reset();
+  if (!baseline_ || baseline_->generation != ledger_.generation() ||
+      baseline_->changed.count() > earlier.size() + kMostChangedRanges ||
+      now() - baseline_->began > kBaselineLasts) {
+    baseline_ = {log_->progress().position, now(), ledger_.generation()};
+    for (const Change& other : earlier) baseline_->changed.add(changed_by(other.edit.record));
+  }
+  const Range range =
+      changed_by(change.edit.record).within(Range::between(note.recheck->reached, UINT64_MAX));
+  for (const Range& part : baseline_->changed.gaps_in(range))
+    change.uncompared.push_back({baseline_->position, part});
+  baseline_->changed.add(changed_by(change.edit.record));
 }
 
 Task<> WritePath::settle() {
@@ -86,9 +108,10 @@ void WritePath::log_to(Attachment& log) {
   alone_ = false;
   ++period_;
   period_begins_after_ = ended_;
+  baseline_.reset();
   for (Change& change : queue_.all()) {
     if (change.state == State::kUnsaved) {
-      change.write = log.append(change.edit.record);
+      append(change, {queue_.all().data(), &change});
     } else {
       change.write = {};
       ++period_begins_after_;
@@ -180,6 +203,7 @@ Task<> WritePath::keep_applying() {
     }
     std::exception_ptr failure;
     try {
+      if (ledger_.note().recheck) co_await sum_uncompared(count);
       co_await prepare_for(count);
     } catch (const Error&) {
       failure = std::current_exception();
@@ -203,6 +227,19 @@ size_t WritePath::size_of_next_batch() const {
     ++count;
   }
   return count;
+}
+
+// A write must not fail for want of its sums. The recheck's moments stay unproven with or without them.
+Task<> WritePath::sum_uncompared(size_t count) {
+  std::vector<Overwritten::Sum> wanted;
+  for (const Change& change : queue_.all().subspan(flying_, count))
+    std::ranges::copy(change.uncompared, std::back_inserter(wanted));
+  if (wanted.empty()) co_return;
+  try {
+    co_await ledger_.overwritten().add(primary_, std::move(wanted));
+  } catch (const Error& error) {
+    spdlog::warn("a write replaces bytes that could not be compared with history: {}", error.what());
+  }
 }
 
 // Whatever the primary gets that is in no log, the state directory must know beforehand.

@@ -114,6 +114,15 @@ class WritePath {
     WriteId write;  // In the current log, if it is there.
     nbd::Ticket ticket;
     bool awaits_end = false;
+    std::vector<Overwritten::Sum> uncompared;  // What it overwrites, and a recheck has yet to compare.
+  };
+
+  // Outside `changed`, the primary is as it was when the log ended at `position`.
+  struct Baseline {
+    Position position;
+    Instant began;
+    uint64_t generation = 0;  // The ledger's.
+    RangeSet changed;
   };
 
   // A batch that the primary has. Its changes stay in the queue until it has ended.
@@ -125,6 +134,8 @@ class WritePath {
   };
 
   void enqueue(Change change);
+  void append(Change& change, std::span<const Change> earlier);
+  Task<> sum_uncompared(size_t count);
   size_t count_ready() const;
   bool is_ready(const Change& change) const;
   Task<> relay(Attachment& log);
@@ -162,6 +173,7 @@ class WritePath {
   Session session_;
   uint64_t unreported_bytes_ = 0;
   uint64_t held_until_ = 0;  // The version of the note that has every range which the primary failed.
+  std::optional<Baseline> baseline_;
   std::vector<Watch*> watches_;
   Signal ready_;
   Signal begun_;

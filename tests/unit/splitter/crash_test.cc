@@ -219,11 +219,9 @@ TEST(Crash, AStartNeedsNeitherTheStoreNorTheJournalsRecords) {
     co_await sleep_for(16min);
     co_await estate.ship();
     estate.store.faults().down = true;
-    for (auto& [name, machine] : estate.machines) {
-      machine.node.reset();
-      co_await estate.start_node(name);
-      co_await sleep_for(20s);
-    }
+    for (auto& [name, machine] : estate.machines) machine.node.reset();
+    for (auto& [name, machine] : estate.machines) co_await estate.start_node(name);
+    co_await sleep_for(20s);
     co_await with_timeout(kOrderPollLasts + 5s, "starting", start_without_writing(story.host));
     estate.store.faults().down = false;
     co_await story.expect_no_gap();

@@ -174,7 +174,7 @@ TEST(Starting, AStoppedHostOfAGapGroupNeedsNoClusterAndItsGapBeginsThen) {
   simulate(body, kGapPolicy);
 }
 
-TEST(Starting, AfterASitesPowerCutWaitsForTheStoreAndOpensNoGap) {
+TEST(Starting, AfterASitesPowerCutNeedsNoStore) {
   simulate([](Estate& estate) -> Task<> {
     TestHost host(estate);
     co_await host.protect();
@@ -186,14 +186,9 @@ TEST(Starting, AfterASitesPowerCutWaitsForTheStoreAndOpensNoGap) {
     const Bytes saved = host.primary->content();
     host.power_cut();
     co_await restart_nodes_without_the_store(estate);
-    const Promise<> started;
-    Scope starting;
-    starting.spawn(deliver(host.start(), started));
-    co_await sleep_for(3min);
-    EXPECT_FALSE(started.settled());
-    estate.store.faults().down = false;
-    co_await with_timeout(15s, "starting", started.get());
+    co_await with_timeout(15s, "starting", host.start());
     EXPECT_TRUE(host.primary->content() == saved);
+    estate.store.faults().down = false;
     co_await host.expect_mirrored();
     EXPECT_THAT((co_await estate.state()).gaps, IsEmpty());
   });
@@ -206,11 +201,10 @@ TEST(Starting, AKilledSplitterNeedsOnlyWhatFollowedItsLastLook) {
     co_await host.scribble(100);
     co_await estate.ship();
     estate.store.faults().down = true;
-    co_await restart_nodes_without_the_store(estate);
-    co_await host.scribble(1);
     co_await sleep_for(300ms);
     co_await race(host.scribble(10'000), sleep_for(50ms));
     host.kill();
+    co_await restart_nodes_without_the_store(estate);
     co_await with_timeout(15s, "starting", host.start());
     estate.store.faults().down = false;
     co_await host.expect_mirrored();
