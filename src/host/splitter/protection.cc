@@ -239,6 +239,7 @@ void Protection::leave() {
   resending_.cancel();
   reporting_.cancel();
   if (log_) opener_.remember(log_->own_writes());
+  if (log_) opener_.note_last_answer(log_->progress().time);
   log_.reset();
   changed_.notify();
 }

@@ -52,7 +52,9 @@ void Protection::lapse() {
     details.outside_change = details.outside_change.value_or(OutsideChange{since, true});
     details.outside_change->after = std::min(details.outside_change->after, since);
   }
-  log_->append(make_record(RecordKind::kLapse, encode(details)));
+  Record record = make_record(RecordKind::kLapse, encode(details));
+  record.offset = opener_.lost_by().time_since_epoch().count();
+  log_->append(std::move(record));
 }
 
 Task<> Protection::keep_copying() {

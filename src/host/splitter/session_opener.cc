@@ -113,6 +113,10 @@ Task<> SessionOpener::judge(const VolumeView& view, bool knows_last_write) {
                 format_time(view.time));
   }
   if (objection) {
+    // An earlier loss is told again until the log has a record from after it.
+    if (view.group.id == note_.group && view.state.last_write < note_.acknowledged &&
+        lost_by_ <= view.state.clean_at)
+      lost_by_ = answered_at_;
     replica_.distrust(*objection);
     note_.acknowledged = view.state.noted;  // Less would pass for a snapshot at the next attempt.
   } else if (view.state.doubt != Doubt::kNone && !knows_last_write && !replica_.ledger.dirty().all()) {

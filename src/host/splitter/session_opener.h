@@ -28,6 +28,10 @@ class SessionOpener {
 
   // When an attachment ends. The next one must find the volume at one of these.
   void remember(OwnWrites own) { own_writes_ = std::move(own); }
+  void note_last_answer(Timestamp time) { answered_at_ = time; }
+
+  // The log's time by which it had saved a record that it was found to lack; or zero.
+  Timestamp lost_by() const { return lost_by_; }
 
  private:
   Task<> judge(const VolumeView& view, bool knows_last_write);
@@ -44,6 +48,8 @@ class SessionOpener {
   Timestamp attached_at_;  // and the log's time then.
   Session next_session_;   // Noted, and perhaps attached without our knowing.
   OwnWrites own_writes_;
+  Timestamp answered_at_;
+  Timestamp lost_by_;
 };
 
 }  // namespace varve::splitter

@@ -108,6 +108,7 @@ struct Recorded {
   Versioned<Placement> placement;
   Versioned<GroupState> released;
   Versioned<LogNote> note;
+  NewRefusals heard;  // By any node, after that note.
 };
 
 Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optional<LostTail>& loss,
@@ -135,7 +136,10 @@ Record opening_snapshot(const LogEnd& end, const Recorded& log, const std::optio
   add_vouches(state, placement, end.tail.end().position);
   if (has_new_vouches(placement)) state.last_news = state.position;
   if (unusual || unplaced_times(state) != unplaced) state.last_news = state.position;
-  if (end.cut_short) add_refusals(state, log.note.value, log.released.value);
+  if (end.cut_short) {
+    add_verdicts(state, log.note.value, log.released.value);
+    add_verdicts(state, {.refusals = log.heard}, log.released.value);
+  }
   if (end.cut_short) state.lose_history(whole_until);
   if (loss) state.lose_history(loss->after);
 
@@ -200,6 +204,22 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
   co_return (co_await load<Placement>(kv, placement_key(group))).value.open.epoch == next;
 }
 
+// For a log that has lost records. Its leader may have told other nodes of a gap that etcd never heard of.
+Task<NewRefusals> ask_nodes_for_refusals(LogContext& context, GroupId group, Position noted) {
+  NewRefusals newest{.as_of = noted};
+  std::vector<NodeName> nodes;
+  for (const auto& [node, info] : context.directory.nodes().all()) nodes.push_back(node);
+  co_await parallel_for(nodes.size(), nodes.size(), [&](size_t index) -> Task<> {
+    try {
+      NewRefusals heard =
+          co_await context.call(nodes[index], NewRefusalsRequest{group}, 500ms, Lane::kControl);
+      if (heard.as_of > newest.as_of) newest = std::move(heard);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a recovery cannot wait for every node.
+    }
+  });
+  co_return newest;
+}
+
 // In this order, the spans cover everything after the released record.
 Task<Recorded> load_log(Kv& kv, const GroupInfo& group, Epoch open) {
   Recorded log{.placement = co_await load<Placement>(kv, placement_key(group.id))};
@@ -232,7 +252,7 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   StepTimes times;
   co_await with_timeout(1s, "reading another node's clock", context.clock.wait_until_checked());
   Recorded log = co_await load_log(context.kv, group, change.from);
-  const auto& [old, released, note] = log;
+  const auto& [old, released, note, heard] = log;
   times.note("read");
   const std::vector<NodeName> old_copies = old.value.open.nodes();
   const std::vector<NodeName> copies = co_await choose_copies(context, group, old.value.open, change);
@@ -246,7 +266,10 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (change.stop_leading) known.own = change.stop_leading();
   const std::optional<LogMark> own_end = known.own ? std::optional(known.own->end()) : std::nullopt;
   LogEnd end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
-  if (end.cut_short) log.note = co_await load_note(context.kv, group.id, old.value);  // As of the seal.
+  if (end.cut_short) {
+    log.note = co_await load_note(context.kv, group.id, old.value);  // As of the seal.
+    log.heard = co_await ask_nodes_for_refusals(context, group.id, log.note.value.refusals.as_of);
+  }
   times.note("seal");
 
   NewEpoch next;

@@ -2,6 +2,7 @@
 
 #include "node/log/noted_vouches.h"
 #include "node/log/supervisor.h"
+#include "stored/format/clock_readings.h"
 #include "stored/format/outages.h"
 
 namespace varve {
@@ -12,6 +13,7 @@ constexpr Duration kBetweenNotes = 200ms;
 constexpr Duration kBetweenAllNodesNotes = 10ms;  // So that a large cluster does not load etcd more.
 constexpr Duration kPatience = 5s;
 constexpr size_t kMostNotedGaps = 16;
+constexpr size_t kMostNotedWarnings = 4;
 
 NewRefusals refusals_since(const GroupState& released, const GroupState& committed) {
   NewRefusals news{.as_of = committed.position};
@@ -22,6 +24,24 @@ NewRefusals refusals_since(const GroupState& released, const GroupState& committ
   }
   if (committed.withheld != released.withheld) news.withheld = committed.withheld;
   return news;
+}
+
+// Past the limit the last one grows, which only warns of more moments.
+std::vector<Outage> warnings_since(const std::vector<Outage>& released, const std::vector<Outage>& committed,
+                                   Timestamp until) {
+  std::vector<Outage> news;
+  for (const Outage& stretch : committed) {
+    if (std::ranges::count(released, stretch) > 0 || stretch.from >= until) continue;
+    if (news.size() < kMostNotedWarnings) news.push_back(stretch);
+    news.back().to = stretch.to.value_or(until + 1ns);
+  }
+  return news;
+}
+
+std::vector<Outage> doubtful_times(const GroupState& state) {
+  std::vector<Outage> times = unconfirmed_times(state);
+  for (const Outage& stretch : unplaced_times(state)) insert_stretch(times, stretch);
+  return times;
 }
 
 // Releases up to 0.3.0 kept it in three keys, and without hashes.
@@ -45,10 +65,16 @@ LogNote make_note(Epoch epoch, const GroupState& committed, const GroupState& re
           committed.mark(),
           {committed.last_news, committed.news_hash},
           committed.time,
-          refusals_since(released, committed)};
+          refusals_since(released, committed),
+          warnings_since(released.unproven_stretches(), committed.unproven_stretches(), committed.time),
+          warnings_since(released.suspect, committed.suspect, committed.time),
+          warnings_since(doubtful_times(released), doubtful_times(committed), committed.time)};
 }
 
-void add_refusals(GroupState& state, const LogNote& note, const GroupState& released) {
+void add_verdicts(GroupState& state, const LogNote& note, const GroupState& released) {
+  for (const Outage& stretch : note.unproven) insert_stretch(state.unproven, stretch);
+  for (const Outage& stretch : note.suspect) insert_stretch(state.suspect, stretch);
+  for (const Outage& stretch : note.unconfirmed) insert_stretch(state.unconfirmed, stretch);
   const std::vector<Outage>& gaps = note.refusals.gaps;
   for (const Outage& gap : gaps) insert_stretch(state.gaps, gap);
   if (gaps.size() == kMostNotedGaps)  // Any later moment may have been in one that it had no room for.

@@ -16,7 +16,7 @@ class Supervisor;
 LogNote make_note(Epoch epoch, const GroupState& committed, const GroupState& released);
 
 // For a log that ends short of `note`. Its lost records may have taken back moments that it still has.
-void add_refusals(GroupState& state, const LogNote& note, const GroupState& released);
+void add_verdicts(GroupState& state, const LogNote& note, const GroupState& released);
 
 // The newest note of the placement's open epoch, with the revision of its leader's key.
 Task<Versioned<LogNote>> load_note(Kv& kv, GroupId group, Placement placement);

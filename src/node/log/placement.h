@@ -51,6 +51,11 @@ struct LogNote {
   Timestamp time;  // Of `last`. It is never used again.
   NewRefusals refusals;
 
+  // Those of the log's warnings that are not released. They too can reach back over shipped moments.
+  std::vector<Outage> unproven;
+  std::vector<Outage> suspect;
+  std::vector<Outage> unconfirmed;  // With the refused times, whose readings the note has no room for.
+
   bool operator==(const LogNote&) const = default;
 };
 

@@ -275,6 +275,17 @@ void note_other_writer(GroupState& state, const Record& checked) {
   limit_suspect(state.suspect);
 }
 
+// The splitter had been answered, by the time in the record's offset, for a record that the log lacks. If the
+// open gap begins later, the log had gone on without it, and any record of that is lost too.
+void note_earlier_loss(GroupState& state, VolumeState& volume, const Record& record) {
+  const Timestamp lost_by{Duration(record.offset)};
+  if (volume.phase != VolumePhase::kResync || lost_by <= volume.clean_at || lost_by > state.gaps.back().from)
+    return;
+  const Timestamp from = std::max(volume.clean_at, lapse_of(record).spares_until.value_or(Timestamp{}));
+  if (volume.clean_at < from) leave_unproven(state, volume.clean_at, from + 1ns);
+  open_outage(state.gaps, from);
+}
+
 // An alert stays as it is, so that an attack cannot push its pin along.
 void watch_for_encryption(GroupState& state, VolumeState& volume, const Record& write) {
   EncryptionWatch& watch = volume.encryption;
@@ -341,6 +352,7 @@ bool apply_from_splitter(GroupState& state, VolumeState& volume, const Record& r
       break;
     case RecordKind::kLapse:
       lapse(state, volume, record.time - 1ns, lapse_of(record));
+      note_earlier_loss(state, volume, record);
       break;
     case RecordKind::kVouch:
       return vouch(state, volume, record);

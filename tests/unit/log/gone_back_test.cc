@@ -228,8 +228,28 @@ TEST(GoneBack, ALossThatOnlyTheSplitterKnowsOfIsAGapFromItsLastRecord) {
   });
 }
 
+Task<> lose_every_copy(LogCluster& cluster, std::vector<NodeName> copies) {
+  for (const NodeName& node : copies) cluster.kill(node);
+  cluster.heal();
+  for (const NodeName& node : copies) {
+    cluster.machine(node).disk.wipe();
+    co_await cluster.start(node);
+  }
+}
+
+// As a running splitter does after a loss.
+Task<> rejoin(TestHost& host, Timestamp lost_by) {
+  const AttachRequest request{{}, "v", kGiB, {runtime().random()}};
+  Attachment log(host.client, co_await host.client.call_leader("g", request, 30s));
+  Record lapse = make_record(RecordKind::kLapse, encode(Lapse{.found_loss = true}));
+  lapse.offset = lost_by.time_since_epoch().count();
+  co_await log.wait_until_saved(log.append(std::move(lapse)));
+}
+
+enum class Witness : uint8_t { kEtcd, kOtherNode, kSplitter };
+
 // The copies' own ticks are shipped before the splitter is heard. Then they lose the record of its gap.
-void lose_a_gaps_record(bool is_etcd_away) {
+void lose_a_gaps_record(Witness left) {
   simulate([&](LogCluster& cluster) -> Task<> {
     GoneBack test(cluster);
     co_await test.prepare(true);
@@ -237,28 +257,67 @@ void lose_a_gaps_record(bool is_etcd_away) {
     co_await sleep_for(1s);
     const LogStatus before = co_await cluster.status();
     co_await cluster.drain();
-    if (is_etcd_away) cluster.etcd.cut(before.leader);
+    if (left != Witness::kEtcd) cluster.etcd.cut(before.leader);
     const auto& [id, volume] = *before.state.volumes.begin();
     const WritesFrame ahead{before.group.id, id, volume.session, volume.session_began, volume.last_write + 1};
     EXPECT_EQ(
         co_await failure_of(exchange_frame(test.host.client.paths(), before.leader + ":1", ahead, {}, 1s)),
         ErrorCode::kInGap);
     co_await sleep_for(1s);
-    for (const NodeName& node : before.copies) cluster.kill(node);
-    cluster.heal();
-    for (const NodeName& node : before.copies) {
-      cluster.machine(node).disk.wipe();
-      co_await cluster.start(node);
-    }
+    const std::vector<NodeName> all{"n1", "n2", "n3"};
+    co_await lose_every_copy(cluster, left == Witness::kOtherNode ? before.copies : all);
+    if (left == Witness::kSplitter) co_await rejoin(test.host, volume.clean_at + 1ms);
     EXPECT_NE(find_outage((co_await cluster.status()).state.gaps, before.state.time), nullptr)
         << "the gap is forgotten";
   });
 }
 
-TEST(GoneBack, AGapThatEtcdHasNotedOutlastsEveryCopyOfItsRecord) { lose_a_gaps_record(false); }
+TEST(GoneBack, AGapThatEtcdHasNotedOutlastsEveryCopyOfItsRecord) { lose_a_gaps_record(Witness::kEtcd); }
 
-TEST(KnownIssue, GapIsLostWithEveryCopyBeforeEtcdHasNotedIt) {
-  expect_known_issue("the gap is forgotten", lose_a_gaps_record);
+TEST(GoneBack, AGapThatEtcdHadNotNotedIsKeptByAnyOtherNode) { lose_a_gaps_record(Witness::kOtherNode); }
+
+TEST(GoneBack, AGapThatEtcdHadNotNotedReturnsWithItsSplitter) { lose_a_gaps_record(Witness::kSplitter); }
+
+TEST(GoneBack, AnOrdinaryLossOfEveryCopyTakesNoShippedMomentBack) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(true);
+    cluster.heal();
+    co_await sleep_for(1s);
+    const LogStatus before = co_await cluster.status();
+    co_await cluster.drain();
+    const Timestamp unshipped = (co_await cluster.status()).state.time + 1ms;
+    co_await lose_every_copy(cluster, before.copies);
+    co_await rejoin(test.host, unshipped);
+    EXPECT_EQ(find_outage((co_await cluster.status()).state.gaps, before.state.time), nullptr);
+  });
+}
+
+TEST(GoneBack, WarningsOnShippedMomentsOutlastEveryCopyOfTheirRecords) {
+  simulate([](LogCluster& cluster) -> Task<> {
+    GoneBack test(cluster);
+    co_await test.prepare(true);
+    cluster.heal();
+    co_await sleep_for(1s);
+    const LogStatus before = co_await cluster.status();
+    co_await cluster.drain();
+    const Timestamp shipped = before.state.time;
+    auto& leader = cluster.machine(before.leader);
+    Scope warning;
+    leader.process.enter([&] {
+      warning.spawn(leader.running->logs->find(before.group.id)->amend([&](GroupState& state) {
+        state.suspect = state.unproven = state.unconfirmed = {{shipped - 1ms, shipped + 1ns}};
+        return true;
+      }));
+    });
+    co_await sleep_for(1s);
+    co_await lose_every_copy(cluster, before.copies);
+    const GroupState state = (co_await cluster.status()).state;
+    for (const std::vector<Outage>& warnings : {state.suspect, state.unproven, state.unconfirmed}) {
+      EXPECT_NE(find_outage(warnings, shipped), nullptr);
+      EXPECT_EQ(find_outage(warnings, shipped - 1ms), nullptr);
+    }
+  });
 }
 
 // Their own records are later than the lost writes, and they restart before they have reached etcd. Either
@@ -661,6 +720,27 @@ TEST(GoneBack, AWriteThatNoCopyHasAnyMoreEndsWhatComesBack) {
     co_await cluster.start(test.other);
     co_await expect_back_with_a_warning(test);
     EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.last_write, test.unseen.back().write);
+  });
+}
+
+TEST(KnownIssue, ADamagedVouchCostsTheSilentCopysLaterWrites) {
+  expect_known_issue("its writes are not back", [](bool is_damaged) {
+    simulate([&](LogCluster& cluster) -> Task<> {
+      GoneBack test(cluster);
+      co_await test.prepare(false);
+      Record& vouch = test.unseen.at(kUnseen / 2);
+      vouch = make_record(RecordKind::kVouch, encode(Vouch{test.shared.time - 77777777ns}));
+      test.chain_unseen(test.unseen.front().volume);
+      co_await test.leave_unseen_on(test.other);
+      if (is_damaged) co_await test.damage(test.other, vouch);
+      cluster.heal();
+      co_await sleep_for(5s);
+      co_await cluster.start(test.other);
+      co_await sleep_for(20s);
+      EXPECT_EQ((co_await cluster.status()).state.volumes.begin()->second.last_write,
+                test.unseen.back().write)
+          << "its writes are not back";
+    });
   });
 }
 

@@ -22,6 +22,35 @@ TEST(LostWrites, TheGapBeginsAtTheDeadSplittersLastRecord) {
   });
 }
 
+// The log goes on without a write and is shipped. Then it is lost itself, before it has heard the splitter.
+TEST(LostWrites, TheGapBeginsBeforeThemThoughALaterLossHasOpenedOne) {
+  simulate([](Estate& estate) -> Task<> {
+    TestHost host(estate);
+    co_await host.protect();
+    co_await sleep_for(1s);
+    std::map<NodeName, sim::SimDisk::Image> disks;
+    for (auto& [name, machine] : estate.machines) disks[name] = machine.journal.take_copy();
+    estate.etcd.faults().down = true;
+    co_await host.volume().write(kMiB, estate.noise(4 * kKiB));
+    host.cut_off();
+    Timestamp lacking;
+    for (const bool is_wiped : {false, true}) {
+      for (auto& [name, machine] : estate.machines) machine.node.reset();
+      estate.etcd.faults().down = false;
+      for (auto& [name, machine] : estate.machines) {
+        is_wiped ? machine.journal.wipe() : machine.journal.put_back(disks[name]);
+        co_await estate.start_node(name);
+      }
+      co_await sleep_for(10s);
+      if (!is_wiped) lacking = co_await Estate::moment();
+      co_await estate.ship();
+    }
+    estate.network.heal();
+    co_await host.expect_mirrored();
+    EXPECT_NE(find_outage((co_await estate.state()).gaps, lacking), nullptr);
+  });
+}
+
 TEST(LostWrites, AStateDirectoryKnowsOfEachEpochThatItsSplitterHasVouchedIn) {
   tell([](Story& story) -> Task<> {
     Estate& estate = story.estate;
