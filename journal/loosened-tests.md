@@ -283,3 +283,23 @@ None lets wrong bytes pass as exact.
 | Two tests of `Damage` use up all of a pack's versions, and not only its first | That still puts it beyond healing, and no assertion changed. `RebuildVersions` replaces the known issue |
 
 Nobody else has read this one: `test_a_hidden_base_keeps_its_lock...` now empties the journals of shipped writes first. It needs a pack that no node can store again, and a hollowed pack is now healed too. Its assertions are the same.
+
+## After the last known losses were narrowed
+
+A model that had written none of them read the changes to existing tests and judges from `c1e7fadf` to `25e6bf26`. None lets wrong bytes pass as exact.
+
+| Weaker | Verdict |
+| --- | --- |
+| `Starting.AfterASitesPowerCutNeedsNoStore` was reversed, and three more tests of a start lost a fault or an assertion | Not accepted: that broke a promise. The design was [taken back](bugs/overwritten-lost-write-leaves-a-hole.md#the-design-that-lost-compare-before-serving), and all four are as they were |
+| Two known issues of the clocks became tests that accept a warning, where they asked for a refusal or a true label | Looser, and within the fault model, which asks that these be detected. Right times around the spell, and all of a plain power cut's, must be exact. `expect_true_labels` accepts a warning only for a blackout after a pause |
+| The simulator's `may_seem_to_lack_writes` counts a restore that warned and was cut short | Widened after seed 78 failed. The reason holds: the product had warned of that very moment, and a finished restore was excused already |
+| The simulator does not judge unconfirmed times | No change, but a needless warning would pass it |
+
+| As strict | Verdict |
+| --- | --- |
+| `forget_last_moments` takes the disk that a reverted node runs on | It now makes the fault that its excuse describes. The other disk faults still miss such a node's disk |
+| `Damage.APeriodKeepsAWholePointHoweverSlowTheLink` | The known issue's body, which must now pass |
+| Two tests of `StoreClock` ask for exact, where they asked for served | Stricter |
+| The case of `recopy-hides-an-outside-write` is a system test that must pass | It accepts a warning or a refusal, and requires neither on the moment before. A unit test has what is left |
+
+Nobody else has read this one: `KnownIssue.GapIsLostWithEveryCopyBeforeEtcdHasNotedIt` is now `GoneBack.AGapThatEtcdHadNotNotedIsKeptByAnyOtherNode`, with the same faults and assertion. Its sibling for etcd's note now wipes the third node too.

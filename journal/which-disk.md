@@ -148,3 +148,5 @@ Lines of `.h` and `.cc` files.
 
 [The recent clone](#what-is-left) is not accepted as a limit, and stays an open row. The histories are the same only under today's write path: one more round trip would let the log know of every acknowledged write.
 Where it did know, serving a disk that lacked the write was a choice. That part is [mended](#the-note-hears-first).
+
+A later one read that mend, and agrees on both. The last 0.1 s stays open for a cheaper reason too: at the start the log knows that the disk lacks a saved write. It could pin the moment before and say so, which is true of a power cut as well, and is no gap.

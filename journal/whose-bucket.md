@@ -155,3 +155,6 @@ We kept the count of history. It now guards against a copy of the bucket that is
 It costs two more round trips at a cluster's first start, and no new permission. The rule rests on a store drawing ids that do not repeat on a fresh disk.
 
 `test_repeated_uploads.py` records every request that changed the store, and sends them all to an empty one. `EmptyBucket.DoesNotPassForOursThoughEveryUploadIsDeliveredAgain` does so in the simulated world, also without history.
+
+A second model has checked this, and accepts that the row and the limit are closed. Every stamp is stored by `put_once`, and its completion names an id that a fresh disk has not drawn.
+`ObjectStore::put_once` is a plain upload by default, so a new wrapper that does not pass it on would undo this. `test_repeated_uploads.py` guards that.

@@ -131,3 +131,8 @@ The two histories above still leave the same records. Both get the warning, whic
 Nodes that are fast by less than a write's latency are [within the precision of a time](../unconfirmed-times.md#what-precision-a-time-has).
 
 `StoreClock.ThatHadNoSayOnASpellLeavesItsTimesWithAWarning` replaces the known-issue test. The two accepted limits stand.
+
+## A second model's check of unconfirmed times
+
+Closed. The objection is in the log before the label, so no loss of a leader parts them, and the fault model asks only that most nodes' wrong clocks be detected.
+The argument for slightly fast nodes holds. A label that is not past its acknowledgement is not wrong, and one that is past it by more than 3 ms is shown by the host's next frame. Below the store's round trip it is the accepted limit.

@@ -205,10 +205,37 @@ The simulator found it. Every copy went back, and their own ticks were shipped b
 its gap at the last release. So a shipped moment without acknowledged writes was a point again.
 
 etcd's note had that gap all along, but only readers used it. Now **a log that ends short of its note keeps all that the note refuses**: `GoneBack.AGapThatEtcdHasNotedOutlastsEveryCopyOfItsRecord`.
-By reading, the note has no warnings, so those that only lost records had are still forgotten. So is a gap whose every copy is lost before etcd has noted it: `KnownIssue.GapIsLostWithEveryCopyBeforeEtcdHasNotedIt`.
-To close that, a splitter should get its verdict only after the note, and its repeated report should move the start of a gap that is open already.
+That left the warnings, which the note did not have, and a gap whose every copy is lost before etcd has noted it. The rule is now that **a log that has lost records takes back whatever any witness still knows of.**
+
+| Witness | What it gives | Test |
+| --- | --- | --- |
+| etcd's note | Also the unshipped warnings. Refused times come back as unconfirmed, since their readings are gone | `GoneBack.WarningsOnShippedMomentsOutlastEveryCopyOfTheirRecords` |
+| Any running node | The gaps that the leader had told it of, which only readers used to ask for | `GoneBack.AGapThatEtcdHadNotNotedIsKeptByAnyOtherNode` |
+| The running splitter | The log's time of its last answer | `GoneBack.AGapThatEtcdHadNotNotedReturnsWithItsSplitter`, `LostWrites.TheGapBeginsBeforeThemThoughALaterLossHasOpenedOne` |
+
+| Option that lost | Why |
+| --- | --- |
+| Give the splitter its verdict only after the note | Alone it changes nothing: the copies can be lost while it waits, or before it is first heard |
+| Answer no lapse or finding before the note | Writes would stop while etcd is down |
+| Let every repeated report move the gap back to the splitter's last record | After any ordinary loss of every copy, that refuses up to a second of right, shipped moments: `GoneBack.AnOrdinaryLossOfEveryCopyTakesNoShippedMomentBack` |
+
+The time of the last answer tells those two apart. After an ordinary loss it lies inside the gap. A log that went on without the write gave no later answer, so then it lies before the gap.
+A splitter that has restarted does not know that time. By reading, its full copy then [leaves a warning](recopy-hides-an-outside-write.md#one-rule-for-full-copies) on every moment since the last comparison. With no witness at all it is [the limit](#the-limit).
+It took about 80 lines. A recovery that has lost records waits up to half a second more, and the write path pays nothing.
 
 ## A second model's check
 
 The limit is accepted. Every witness of the write has gone back or is silent, and what remains is a host's death. A design could only put a warning on every such death, which tells nothing apart.
-It kept the writes behind a lost vouch as an open row. It has not read their mend, or the last three sections.
+It kept the writes behind a lost vouch as an open row.
+
+A later one read their mend, and accepts that a give-up, a recovery and another volume's damage no longer cost writes. It does not accept all of [what does not come back](#what-does-not-come-back) as a limit.
+
+| Case | Verdict |
+| --- | --- |
+| Behind a *write* that no copy has | A limit. No design has its bytes, and the disk never held the later writes without it |
+| Behind a check or a vouch that no copy has | Open. Every write has a whole copy. If each record named its volume's last change, the hole would be seen to be harmless: `KnownIssue.ADamagedVouchCostsTheSilentCopysLaterWrites` |
+| Into an open gap, after a later epoch has lost every copy | Open. The silent copy's writes follow the last moment before the gap, so they could make a point there. Only appending at the log's end forbids it |
+| The splitter has reported the loss, and its host dies before the new copy ends | Open, for the same reason. A journal has the writes, and no primary does any more |
+| The volume was retired | No fault. An operator has ended its history |
+
+None of them is called exact, so they are lost data and no wrong answer. That model wrote the second mend of the lost gap itself, and nobody else has read it.

@@ -96,3 +96,8 @@ The test is `Recovery.AStreamThatBeganBeforeTheLogsNotedRecordIsNoSuccessorWhate
 The rule is in `successors.cc`, and took about 60 more lines. Only a seal that meets such a stream pays, with two more reads.
 
 The limit is now a stream that passes in all four orders. It costs a full copy, and never gives wrong bytes.
+
+## A second model's check of the four orders
+
+The row is closed, and the narrower limit is accepted. Neither new order can dismiss a true successor: its state descends from the released one, and its second record follows the swap that ended the noted epoch.
+A stream that passes in all four has nothing else that an earlier release wrote. The tests' old stream is made by hand, so it rests on our reading of those releases.

@@ -72,3 +72,9 @@ The first two rows are the common fault, and the manual promises that a host sta
 
 Its scenarios stay. `Blackout.AMomentWithAHoleIsNeverExactWhateverBecomesOfTheLostWritesTrace`, `Blackout.AMomentWithAHoleIsNeverExactInAGapGroup` and `Blackout.AMomentIsNotExactWhileAnotherVolumeHasYetToFindItsLoss` require the warning or a refusal.
 `KnownIssue.OverwrittenLostWriteLeavesAHole` shows what is left.
+
+## A second model's check of taking it back
+
+Taking it back was right, since the wait broke a promise. But that does not make the rest a limit, and it stays open.
+The two histories differ on the host before the power cut. A splitter that synced each write's number to its state directory before it wrote the primary would see the loss at its start, with no read and no store.
+That costs a sync on the write path, and breaks no promise. Only a state directory that has failed or lied as well would be left.

@@ -88,3 +88,10 @@ A copy's clock is taken to be independent of its leader's. If the host and every
 With three nodes that is the limit of most nodes that are wrong with the hosts. With five it is a minority, so it is open: `KnownIssue.PauseOfAHostAndEveryCopyMislabelsTheLastWritesOfALostLeader`.
 
 If all three then lose power, the disks are those of a power cut just after an acknowledged write. So it can be closed only by asking most nodes before each acknowledgement, or by a warning on the last second and the outage of every power cut.
+
+## A second model's check of unconfirmed times
+
+The blackout and the bookmark are closed. Two cases are not accepted as limits, and stay an open row.
+
+- **Every copy is paused too.** The disks are those of a lawful power cut, but one warning is true of both histories. It could run from the last round that most nodes confirmed to the recovery. That refuses nothing, slows no write and breaks no promise. Leaving it out is a choice.
+- **A short pause.** It is narrower, and not gone: a pause that is shorter than the write's own time in flight still makes its label that much too early, which on a slow link is over 3 ms. The copy's own time of receipt would bound it.

@@ -89,3 +89,8 @@ A splitter that dies while it cannot reach the log also forgets what it saw mean
 
 Every byte that a splitter can read afterwards is the same in both. A design can only move step 1 closer to step 4, by reading before every write, and keeping a checksum of every page.
 That is a price on each write of every volume, and not on a rare path, so it is not built. Since it would narrow this, the row stays open, with `KnownIssue.RecopyHidesAnOutsideWrite`.
+
+## A second model's check of the unseen writer
+
+It stays open. A splitter that read each range after its record was labelled and before it overwrote it, and kept a checksum of each page, would tell the two histories apart. That costs speed, and breaks no promise.
+A sighting that dies with its splitter could be kept in the state directory. Only a write that its unseen author undoes before any read is beyond every design.

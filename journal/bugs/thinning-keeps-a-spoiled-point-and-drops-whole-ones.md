@@ -125,3 +125,8 @@ But in this bug's own story the next point is whole already. The outcome would b
 Sparing a period showed a second way to the same loss. The leader holds `all_since` to the plan that was looked at, but kept the points of its own later plan. A point past `all_since` made the next look step over the moments before it. Such points are now dropped from the list, since every moment there is kept anyway.
 
 `Damage.APeriodKeepsAWholePointHoweverSlowTheLink` is the former known issue, unchanged. `Damage.ALookThatRunsOutOfTimeSparesThePeriodsThatItHasNotRead` has the rest.
+
+## A second model's check
+
+Closed. No path drops a period unread: a look ends, fails the thinning, or spares the period. The test has the known issue's body and assertion.
+The price is real, and is now among the limits: the downloads have no bound, and a slow link keeps more history than the policy asks for.
