@@ -221,7 +221,7 @@ That left the warnings, which the note did not have, and a gap whose every copy 
 
 The time of the last answer tells those two apart. After an ordinary loss it lies inside the gap. A log that went on without the write gave no later answer, so then it lies before the gap.
 A splitter that has restarted does not know that time. By reading, its full copy then [leaves a warning](recopy-hides-an-outside-write.md#one-rule-for-full-copies) on every moment since the last comparison. With no witness at all it is [the limit](#the-limit).
-It took about 80 lines. A recovery that has lost records waits up to half a second more, and the write path pays nothing.
+It took about 80 lines. At first the nodes were asked only by a log that ended short of its note. But an unnoted gap leaves no such sign, so every recovery in doubt asks, and their word itself shows the loss. Such a recovery waits up to half a second more, and the write path pays nothing.
 
 ## A second model's check
 

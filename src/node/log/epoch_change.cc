@@ -204,7 +204,8 @@ Task<bool> swap_placement(Kv& kv, GroupId group, KvTransaction swap, Epoch next)
   co_return (co_await load<Placement>(kv, placement_key(group))).value.open.epoch == next;
 }
 
-// For a log that has lost records. Its leader may have told other nodes of a gap that etcd never heard of.
+// For a log that may have lost records. Its leader may have told other nodes of a gap that etcd never heard
+// of.
 Task<NewRefusals> ask_nodes_for_refusals(LogContext& context, GroupId group, Position noted) {
   NewRefusals newest{.as_of = noted};
   std::vector<NodeName> nodes;
@@ -266,9 +267,10 @@ Task<std::optional<NewEpoch>> change_epoch(LogContext& context, GroupInfo group,
   if (change.stop_leading) known.own = change.stop_leading();
   const std::optional<LogMark> own_end = known.own ? std::optional(known.own->end()) : std::nullopt;
   LogEnd end = co_await find_log_end(context, group.id, old.value, released.value, std::move(known));
-  if (end.cut_short) {
+  if (end.cut_short || end.doubt != Doubt::kNone) {
     log.note = co_await load_note(context.kv, group.id, old.value);  // As of the seal.
     log.heard = co_await ask_nodes_for_refusals(context, group.id, log.note.value.refusals.as_of);
+    end.cut_short |= !log.heard.gaps.empty() && log.heard.as_of > end.tail.end().position;
   }
   times.note("seal");
 

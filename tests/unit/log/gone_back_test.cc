@@ -239,7 +239,8 @@ Task<> lose_every_copy(LogCluster& cluster, std::vector<NodeName> copies) {
 
 // As a running splitter does after a loss.
 Task<> rejoin(TestHost& host, Timestamp lost_by) {
-  const AttachRequest request{{}, "v", kGiB, {runtime().random()}};
+  const VolumeView view = co_await host.client.call_leader("g", DescribeVolumeRequest{.volume = "v"}, 30s);
+  const AttachRequest request{{}, "v", kGiB, {runtime().random()}, view.state.session};
   Attachment log(host.client, co_await host.client.call_leader("g", request, 30s));
   Record lapse = make_record(RecordKind::kLapse, encode(Lapse{.found_loss = true}));
   lapse.offset = lost_by.time_since_epoch().count();

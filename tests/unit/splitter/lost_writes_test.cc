@@ -33,18 +33,24 @@ TEST(LostWrites, TheGapBeginsBeforeThemThoughALaterLossHasOpenedOne) {
     estate.etcd.faults().down = true;
     co_await host.volume().write(kMiB, estate.noise(4 * kKiB));
     host.cut_off();
-    Timestamp lacking;
-    for (const bool is_wiped : {false, true}) {
+    const auto restart_nodes = [&](std::function<void(const NodeName&, sim::SimDisk&)> harm) -> Task<> {
       for (auto& [name, machine] : estate.machines) machine.node.reset();
       estate.etcd.faults().down = false;
       for (auto& [name, machine] : estate.machines) {
-        is_wiped ? machine.journal.wipe() : machine.journal.put_back(disks[name]);
+        harm(name, machine.journal);
         co_await estate.start_node(name);
       }
       co_await sleep_for(10s);
-      if (!is_wiped) lacking = co_await Estate::moment();
-      co_await estate.ship();
-    }
+    };
+    co_await restart_nodes([&](const NodeName& name, sim::SimDisk& disk) { disk.put_back(disks[name]); });
+    const Timestamp lacking = co_await Estate::moment();
+    co_await sleep_for(2min);
+    // etcd notes a recovery that is not shipped, so the loss of that opens a gap.
+    estate.store.faults().down = true;
+    co_await restart_nodes([](const NodeName&, sim::SimDisk& disk) { disk.power_cut(); });
+    co_await restart_nodes([](const NodeName&, sim::SimDisk& disk) { disk.wipe(); });
+    estate.store.faults().down = false;
+    EXPECT_GT((co_await estate.state()).gaps.at(0).from, lacking);
     estate.network.heal();
     co_await host.expect_mirrored();
     EXPECT_NE(find_outage((co_await estate.state()).gaps, lacking), nullptr);
