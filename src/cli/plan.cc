@@ -77,6 +77,7 @@ Json describe(const Workload& workload, const NodeFigures& node, const Plan& pla
                  {"node_flash", node.disk_cache},
                  {"node_memory", node.memory},
                  {"groups", workload.groups},
+                 {"exposure", varve::describe(exposure_of(workload))},
                  {"data_bytes", workload.data}});
   return result;
 }
@@ -100,6 +101,7 @@ std::string format_plan(const Workload& workload, const NodeFigures& node, const
   rows.push_back({"Peak lag", format_rough_duration(plan.peak_lag)});
   rows.push_back({"Journal size",
                   fmt::format("{} on each of {} nodes", format_size(plan.journal_size), workload.nodes)});
+  rows.push_back({"Exposure", exposure_of(workload).text()});
   if (workload.data > 0) {
     rows.push_back({"First copy", format_rough_duration(plan.first_copy_time) + ", beside live writes"});
     rows.push_back({"A node uses", fmt::format("{} of memory, with a disk cache of {}",

@@ -41,6 +41,7 @@ Task<> run(Invocation& invocation, const GroupFilter& filter) {
   co_await asked.get();
   ClusterReport report = co_await surveyed.get();
   const size_t groups = report.groups.size();
+  const Exposure exposure = exposure_of(report);
   filter.apply(report);
   std::erase_if(report.drills, [&](const auto& entry) {
     return std::ranges::none_of(report.groups,
@@ -53,12 +54,14 @@ Task<> run(Invocation& invocation, const GroupFilter& filter) {
   if (const auto reduction = reduction_of(report)) {
     text += fmt::format("\nReduction since the nodes started: {:.1f} to 1.", *reduction);
   }
+  if (exposure.exposed_pairs > 0) text += fmt::format("\nExposure: {}.", exposure.text());
   for (const auto& [group, drill] : report.drills) {
     if (drill.passed)
       text += fmt::format("\nThe last drill of {} passed, {} ago.", group,
                           format_rough_duration(report.time - drill.ended));
   }
   Json result = describe(report);
+  result["exposure"] = describe(exposure);
   result["releases"] = releases ? describe(*releases) : Json();
   if (releases) text += "\n" + format_releases(*releases);
   invocation.print(result, boost::trim_right_copy(text));

@@ -16,6 +16,25 @@ constexpr double kNoGroupLimit = 1e12;
 // the start or the end of an outage that all nodes share sets none of them against another.
 enum class Contact : uint8_t { kUnknown, kWorks, kFails };
 
+// How long each part of a node keeps writes waiting, at its worst in a second.
+struct Delays {
+  Duration processor{};
+  Duration disk{};  // Zero if it has written too little to tell.
+  Duration link{};
+};
+
+enum class NodePart : uint8_t { kProcessor, kDisk, kLink };
+
+// One that was found far slower than those of the other nodes.
+struct SlowPart {
+  NodePart part{};
+  Duration delay{};
+  Duration usual{};
+
+  std::string_view name() const;
+  std::string describe(const NodeName& node) const;
+};
+
 struct NodeHealth {
   NodeName name;
   Timestamp wall_time;
@@ -38,6 +57,11 @@ struct NodeHealth {
   Contact store = Contact::kUnknown;
   std::optional<Duration> last_release_age;  // Of any log that it has a copy of.
   Duration steady_time{};                    // Its monotonic clock, which holds for one `life`.
+  Delays delays;
+  std::optional<SlowPart> slow_part;  // While it is set, the node keeps only copies that no other can take.
+
+  // What it leads counts twice, since it also has to ship that.
+  double load() const { return write_rate + led_rate; }
 
   // To keep a copy, and to lead, which takes shipping too.
   bool is_fit() const { return !disk_failed && !disk_slow && !disk_full && !loses_packets; }
@@ -54,6 +78,8 @@ struct HealthRequest {
   static constexpr std::string_view kMethod = "log.health";
   using Reply = NodeHealth;
   bool try_store = false;  // From a node: for a while, find out whether the store works even if idle.
+  bool try_disk = false;   // The same for how quick the journal's disk is.
+  Duration waited{};       // The longest that its logs have waited for this node since it last asked.
 };
 
 }  // namespace varve

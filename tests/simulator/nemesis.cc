@@ -4,6 +4,7 @@
 
 #include "node/admin/messages.h"
 #include "node/log/placement.h"
+#include "simulator/grey_failure.h"
 #include "simulator/snapshot.h"
 #include "simulator/stale_disks.h"
 
@@ -28,6 +29,8 @@ Task<> Nemesis::run() {
     kinds.insert(kinds.end(), world_.chance(0.4) ? 1 + world_.below(2) : 0, kind);
   }
   if (world_.chance(0.4)) kinds.push_back(&Nemesis::slow_processors);
+  if (world_.chance(0.3)) kinds.push_back(&Nemesis::thin_link);
+  if (!plan.overload && world_.chance(0.1)) co_await judge_a_grey_failure(estate_);
   if (plan.hard_on_hosts) kinds.insert(kinds.end(), kinds.size(), &Nemesis::crash_host);
   if (plan.wild_clocks || plan.one_wrong_clock) {
     kinds.insert(kinds.end(), 2, &Nemesis::jump_clock);

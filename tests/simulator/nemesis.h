@@ -27,6 +27,7 @@ class Nemesis {
   Task<> lose_packets();
   Task<> slow_disk();
   Task<> slow_processors();
+  Task<> thin_link();
   Task<> fill_disk();
   Task<> fail_reads();
   Task<> fail_reads_on_host();

@@ -1,4 +1,4 @@
-// Too little CPU. It excuses nothing: once it is over, the cluster must recover by itself.
+// Too little CPU, or bandwidth. It excuses nothing: once it is over, the cluster must recover by itself.
 #include <spdlog/spdlog.h>
 
 #include "simulator/nemesis.h"
@@ -19,6 +19,18 @@ Task<> Nemesis::slow_processors() {
   co_await sleep_for(spread(world_, 500ms, 15s));
   spdlog::info("FAULT ENDS: {} has its speed back", who);
   for (Machine* node : nodes) node->process.set_step_time(step_times_[node] = {});
+}
+
+Task<> Nemesis::thin_link() {
+  const Machine& node = any_node();
+  const uint64_t rate = spread(world_, 100'000, 2'000'000);
+  spdlog::info("FAULT: the link of {} carries {} bytes a second", node.name(), rate);
+  ++network_faults_;
+  estate_.network.limit_rate(node.name(), static_cast<double>(rate));
+  co_await sleep_for(spread(world_, 500ms, 15s));
+  spdlog::info("FAULT ENDS: the link of {} has its speed back", node.name());
+  estate_.network.limit_rate(node.name(), 0);
+  --network_faults_;
 }
 
 }  // namespace varve::sim

@@ -31,6 +31,7 @@ SHORT_RUNS = [
     "failover --each 1 --calm 1 --rate 1MB/s",
     "features --sizes small",
     "first_read --writes 2000 --moments 1",
+    "grey processor --nodes 3 --groups 4 --hosts 2 --rate 0.5MB/s --calm 1 --seconds 2",
     "lag --rounds 1",
     "long_lists changes --millions 0.04 0.08",
     "many_volumes --volumes 4 --written 0 2 --kills 1",

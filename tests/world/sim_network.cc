@@ -17,6 +17,12 @@ struct Pipe {
   Signal changed;
 };
 
+struct ThinLink {
+  double bytes_per_second = 0;
+  Instant sends_until;
+  Instant receives_until;
+};
+
 class SimLink : public WireLink {
  public:
   explicit SimLink(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {}
@@ -81,6 +87,7 @@ struct SimNetwork::Fabric {
   std::set<std::pair<std::string, std::string>> cuts;
   std::map<std::string, double> losses;
   std::map<std::pair<std::string, std::string>, std::pair<Instant, Instant>> backoffs;  // Until, and due.
+  std::map<std::string, ThinLink> thin_links;
   std::map<Address, Port*> ports;
   std::vector<std::weak_ptr<Pipe>> pipes;
   Signal healed;
@@ -89,6 +96,15 @@ struct SimNetwork::Fabric {
 
   Duration latency() { return world.between(least, most); }
   bool is_cut(const std::string& from, const std::string& to) const { return cuts.contains({from, to}); }
+
+  // When a message that reaches the machine's link at `due` has passed it.
+  Instant pass(const std::string& machine, Instant ThinLink::* busy_until, Instant due, size_t bytes) {
+    const auto found = thin_links.find(machine);
+    if (found == thin_links.end()) return due;
+    ThinLink& link = found->second;
+    return link.*busy_until = std::max(link.*busy_until, due) +
+                              from_seconds(static_cast<double>(bytes) / link.bytes_per_second);
+  }
 
   std::shared_ptr<Pipe> add_pipe(const std::string& from, const std::string& to) {
     if (pipes.size() == pipes.capacity())
@@ -141,6 +157,10 @@ class SimNetwork::End : public Connection {
   void put(std::optional<Bytes> message) {
     if (message && fabric_->tap) fabric_->tap(message->text());
     Instant due = fabric_->world.now() + fabric_->latency();
+    if (message && out_->from != out_->to) {
+      due = fabric_->pass(out_->from, &ThinLink::sends_until, due, message->size());
+      due = fabric_->pass(out_->to, &ThinLink::receives_until, due, message->size());
+    }
     if (const auto loss = fabric_->losses.find(out_->from); loss != fabric_->losses.end()) {
       for (Duration wait = 200ms; wait < 5s && fabric_->world.chance(loss->second); wait *= 2, ++out_->resent)
         due += wait;
@@ -241,6 +261,11 @@ std::unique_ptr<Network> SimNetwork::attach(Identity who) {
 void SimNetwork::cut(const std::string& from, const std::string& to) { fabric_->cuts.emplace(from, to); }
 
 void SimNetwork::lose_packets(const std::string& machine, double share) { fabric_->losses[machine] = share; }
+
+void SimNetwork::limit_rate(const std::string& machine, double bytes_per_second) {
+  fabric_->thin_links[machine].bytes_per_second = bytes_per_second;
+  if (bytes_per_second == 0) fabric_->thin_links.erase(machine);
+}
 
 void SimNetwork::back_off(const std::string& from, const std::string& to, Duration spell, Duration delay) {
   fabric_->backoffs[{from, to}] = {fabric_->world.now() + spell, fabric_->world.now() + delay};

@@ -24,6 +24,9 @@ class SimNetwork {
   void lose_packets(const std::string& machine, double share);
   void heal();
 
+  // All that the machine sends queues for a link of this speed, and so does all that it gets. Zero ends that.
+  void limit_rate(const std::string& machine, double bytes_per_second);
+
   // What `from` sends to `to` within `spell` arrives only after `delay`, and holds up its connection. No end
   // can see why, as when TCP has backed off in a cut that has healed since.
   void back_off(const std::string& from, const std::string& to, Duration spell, Duration delay);

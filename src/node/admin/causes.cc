@@ -91,6 +91,10 @@ constexpr auto kCauses = std::to_array<CauseText>({
      "positions."},
     {kPacketLoss, "packet-loss", kProblem, kNone, "", "Packets are lost at {}, so no groups are placed there",
      "Check its link."},
+    {kNodeSlow, "node-slow", kWarning, kNone, "",
+     "Writes wait far longer at {} than at other nodes, so those take its groups",
+     "Check the part that is named. The node takes groups again once it has been well for a while, or is "
+     "restarted."},
     {kHostTrouble, "host-trouble", kProblem, kNone, "", "The splitter of {} needs an operator",
      "See to it on that host. This ends by itself once it is mended."},
     {kVolumeRefused, "volume-refused", kWarning, kNone, "",

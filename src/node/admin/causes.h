@@ -40,6 +40,7 @@ enum class Cause : uint8_t {
   kClockWrong,
   kTimesRefused,
   kPacketLoss,
+  kNodeSlow,
   kHostTrouble,
   kVolumeRefused,
   kUnanswered,

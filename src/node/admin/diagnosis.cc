@@ -74,6 +74,7 @@ void examine_node(const NodeReport& node, const ClusterReport& report, Symptoms&
   const NodeHealth& health = *node.health;
   if (health.etcd == Contact::kFails && report.etcd_answered) found.push_back({kNodeWithoutEtcd, name});
   if (health.loses_packets) found.push_back({kPacketLoss, name});
+  if (health.slow_part) found.push_back({kNodeSlow, name, {}, health.slow_part->describe(name)});
   if (abs(health.clock_error) >= kWorstClockError)
     found.push_back(
         {kClockWrong, name, {}, name + " is off by " + format_rough_duration(health.clock_error)});

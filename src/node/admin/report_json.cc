@@ -166,6 +166,10 @@ json describe(const NodeReport& node) {
                    {"write_rate", health->write_rate},
                    {"disk_slow", health->disk_slow},
                    {"loses_packets", health->loses_packets},
+                   {"slow_part", health->slow_part ? json(health->slow_part->name()) : json()},
+                   {"processor_delay_seconds", to_seconds(health->delays.processor)},
+                   {"disk_delay_seconds", to_seconds(health->delays.disk)},
+                   {"link_delay_seconds", to_seconds(health->delays.link)},
                    {"shipped_host_bytes", node.shipped.host_bytes},
                    {"shipped_pack_bytes", node.shipped.pack_bytes}});
   }
@@ -208,11 +212,18 @@ json describe(const GroupReport& group, const ClusterReport& cluster) {
   return result;
 }
 
+json describe(const Exposure& exposure) {
+  return {{"node_pairs", exposure.node_pairs},
+          {"exposed_pairs", exposure.exposed_pairs},
+          {"most_groups_on_a_pair", exposure.most_groups}};
+}
+
 json describe(const ClusterReport& cluster) {
   json result = {{"etcd", cluster.etcd_answered ? "up" : "down"},
                  {"silent_etcd_members", cluster.silent_etcd_members},
                  {"nodes", json::array()},
                  {"groups", json::array()},
+                 {"exposure", describe(exposure_of(cluster))},
                  {"reduction", number_or_null(reduction_of(cluster))}};
   for (const NodeReport& node : cluster.nodes) result["nodes"].push_back(describe(node));
   for (const GroupReport& group : cluster.groups) result["groups"].push_back(describe(group, cluster));

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "node/admin/report.h"
+#include "node/admin/exposure.h"
 #include "protocol/access_messages.h"
 
 namespace varve {
@@ -15,6 +15,7 @@ nlohmann::json describe(const GroupPolicy& policy);
 nlohmann::json describe(const Bookmark& bookmark);
 nlohmann::json describe(const NodeReport& node);
 nlohmann::json describe(const GroupReport& group, const ClusterReport& cluster);
+nlohmann::json describe(const Exposure& exposure);
 nlohmann::json describe(const ClusterReport& cluster);
 
 // Host bytes for each byte of packs, since the nodes that answered were started.

@@ -62,6 +62,12 @@ class DiskJournal : public Journal {
     return oldest == Instant::max() || failure_ ? std::nullopt : std::optional(oldest);
   }
 
+  Duration take_longest_write() override { return std::exchange(longest_write_, {}); }
+
+  void try_disk() override {
+    if (is_idle()) work_.notify();
+  }
+
   Task<> fill_in(StreamId stream, std::vector<Record> records, Room room) override {
     return add(stream, std::move(records), room, true);
   }
@@ -268,7 +274,9 @@ class DiskJournal : public Journal {
     throw_if_failed();
     Chain batch = build_batch(head_->info().salt, offset, synced_, entries);
     co_await pool_.primer().give_way(*head_, offset, size_of(batch));
+    const Instant began = now();
     co_await head_->file().write_synced(offset, std::move(batch));
+    longest_write_ = std::max(longest_write_, now() - began);
   }
 
   // Batches may end in any order, but each counts only once all before it do.
@@ -327,6 +335,7 @@ class DiskJournal : public Journal {
   uint64_t head_end_ = 0;
   uint64_t taken_before_head_ = 0;
   SyncMark synced_;
+  Duration longest_write_{};
 
   EntryQueue queue_;
   std::deque<Batch> writing_;

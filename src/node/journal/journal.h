@@ -57,6 +57,12 @@ class Journal {
   // When the oldest record that is not synced was queued.
   virtual std::optional<Instant> waiting_since() const = 0;
 
+  // Of the writes to its disk that have ended since the last call.
+  virtual Duration take_longest_write() = 0;
+
+  // If it is idle, it writes its last mark again. An empty segment has none.
+  virtual void try_disk() = 0;
+
   // As append(), for records from another copy, which may fill a hole or replace damaged ones.
   virtual Task<> fill_in(StreamId stream, std::vector<Record> records, Room room) = 0;
 

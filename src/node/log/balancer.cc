@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/choose_nodes.h"
 #include "node/log/shedding.h"
 
 namespace varve {
@@ -29,12 +30,23 @@ constexpr double kNewLeaderDiscount = 0.5;
 constexpr double kFilling = 0.5;
 constexpr double kClearlyFuller = 0.08;
 
+// As shares of the mean: a log leaves the copysets only for a node that is over the first, and returns only
+// to one that stays under the second.
+constexpr double kWorthStraying = 1.25;
+constexpr double kRoomForStrays = 1.2;
+constexpr double kStrayingDiscount = 0.01;
+constexpr double kSpareGroups = 2;
+constexpr size_t kReturnsAtOnce = 32;
+constexpr Duration kStraysFor = 30s;  // A node that is only restarted is back by then.
+
 // One kind of load. Both kinds are evened out, each against its own mean.
 class Measure {
  public:
   Measure(const std::map<NodeName, NodeLoad>& nodes, double NodeLoad::* load) : load_(load) {
     for (const auto& [name, node] : nodes) mean_ += node.*load / static_cast<double>(nodes.size());
   }
+
+  double mean() const { return mean_; }
 
   bool is_relieved(const NodeLoad& from, const NodeLoad& to, double moved) const {
     const double before = from.*load_;
@@ -53,16 +65,59 @@ class Measure {
   double mean_ = 1;
 };
 
-Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const std::vector<GroupLoad>& groups) {
-  const std::vector<NodeName> sample = context.directory.sample(kNodesToCompare);
-  std::set<NodeName> names(sample.begin(), sample.end());
+bool is_stray(const std::vector<NodeName>& copies, const std::set<NodeName>& leaders_partners) {
+  return copies.size() == kLeastCopies && !leaders_partners.contains(copies.back());
+}
+
+// A sample, and all the nodes that these logs could move to within the copysets.
+Task<std::map<NodeName, NodeLoad>> measure(LogContext& context, const Copysets& sets,
+                                           const std::vector<GroupLoad>& groups) {
+  std::set<NodeName> names;
   for (const GroupLoad& group : groups) names.insert(group.copies.begin(), group.copies.end());
+  for (const NodeName& holder : std::set(names)) names.merge(sets.partners_of(holder));
+  for (const NodeName& node : context.directory.sample(kNodesToCompare)) names.insert(node);
   std::map<NodeName, NodeLoad> nodes;
   for (const NodeHealth& health : co_await context.peers.probe({names.begin(), names.end()}, names.size())) {
-    nodes[health.name] = {health.write_rate, health.led_rate, context.zone_of(health.name),
-                          health.is_fit_to_lead() && !context.is_draining(health.name), health.fullness()};
+    nodes[health.name] = {
+        .journalled = health.write_rate,
+        .led = health.led_rate,
+        .zone = context.zone_of(health.name),
+        .takes_more = health.is_fit_to_lead() && !health.slow_part && !context.is_draining(health.name),
+        .fullness = health.fullness(),
+        .groups = health.groups_led + health.groups_followed,
+        .partners = sets.partners_of(health.name)};
   }
   co_return nodes;
+}
+
+// A failover takes whichever node has room, so as to be quick and even. Few groups use few pairs wherever
+// they are.
+Task<> bring_strays_back(LogContext& context, Supervisor& supervisor, const Copysets& sets) {
+  const bool is_overloaded = context.peers.stretched(kPingTimeout) > kPingTimeout;
+  const size_t pairs = Copysets::pairs_for(context.directory.nodes().all().size());
+  if (is_overloaded || context.directory.groups().all().size() <= pairs) co_return;
+  const std::set<NodeName> partners = sets.partners_of(context.self);
+  std::vector<GroupLoad> strays;
+  for (const auto& leader : supervisor.leaders()) {
+    GroupLoad group{leader->group().id, leader->write_rate(), leader->placement().open.nodes()};
+    if (is_stray(group.copies, partners) && leader->epoch_age() >= kStraysFor &&
+        !supervisor.is_placed_by_hand(group.id))
+      strays.push_back(std::move(group));
+  }
+  if (strays.empty()) co_return;
+  std::map<NodeName, NodeLoad> nodes = co_await measure(context, sets, strays);
+  std::ranges::sort(strays, std::greater(), &GroupLoad::rate);  // The small ones find room anywhere.
+  size_t moves = 0;
+  for (const GroupLoad& stray : strays) {
+    const auto leader = supervisor.led(stray.id).leader;
+    if (!leader || leader->epoch_age() < kStraysFor) continue;
+    const std::optional<NodeName> partner = find_partner(stray, nodes);
+    if (!partner) continue;
+    spdlog::info("{}: moving to {}, {} so that fewer pairs of nodes share groups", leader->group().name,
+                 context.self, *partner);
+    co_await supervisor.move(leader, {context.self, *partner});
+    if (++moves == kReturnsAtOnce) break;
+  }
 }
 
 }  // namespace
@@ -91,6 +146,7 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
   double best_gain = 0;
   for (const GroupLoad& group : groups) {
     if (!are_all_among(group.copies, nodes)) continue;
+    const bool was_stray = is_stray(group.copies, nodes.at(group.copies.front()).partners);
     for (size_t place = 0; place < group.copies.size(); ++place) {
       const NodeLoad& from = nodes.at(group.copies[place]);
       for (const auto& [name, to] : nodes) {
@@ -103,7 +159,10 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
         const double copy_moved = swaps ? 0 : group.rate;
         const double lead_moved = place == 0 ? group.rate : 0;
         if (!journalled.is_relieved(from, to, copy_moved) && !led.is_relieved(from, to, lead_moved)) continue;
-        const double gain = (journalled.gain(from, to, copy_moved) + led.gain(from, to, lead_moved)) *
+        const bool strays = is_stray(copies, nodes.at(copies.front()).partners);
+        if (strays && !was_stray && from.journalled <= kWorthStraying * journalled.mean()) continue;
+        const double gain = (strays ? kStrayingDiscount : 1) *
+                            (journalled.gain(from, to, copy_moved) + led.gain(from, to, lead_moved)) *
                             (place == 0 ? kNewLeaderDiscount : 1);
         if (gain <= best_gain || zones_of(copies, nodes) < zones_of(group.copies, nodes)) continue;
         best_gain = gain;
@@ -114,10 +173,43 @@ std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
   return best;
 }
 
+std::optional<NodeName> find_partner(const GroupLoad& stray, std::map<NodeName, NodeLoad>& nodes) {
+  if (!are_all_among(stray.copies, nodes)) return std::nullopt;
+  NodeLoad& from = nodes.at(stray.copies.back());
+  const double mean = Measure(nodes, &NodeLoad::journalled).mean();
+  const double most_load =
+      std::max({kLeastLoad, kRoomForStrays * mean, from.journalled + (kLeastRelief * mean)});
+  // Idle groups may all wake at once.
+  double most_groups = kSpareGroups;
+  for (const auto& [name, node] : nodes)
+    most_groups += kRoomForStrays * node.groups / static_cast<double>(nodes.size());
+  const bool is_idle = mean < kLeastLoad;
+
+  std::optional<NodeName> best;
+  const auto load_of = [&](const NodeLoad& node) { return is_idle ? node.groups : node.journalled; };
+  for (const auto& [name, to] : nodes) {
+    const bool has_room = to.takes_more && to.fullness < std::max(kFilling, from.fullness) &&
+                          to.journalled + stray.rate <= most_load &&
+                          (!is_idle || to.groups < std::max<double>(most_groups, from.groups));
+    if (has_room && to.partners.contains(stray.copies.front()) &&
+        (!best || load_of(to) < load_of(nodes.at(*best))))
+      best = name;
+  }
+  if (!best) return std::nullopt;
+  from.journalled -= stray.rate;
+  nodes.at(*best).journalled += stray.rate;
+  from.groups -= std::min(from.groups, 1U);
+  ++nodes.at(*best).groups;
+  return best;
+}
+
 Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
   Shedding shedding(context.self);
   co_await repeat("balancing load", kMeanInterval / 2, [&]() -> Task<> {
     co_await sleep_for(Duration(runtime().random() % kMeanInterval.count()));
+    if (supervisor.groups_led() == 0) co_return;
+    const Copysets sets = copysets_of(context);
+    co_await bring_strays_back(context, supervisor, sets);
     std::vector<GroupLoad> groups;
     std::vector<GroupLoad> steady;
     for (const auto& leader : supervisor.leaders()) {
@@ -128,7 +220,7 @@ Task<> keep_balanced(LogContext& context, Supervisor& supervisor) {
       steady.push_back(groups.back());
     }
     if (groups.empty()) co_return;
-    std::map<NodeName, NodeLoad> nodes = co_await measure(context, groups);
+    std::map<NodeName, NodeLoad> nodes = co_await measure(context, sets, groups);
     shedding.observe(nodes);
     const std::optional<GroupLoad> shed = shedding.next_move(groups, nodes);
     const std::optional<GroupLoad> move = shed ? shed : best_move(steady, nodes);

@@ -1,5 +1,5 @@
-// Evens out the load on the nodes, by moving one log at a time. Each leader decides for its own logs from a
-// sample of the nodes, so no part sees, or grows with, the whole cluster.
+// Evens out the load on the nodes, and brings logs back into the copysets, by moving one log at a time. Each
+// leader decides for its own logs from a sample of the nodes, so no part asks the whole cluster.
 #pragma once
 
 #include <optional>
@@ -20,6 +20,8 @@ struct NodeLoad {
   std::string zone;
   bool takes_more = true;
   double fullness = 0;
+  uint32_t groups = 0;
+  std::set<NodeName> partners;  // See copysets.h.
 };
 
 bool are_all_among(const std::vector<NodeName>& copies, const std::map<NodeName, NodeLoad>& nodes);
@@ -31,6 +33,10 @@ std::vector<NodeName> with_copy_on(std::vector<NodeName> copies, size_t place, c
 // The group with the new copies that would even out `nodes` most, if any is worth the trouble.
 std::optional<GroupLoad> best_move(const std::vector<GroupLoad>& groups,
                                    const std::map<NodeName, NodeLoad>& nodes);
+
+// For a log whose two copies are no copyset: a partner of its leader that has room for the other copy, if
+// any. `nodes` then counts that as moved.
+std::optional<NodeName> find_partner(const GroupLoad& stray, std::map<NodeName, NodeLoad>& nodes);
 
 // Runs for ever.
 Task<> keep_balanced(LogContext& context, Supervisor& supervisor);

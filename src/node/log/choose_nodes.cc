@@ -46,6 +46,12 @@ bool contains(const std::vector<NodeName>& nodes, const NodeName& node) {
 
 }  // namespace
 
+Copysets copysets_of(const LogContext& context) {
+  std::map<NodeName, std::string> zones;
+  for (const auto& [name, node] : context.directory.nodes().all()) zones[name] = context.zone_of(name);
+  return Copysets(zones);
+}
+
 Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes) {
   std::vector<NodeName> chosen = wishes.given;
   std::vector<NodeName> candidates = wishes.current;
@@ -59,14 +65,15 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
   std::erase_if(alive, [](const NodeHealth& health) { return health.disk_failed; });
 
   const std::map<NodeName, double> places = draw_places(alive);
+  std::set<NodeName> partners;  // Of a new log's leader.
   const auto rank = [&](const NodeHealth& health) {
     const bool unfit = wishes.avoid.contains(health.name) || health.fullness() > kNearlyFull ||
                        !(chosen.empty() ? health.is_fit_to_lead() : health.is_fit());
     const bool shares_zone = std::ranges::any_of(
         chosen, [&](const NodeName& node) { return context.zone_of(node) == context.zone_of(health.name); });
     const bool replaces = !wishes.current.empty() && !chosen.empty();
-    return std::tuple(unfit, context.is_draining(health.name), shares_zone,
-                      !contains(wishes.current, health.name),
+    return std::tuple(unfit, context.is_draining(health.name), health.slow_part.has_value(), shares_zone,
+                      !contains(wishes.current, health.name), !partners.contains(health.name),
                       replaces ? places.at(health.name) : load_of(health, chosen.empty()));
   };
   const auto holds_up = [&](const NodeHealth& health) {
@@ -79,6 +86,13 @@ Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes)
     all_are_fit = all_are_fit && !holds_up(*best);
     chosen.push_back(best->name);
     alive.erase(best);
+    if (!wishes.current.empty() || wishes.count != kLeastCopies || chosen.size() != 1) continue;
+    partners = copysets_of(context).partners_of(chosen.front());
+    std::vector<NodeName> unasked(partners.begin(), partners.end());
+    std::erase_if(unasked, [&](const NodeName& node) { return contains(candidates, node); });
+    for (const NodeHealth& health : co_await context.peers.probe(unasked, 1)) {
+      if (!health.disk_failed) alive.push_back(health);
+    }
   }
   co_return chosen;
 }

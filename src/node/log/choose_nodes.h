@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/log/context.h"
+#include "node/log/copysets.h"
 
 namespace varve {
 
@@ -15,9 +16,12 @@ struct NodeWishes {
   std::set<NodeName> stuck;       // Those of them that count as unfit, whatever they say.
 };
 
-// Up to `count` nodes that answer now: fit ones first, then in different zones, then the least loaded. A
-// follower that replaces another is drawn at random, with better odds for the less loaded. Every copy holds
-// writes up, so an unfit node is never added to two that are fit.
+Copysets copysets_of(const LogContext& context);
+
+// Up to `count` nodes that answer now: fit ones first, then those that are not slow, then in different zones,
+// then the least loaded. A new log begins in a copyset. A follower that replaces another is drawn from all
+// nodes, with better odds for the less loaded. Every copy holds writes up, so an unfit node is never added to
+// two that are fit.
 Task<std::vector<NodeName>> choose_nodes(LogContext& context, NodeWishes wishes);
 
 }  // namespace varve

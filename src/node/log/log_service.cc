@@ -157,18 +157,23 @@ class RunningLogService : public LogService {
     server.handle<TakeOverRequest>({Role::kNode}, [this](const Identity&, TakeOverRequest request) {
       return supervisor_.take_over(std::move(request));
     });
+    server.handle<EchoRequest>(
+        {Role::kNode}, [](Identity, EchoRequest request) -> Task<Bytes> { co_return request.content; });
     server.handle<EndLogRequest>({Role::kNode}, [this](const Identity&, EndLogRequest request) {
       return supervisor_.end_log(request);
     });
   }
 
   void serve_clients(RpcServer& server) {
-    server.handle<HealthRequest>(
-        kEveryone, [this](Identity caller, HealthRequest request) -> Task<NodeHealth> {
-          if (request.try_store && caller.role == Role::kNode && context_.store != nullptr)
-            context_.store->keep_trying();
-          co_return health();
-        });
+    server.handle<HealthRequest>(kEveryone,
+                                 [this](Identity caller, HealthRequest request) -> Task<NodeHealth> {
+                                   if (caller.role != Role::kNode) co_return health();
+                                   if (request.try_store && context_.store != nullptr)
+                                     context_.store->keep_trying();
+                                   if (request.try_disk) outlier_check_.keep_trying_disk();
+                                   context_.peers.note_wait_of(caller.name, request.waited);
+                                   co_return health();
+                                 });
     server.handle<LocateRequest>(kEveryone, std::bind_front(&RunningLogService::locate, this));
     server.handle<LogStatusRequest>(kViewersAndUp, std::bind_front(&RunningLogService::status, this));
     unshipped_gaps_.serve(server);
@@ -198,7 +203,7 @@ class RunningLogService : public LogService {
                                        co_return Done{};
                                      });
     server.handle<MoveLogRequest>({Role::kAdmin}, [this](Identity, MoveLogRequest request) -> Task<Done> {
-      co_await supervisor_.move(supervisor_.find(request.group).leader, std::move(request.copies));
+      co_await supervisor_.move(supervisor_.find(request.group).leader, std::move(request.copies), true);
       co_return Done{};
     });
   }
@@ -235,7 +240,9 @@ class RunningLogService : public LogService {
             .etcd = context_.etcd_contact(),
             .store = context_.store_contact(),
             .last_release_age = context_.copies.last_release_age(),
-            .steady_time = now().time_since_epoch()};
+            .steady_time = now().time_since_epoch(),
+            .delays = outlier_check_.delays(),
+            .slow_part = outlier_check_.slow_part()};
   }
 
   Task<Location> locate(Identity caller, LocateRequest request) {
@@ -367,7 +374,8 @@ class RunningLogService : public LogService {
 
   Totals totals_;
   LogContext context_;
-  Supervisor supervisor_{context_};
+  OutlierCheck outlier_check_{context_, [this] { return health().load(); }};
+  Supervisor supervisor_{context_, outlier_check_};
   FrameServer frames_{context_.copies, supervisor_};
   LogNotes notes_{context_, supervisor_};
   UnshippedGaps unshipped_gaps_{context_, supervisor_};

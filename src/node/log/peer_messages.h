@@ -129,6 +129,7 @@ struct TakeOverRequest {
   Epoch from;
   std::vector<NodeName> copies;
   double rate = 0;
+  bool is_by_hand = false;  // An operator chose the copies.
 };
 
 }  // namespace varve

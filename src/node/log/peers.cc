@@ -11,6 +11,7 @@ constexpr Duration kLossesCountFor = 3s;
 constexpr Duration kLossyFor = 30s;
 
 constexpr Duration kWaitForStragglers = 20ms;
+constexpr Duration kWorthNoting = 5ms;  // Nearly every commit waits less, and so costs no look-up.
 
 // Limits grow in proportion once three peers in four take longer than this to answer.
 constexpr Duration kSlowAnswer = 50ms;
@@ -73,6 +74,7 @@ Task<> Peers::ask(NodeName node, Peer& peer) {
     peer.pressure = {peer.health->fullness(), peer.health->group_limit};
     // One answer that spans a pause of this node says little of the next.
     peer.delay += (std::min(now() - asked, kPingTimeout) - peer.delay) / kAnswersInDelay;
+    peer.waits.note(now() - asked);
     peer.failure.reset();
   } catch (const Error& error) {
     if (!std::exchange(peer.failure, error)) {
@@ -178,6 +180,19 @@ bool Peers::is_silent(const NodeName& node) const {
 const NodeHealth* Peers::health(const NodeName& node) const {
   const Peer* peer = find_watched(node);
   return peer != nullptr && peer->health ? &*peer->health : nullptr;
+}
+
+void Peers::note_wait_for(const NodeName& node, Duration wait) {
+  if (wait < kWorthNoting) return;
+  Peer& peer = peers_[node];
+  peer.waits.note(wait);
+  peer.next_question.waited = std::max(peer.next_question.waited, wait);
+}
+
+void Peers::for_each_up(const std::function<void(const NodeHealth&, const DelayMeter&)>& visit) const {
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_watched() && !peer.failure && peer.health) visit(*peer.health, peer.waits);
+  }
 }
 
 Pressure Peers::pressure(const NodeName& node) const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "clients/net/rpc.h"
+#include "node/log/delay_meter.h"
 #include "node/log/intake.h"
 #include "protocol/directory.h"
 #include "protocol/health.h"
@@ -51,6 +52,14 @@ class Peers {
 
   // The next question asks that node to find out whether the store works, even if it is idle.
   void ask_to_try_store(const NodeName& node) { peers_[node].next_question.try_store = true; }
+  void ask_to_try_disk(const NodeName& node) { peers_[node].next_question.try_disk = true; }
+
+  // A log that is led here has waited for its copy on that node, or one that is led there for this node.
+  void note_wait_for(const NodeName& node, Duration wait);
+  void note_wait_of(const NodeName& node, Duration wait) { peers_[node].waits.note(wait); }
+
+  // The watched nodes that answer, each with those waits and the times of its pings.
+  void for_each_up(const std::function<void(const NodeHealth&, const DelayMeter&)>& visit) const;
 
  private:
   struct Peer {
@@ -62,6 +71,7 @@ class Peers {
     std::deque<Instant> losses;         // Of the last few seconds.
     Instant asked_at;
     Duration delay{};  // Of its last few answers.
+    DelayMeter waits;
     HealthRequest next_question;
     Signal heard;
     Scope asking;

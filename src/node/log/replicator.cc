@@ -169,6 +169,7 @@ void Replicator::note_synced(Copy& copy, LogMark mark) {
   if (copy.sent < end()) sending_.request();
   const Duration behind = copy.behind_since ? now() - *copy.behind_since : Duration{};
   copy.behind_since.reset();
+  if (copy.channel) context_.peers.note_wait_for(copy.node, behind);
   if (behind > context_.peers.stretched(kCopyIsSluggish))
     copy.sluggish.add(std::min(behind, kCopyIsLate).count());
   advance();

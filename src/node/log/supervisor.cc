@@ -27,8 +27,9 @@ constexpr Duration kFirstLeadersHeadStart = 3s;
 constexpr Duration kMirrorIsLate = 50ms;
 constexpr Duration kHaltIsSuspicious = 100ms;  // An ordinary change of epoch is over by then.
 
-// With fewer, a node could not tell at which end a link is bad.
-constexpr size_t kLeastWatched = 3;
+// A node's partners may all be in one rack. It watches two more nodes, of its own rack if it can, or it could
+// not tell that rack's trouble from its own.
+constexpr size_t kLeastWatched = Copysets::kPartners + 2;
 
 // An attachment is announced until it is released, so in this order none is missed.
 Task<bool> has_volume_in(Kv& kv, GroupId group, std::string host) {
@@ -36,6 +37,21 @@ Task<bool> has_volume_in(Kv& kv, GroupId group, std::string host) {
   if (std::ranges::any_of((co_await load<Placement>(kv, placement_key(group))).value.announced, is_its))
     co_return true;
   co_return std::ranges::any_of((co_await load<GroupState>(kv, released_key(group))).value.volumes, is_its);
+}
+
+// A slow node is better than one copy less.
+bool has_spare_node(const LogContext& context, const LogSpan& open) {
+  return context.directory.nodes().all().size() > open.holders.size();
+}
+
+// A dead node's logs queue at its few partners. A rival would need that partner's seal, and only add to its
+// work.
+bool waits_for_busy_successor(const LogContext& context, const Placement* placement) {
+  if (placement == nullptr || placement->open.holders.size() < kLeastCopies) return false;
+  const NodeName& next = placement->open.holders[1].node;
+  const NodeHealth* health = context.peers.health(next);
+  return context.peers.is_down(placement->leader()) && !context.peers.is_down(next) && health != nullptr &&
+         health->delays.processor > kLongestReviewInterval;
 }
 
 // For a node whose journal has failed. It can still answer a seal.
@@ -47,8 +63,10 @@ Task<> find_leader(LogContext& context, TakeOverRequest request) {
 
 }  // namespace
 
-Supervisor::Supervisor(LogContext& context)
-    : context_(context), placements_(context.kv, std::string(kPlacementPrefix)) {
+Supervisor::Supervisor(LogContext& context, const OutlierCheck& outlier_check)
+    : context_(context),
+      outlier_check_(outlier_check),
+      placements_(context.kv, std::string(kPlacementPrefix)) {
   placements_.on_change([this](const std::string& key) { note_change(id_from(key)); });
   tasks_.spawn([this]() -> Task<> {
     for (;; co_await context_.directory.nodes().changed().wait()) {
@@ -205,9 +223,13 @@ void Supervisor::watch_partners() {
   partners.erase(context_.self);
   const auto& nodes = context_.directory.nodes().all();
   auto next = nodes.upper_bound(context_.self);
-  for (size_t left = nodes.size(); left > 0 && partners.size() < kLeastWatched; --left, ++next) {
-    if (next == nodes.end()) next = nodes.begin();
-    if (next->first != context_.self) partners.insert(next->first);
+  const std::string zone = context_.zone_of(context_.self);
+  for (const bool of_any_zone : {false, true}) {
+    for (size_t left = nodes.size(); left > 0 && partners.size() < kLeastWatched; --left, ++next) {
+      if (next == nodes.end()) next = nodes.begin();
+      if (next->first != context_.self && (of_any_zone || next->second.zone == zone))
+        partners.insert(next->first);
+    }
   }
   context_.peers.watch(partners);
 }
@@ -263,8 +285,11 @@ void Supervisor::review_led(GroupId id, Group& group) {
   if (now() < group.next_improvement) return;
   if (change.stuck.empty() && now() < group.calm_until) change.avoid.clear();
   const bool leaving = context_.is_draining(context_.self) || change.avoid.contains(context_.self);
+  const bool has_slow_follower =
+      has_spare_node(context_, open) && std::any_of(open.holders.begin() + 1, open.holders.end(),
+                                                    [&](const Holder& h) { return is_slow(h.node); });
   const bool misplaced =
-      !change.avoid.empty() || open.holders.size() > leader->group().policy.copies ||
+      has_slow_follower || !change.avoid.empty() || open.holders.size() > leader->group().policy.copies ||
       std::ranges::any_of(open.holders, [&](const Holder& h) { return context_.is_draining(h.node); });
   const std::optional<NodeName> fitter = relief_.find(open.nodes());
   const bool lacks_copies = open.holders.size() < leader->group().policy.copies;
@@ -277,7 +302,8 @@ void Supervisor::review_led(GroupId id, Group& group) {
       return;
     }
   }
-  auto slot = take_slot(id, group, open.epoch, change.stuck.empty() ? Need::kImprovement : Need::kStuckCopy);
+  const bool writes_wait = has_slow_follower || !change.stuck.empty();
+  auto slot = take_slot(id, group, open.epoch, writes_wait ? Need::kStuckCopy : Need::kImprovement);
   if (!slot) return;
   if (change.stuck.empty() && !change.avoid.empty()) {
     // If the last move did not help, all nodes may be as busy, and each move adds to their work.
@@ -309,7 +335,7 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
   const bool orphaned = placement.leader() == context_.self || context_.peers.is_down(placement.leader());
   if (!orphaned && placement.open.epoch != Epoch{}) {
     group.orphaned_at.reset();
-    return relieve_lossy_leader(id, group, placement);
+    return relieve_leader(id, group, placement);
   }
   if (!group.orphaned_at) group.orphaned_at = now();
   // A new group's leader may have lost etcd, and never hear of it.
@@ -325,18 +351,30 @@ void Supervisor::review_followed(GroupId id, Group& group, const Placement& plac
   }
 }
 
-// The leader's own calls to hand over would be lost as well.
-void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement& placement) {
+bool Supervisor::is_slow(const NodeName& node) const {
+  if (node == context_.self) return outlier_check_.slow_part().has_value();
+  const NodeHealth* health = context_.peers.health(node);
+  return health != nullptr && health->slow_part;
+}
+
+// The first copy that is not slow does, unless it could not ship what the leader can.
+bool Supervisor::should_succeed_slow(const NodeHealth& leader, const LogSpan& open) const {
+  const auto first = std::ranges::find_if(open.holders, [&](const Holder& h) { return !is_slow(h.node); });
+  return has_spare_node(context_, open) && first != open.holders.end() && first->node == context_.self &&
+         (context_.store_contact() != Contact::kFails || leader.store == Contact::kFails);
+}
+
+// The leader's own calls to hand over would be lost, or slow, as well.
+void Supervisor::relieve_leader(GroupId id, Group& group, const Placement& placement) {
   const NodeHealth* leader = context_.peers.health(placement.leader());
-  if (leader == nullptr || !leader->loses_packets || context_.peers.self_loses_packets() ||
-      context_.journal.failed() || now() < group.next_improvement) {
-    return;
-  }
+  if (leader == nullptr || context_.journal.failed() || now() < group.next_improvement) return;
+  const bool is_lossy = leader->loses_packets && !context_.peers.self_loses_packets();
+  if (!is_lossy && !(leader->slow_part && should_succeed_slow(*leader, placement.open))) return;
   auto slot = take_slot(id, group, placement.open.epoch, Need::kStuckCopy);
   if (!slot) return;
   group.next_improvement = now() + kImprovementInterval;
-  EpochChange change{
-      .from = placement.open.epoch, .avoid = {leader->name}, .stuck = {leader->name}, .optional = true};
+  EpochChange change{.from = placement.open.epoch, .optional = true};
+  if (is_lossy) change.avoid = change.stuck = {leader->name};
   tasks_.spawn(attempt(group, *std::move(slot), lead_next(id, std::move(change))));
 }
 
@@ -344,7 +382,9 @@ void Supervisor::relieve_lossy_leader(GroupId id, Group& group, const Placement&
 void Supervisor::take_over_for(GroupId id, std::string host) {
   Group& group = groups_[id];
   if (now() - std::exchange(group.complained_at, now()) > kSplitterLocates) group.complained_since = now();
-  if (now() - group.complained_since + kLeaderIsSilent < context_.peers.stretched(kLeaderIsSilent)) return;
+  const Duration patience =
+      waits_for_busy_successor(context_, placement(id)) ? kTakeOverTimeout : kLeaderIsSilent;
+  if (now() - group.complained_since + kLeaderIsSilent < context_.peers.stretched(patience)) return;
   if (group.complainers.insert(host).second) tasks_.spawn(look_into_complaint(id, std::move(host)));
 }
 
@@ -425,6 +465,7 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
   }
   if (!next) co_return;
   group.testimonies.clear();
+  group.is_placed_by_hand = false;
   group.orphaned_at.reset();
   note_change(id);
   if (next->continues) co_return incumbent->resume(*next);
@@ -442,9 +483,9 @@ Task<> Supervisor::lead_next(GroupId id, EpochChange change) {
              [this, leader, admission] { return hear_late_copies(context_, *leader, *admission); }));
 }
 
-Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies) {
+Task<> Supervisor::pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand) {
   const TakeOverRequest request{leader->group().id, leader->placement().open.epoch, copies,
-                                leader->write_rate()};
+                                leader->write_rate(), is_by_hand};
   return pass_on(std::move(leader), request, copies.front());
 }
 
@@ -495,6 +536,7 @@ Task<Done> Supervisor::take_over(TakeOverRequest request) {
   const auto turn = co_await groups_[request.group].turn.acquire();
   co_await lead_next(request.group, {.from = request.from, .copies = std::move(request.copies)});
   find(request.group).leader->inherit_write_rate(request.rate);
+  groups_.at(request.group).is_placed_by_hand = request.is_by_hand;
   co_return Done{};
 }
 
@@ -506,7 +548,7 @@ Task<Done> Supervisor::end_log(EndLogRequest request) {
   co_return Done{};
 }
 
-Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies) {
+Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand) {
   const size_t wanted = leader->group().policy.copies;
   if (copies.size() != wanted || std::set(copies.begin(), copies.end()).size() != wanted) {
     throw Error(ErrorCode::kUsage, "{} needs {} different nodes", leader->group().name, wanted);
@@ -515,7 +557,7 @@ Task<> Supervisor::move(std::shared_ptr<Leader> leader, std::vector<NodeName> co
   if ((co_await context_.peers.probe(copies, wanted)).size() < wanted) {
     throw Error(ErrorCode::kUnavailable, "not all of {} answer", fmt::join(copies, ", "));
   }
-  co_await pass_on(leader, copies);
+  co_await pass_on(leader, copies, is_by_hand);
 }
 
 void Supervisor::stop_leading(Group& group) {

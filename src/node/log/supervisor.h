@@ -3,6 +3,7 @@
 
 #include "node/log/change_slots.h"
 #include "node/log/etcd_pulse.h"
+#include "node/log/outlier_check.h"
 #include "node/log/relief.h"
 #include "node/log/volume_reports.h"
 #include "node/log/volume_roster.h"
@@ -19,7 +20,7 @@ class Supervisor {
     std::shared_ptr<VolumeReports> reports;
   };
 
-  explicit Supervisor(LogContext& context);
+  Supervisor(LogContext& context, const OutlierCheck& outlier_check);
   ~Supervisor();
 
   // Both pointers are null if this node does not lead the group, where find() throws kNotLeader. So it is
@@ -46,7 +47,10 @@ class Supervisor {
   Task<Done> end_log(EndLogRequest request);
 
   // Has `copies`' first node, which may be this one, lead the log on them.
-  Task<> move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);
+  Task<> move(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand = false);
+
+  // Whether an operator chose the copies of the epoch that this node leads.
+  bool is_placed_by_hand(GroupId group) const { return groups_.at(group).is_placed_by_hand; }
 
  private:
   // Why a log should have a new epoch.
@@ -58,6 +62,7 @@ class Supervisor {
     Semaphore turn{1};               // One change at a time.
     std::vector<NodeName> partners;  // The open epoch's holders, while it is a concern.
     bool is_followed = false;
+    bool is_placed_by_hand = false;
     std::pair<Epoch, Need> tried;
     size_t attempts = 0;  // For that, in vain.
     Instant next_attempt;
@@ -89,11 +94,13 @@ class Supervisor {
   Task<> refresh_placement(GroupId id);
   void review_led(GroupId id, Group& group);
   void review_followed(GroupId id, Group& group, const Placement& placement);
-  void relieve_lossy_leader(GroupId id, Group& group, const Placement& placement);
+  void relieve_leader(GroupId id, Group& group, const Placement& placement);
+  bool is_slow(const NodeName& node) const;
+  bool should_succeed_slow(const NodeHealth& leader, const LogSpan& open) const;
   std::optional<ChangeSlots::Slot> take_slot(GroupId id, Group& group, Epoch from, Need need);
   static Task<> attempt(Group& group, ChangeSlots::Slot slot, Task<> change);
   Task<> lead_next(GroupId id, EpochChange change);
-  Task<> pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies);
+  Task<> pass_on(std::shared_ptr<Leader> leader, std::vector<NodeName> copies, bool is_by_hand = false);
   Task<> pass_on(std::shared_ptr<Leader> leader, TakeOverRequest request, NodeName to);
   Task<> hand_over(std::shared_ptr<Leader> leader, std::set<NodeName> stuck = {});
   Task<> hand_to_fitter(std::shared_ptr<Leader> leader, NodeName fitter);
@@ -101,6 +108,7 @@ class Supervisor {
   void stop_leading(Group& group);
 
   LogContext& context_;
+  const OutlierCheck& outlier_check_;
   Mirror<Placement> placements_;
   Relief relief_{context_};
   EtcdPulse etcd_pulse_{context_.kv};
