@@ -29,9 +29,13 @@ class Relay(socketserver.ThreadingTCPServer):
         with suppress(OSError), socket.create_connection((self._server[0], int(self._server[1]))) as server:
             threading.Thread(target=self._pass_back, args=[server, client], daemon=True).start()
             while data := client.recv(MiB):
+                self.look_at(data)
                 if (answer := self.answer) is not None:
                     return client.sendall(answer)
                 server.sendall(data)
+
+    def look_at(self, request: bytes) -> None:
+        """A subclass may set `answer` by what a client sends."""
 
     def _pass_back(self, server: socket.socket, client: socket.socket) -> None:
         with suppress(OSError):

@@ -4,6 +4,7 @@
 #include "cli/spoiled_points.h"
 #include "cli/steps.h"
 #include "cli/stored_groups.h"
+#include "history/patient_store.h"
 #include "node/admin/report_json.h"
 #include "node/collect/jobs.h"
 #include "node/collect/store_check.h"
@@ -26,7 +27,8 @@ Task<CheckReport> check_kit(Bucket bucket, const Options& options) {
   progress.spawn([&]() -> Task<> {
     for (;; co_await sleep_for(1s)) show(doing);
   });
-  co_return co_await check_store(bucket, options.group, options.read_data, kGiB, doing);
+  PatientStore store(bucket.store);
+  co_return co_await check_store({store, bucket.key}, options.group, options.read_data, kGiB, doing);
 }
 
 Json to_json(const Damage& damage) {

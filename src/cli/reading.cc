@@ -9,6 +9,7 @@
 #include "cli/stored_groups.h"
 #include "history/hedged_store.h"
 #include "history/nearby_store.h"
+#include "history/patient_store.h"
 #include "history/relayed_store.h"
 
 namespace varve::cli {
@@ -60,7 +61,10 @@ Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
   const uint64_t spare = options.is_hurried ? kSpareWhenHurried : kSpareToStart;
   if (!options.kit.empty()) {
     const Bucket bucket = invocation.open_kit(options.kit);
-    HedgedStore store(bucket.store, spare, kHedgedFor);
+    HedgedStore hedged(bucket.store, spare, kHedgedFor);
+    PatientStore patient(hedged);
+    // A served moment decides for each read whether it waits.
+    ObjectStore& store = options.is_hurried ? static_cast<ObjectStore&>(hedged) : patient;
     Archive archive({store, bucket.key}, options.cache);
     archive.use_scratch(scratch_parent(options.scratch));
     co_return co_await use(archive, nullptr);
@@ -68,9 +72,10 @@ Task<> with_archive(Invocation& invocation, const ReadingOptions& options,
   ClusterClient& cluster = invocation.cluster();
   RelayedStore relayed(cluster);
   HedgedStore hedged(relayed, spare, kHedgedFor);
-  NearbyStore nearby(hedged, cluster);
-  ObjectStore& store =
-      options.is_hurried || options.uses_uploads ? static_cast<ObjectStore&>(nearby) : hedged;
+  PatientStore patient(hedged, &cluster);
+  ObjectStore& distant = options.is_hurried ? static_cast<ObjectStore&>(hedged) : patient;
+  NearbyStore nearby(distant, cluster);
+  ObjectStore& store = options.is_hurried || options.uses_uploads ? nearby : distant;
   Archive archive({store, co_await ask_for_key(invocation)}, options.cache);
   archive.use_scratch(scratch_parent(options.scratch));
   co_await use(archive, &cluster);
