@@ -177,7 +177,10 @@ def test_a_restarted_client_reads_nothing_that_the_dead_one_changes_later(lab, o
     assert_holds(lab, host, "g", bytes(seen.to_bytearray()))
 
 
-def test_clients_that_give_up_behind_a_dead_one_do_not_pile_up(lab):
+@pytest.mark.parametrize(
+    "last_words", [request(DISCONNECT), request(WRITE, 0, OLD * 64)], ids=["none", "large"]
+)
+def test_clients_that_give_up_behind_a_dead_one_do_not_pile_up(lab, last_words):
     hosts = {group: protect(lab, group, over_tcp=group == "tcp") for group in ("unix", "tcp")}
     lab.pause(*lab.names("node"))
     try:
@@ -188,7 +191,8 @@ def test_clients_that_give_up_behind_a_dead_one_do_not_pile_up(lab):
             before = len(os.listdir(files))
             for _ in range(200):
                 with open_export(host.connect(), f"{group}/v") as later:
-                    later.sendall(request(DISCONNECT))
+                    later.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200 * KiB)
+                    later.send(last_words)
             wait_until(lambda: len(os.listdir(files)) < before + 100, "their connections to be closed")
     finally:
         lab.resume(*lab.names("node"))
@@ -214,7 +218,7 @@ def test_clients_that_have_only_stopped_sending_wait_for_each_other(lab, over_tc
     clients = {}
     lab.pause(*lab.names("node"))
     try:
-        for offset in range(0, 3 * PIECE, PIECE):
+        for offset in range(0, 12 * PIECE, PIECE):
             client = clients[offset] = open_export(host.connect(), "g/v")
             client.sendall(request(WRITE, offset, OLD[:512]))
             client.shutdown(socket.SHUT_WR)

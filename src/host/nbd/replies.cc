@@ -65,8 +65,8 @@ void Replies::queue(const Request& request, Status status, Wire::Reply reply) {
 }
 
 bool Replies::send_byte_early() {
-  if (sent_early_ >= sizeof kSimpleReplyMagic) return false;
-  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic).substr(sent_early_++, 1))});
+  if (sent_early_ >= kMostEarlyBytes) return false;
+  wire_->queue({.body = Bytes(pack_fields(kSimpleReplyMagic, Status::kOk).substr(sent_early_++, 1))});
   send_answers();
   return true;
 }

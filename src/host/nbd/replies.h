@@ -43,8 +43,9 @@ class Replies : public Writer {
   bool is_change_owed() const { return changes_owed_ > 0; }
   Task<> wait_until_none_is_owed();
 
-  // While none is owed: sends a byte of the magic number that the next reply starts with, if one is left.
-  // That reply must be to a change.
+  // While none is owed: sends a byte of the next reply, if one is left that is certain. Those are the magic
+  // number, and the zeros that any status begins with. That reply must be to a change.
+  static constexpr size_t kMostEarlyBytes = sizeof kSimpleReplyMagic + sizeof(Status) - 1;
   bool send_byte_early();
   uint8_t sent_early() const { return sent_early_; }
 

@@ -1,6 +1,7 @@
 #include "host/nbd/roster.h"
 
 #include <algorithm>
+#include <array>
 
 namespace varve::nbd {
 namespace {
@@ -9,7 +10,13 @@ namespace {
 // need no proof beyond what their replies give.
 constexpr Duration kQuickestTakeover = 100ms;
 
-// A client that has stopped sending may still want its replies. It is dropped only from a crowd in a stall.
+// A waiting change gets a byte of its reply once so many clients have come after it, which shows whether its
+// TCP socket is closed. The rest of the early bytes are kept for confirm().
+constexpr std::array<size_t, 3> kFollowersForProbe{4, 32, 128};
+constexpr size_t kBytesOfProof = Replies::kMostEarlyBytes - kFollowersForProbe.size();
+
+// A read's reply has no byte that is certain, so over TCP a reader that has stopped sending looks like one
+// that has closed. It is dropped only from a crowd in a stall.
 constexpr Duration kPatienceWithSilent = 2s;
 constexpr size_t kFewSeats = 4;
 
@@ -24,24 +31,32 @@ Task<> poll_until(std::function<bool()> is_so) {
 
 Roster::Seat::Seat(Roster& roster, Wire& wire, Replies& replies, bool is_doubted)
     : roster_(roster), wire_(wire), replies_(replies), followed_at_(is_doubted ? alive_at_ : Instant()) {
-  for (Seat* older : roster.seats_) older->followed_at_ = now();
+  for (Seat* older : roster.seats_) {
+    older->followed_at_ = now();
+    ++older->followers_;
+  }
   place_ = roster.seats_.insert(roster.seats_.end(), this);
 }
 
 // Clients that give up and try again would otherwise pile up for as long as a stall lasts.
-Task<> Roster::Seat::wait_for_leavers() const {
-  return poll_until([this] {
+Task<> Roster::Seat::wait_for_leavers(Command first) {
+  return poll_until([this, first] {
     const bool must_wait = std::any_of(roster_.seats_.begin(), place_,
                                        [&](const Seat* older) { return older->may_have_left(came_at_); });
-    if (must_wait && is_doubted() && has_given_up())
-      throw Error(ErrorCode::kUnavailable, "the client has given up");
-    return !must_wait;
+    if (!must_wait) return true;
+    if (is_doubted() && has_given_up(first)) throw Error(ErrorCode::kUnavailable, "the client has given up");
+    const size_t probes = replies_.sent_early();
+    if (probes < kFollowersForProbe.size() && followers_ >= kFollowersForProbe.at(probes) &&
+        changes_content(first) && wire_.is_tcp())
+      replies_.send_byte_early();
+    return false;
   });
 }
 
-bool Roster::Seat::has_given_up() const {
+bool Roster::Seat::has_given_up(Command first) const {
   const Wire::Peer peer = wire_.peer();
   if (peer != Wire::Peer::kSilent) return peer == Wire::Peer::kGone;
+  if (changes_content(first) || !wire_.is_tcp()) return false;
   return roster_.seats_.size() > kFewSeats && now() > came_at_ + kPatienceWithSilent;
 }
 
@@ -90,9 +105,10 @@ void Roster::Seat::note_change() {
 // byte is sent. One that outlasts them all is taken for a connection of that same client, on a long link.
 Task<> Roster::Seat::confirm() {
   co_await replies_.wait_until_none_is_owed();
+  const size_t last = replies_.sent_early() + kBytesOfProof;
   for (bool has_sent = true; has_sent;) {
     const Instant sent_at = now();
-    has_sent = replies_.send_byte_early();
+    has_sent = replies_.sent_early() < last && replies_.send_byte_early();
     co_await poll_until([this] { return wire_.is_all_delivered() || wire_.peer() == Wire::Peer::kGone; });
     require_peer();
     alive_at_ = sent_at;

@@ -23,9 +23,9 @@ class Roster {
     Seat& operator=(const Seat&) = delete;
     ~Seat() { roster_.seats_.erase(place_); }
 
-    // Before the first request: returns once the clients that may have gone have no request in progress.
-    // Throws kUnavailable if this one gives up meanwhile, and another has come after it.
-    Task<> wait_for_leavers() const;
+    // Before the first request begins: returns once the clients that may have gone have no request in
+    // progress. Throws kUnavailable if this one gives up meanwhile, and another has come after it.
+    Task<> wait_for_leavers(Command first);
 
     // Before each change. If this is false, await confirm(). Both throw kUnavailable if the client has gone.
     bool may_change();
@@ -37,7 +37,7 @@ class Roster {
 
    private:
     bool may_have_left(Instant time) const;  // By then, with a request that is still in progress.
-    bool has_given_up() const;
+    bool has_given_up(Command first) const;
     Wire::Peer require_peer() const;
     void hear_acknowledgements();
     bool has_outlived_others() const;
@@ -48,7 +48,8 @@ class Roster {
     std::list<Seat*>::iterator place_;
     const Instant came_at_ = now();
     Instant alive_at_ = came_at_;
-    Instant followed_at_;   // By the last newer client.
+    Instant followed_at_;  // By the last newer client.
+    size_t followers_ = 0;
     Instant overtaken_at_;  // By another client's last change.
     uint64_t marked_ = 0;   // Over TCP, so many bytes had been sent at `marked_at_`.
     Instant marked_at_ = alive_at_;

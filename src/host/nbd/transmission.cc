@@ -89,7 +89,9 @@ ClientState Transmission::describe() const {
 Task<> Transmission::receive_requests() {
   Wire& wire = *stream_.wire();
   const auto keeps_up = [&] { return wire.unsent_replies() <= kMaxUnsentReplies && !wire.has_shed_reads(); };
-  co_await seat_.wait_for_leavers();
+  if (!arriving_) co_await stream_.buffer_at_least(kRequestSize);
+  const Command first = (arriving_ ? arriving_->request : peek_request()).command;
+  if (first != Command::kDisconnect) co_await seat_.wait_for_leavers(first);
   while (true) {
     if (!arriving_) {
       if (replies_->sent_early() > 0) {  // No other reply may come before that one.
