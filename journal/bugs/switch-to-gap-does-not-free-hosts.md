@@ -42,7 +42,8 @@ A fix would have the log ignore vouches up to a write id, which the one in etcd 
 A model tester cut a log's two nodes off from everything but the operator. The host vouched in etcd and wrote alone, and that leader went on serving moments without its writes, as unproven.
 A reader whose leader has no etcd now asks the other nodes for such vouches, and refuses what comes after one. If it reaches no node that has etcd, only the warning is left.
 
-In that partition, `varve group set` also gave up in 3 of 9 calls, after waiting for the two nodes without etcd. That is open.
+In that partition, `varve group set` also gave up in 3 of 9 calls, after waiting for the two nodes without etcd. After each failure it took whichever node answered a ping first.
+A node whose call took a second to fail now comes last for 30 s, and so does one that says that it lacks etcd (`ClusterClient.ACallLeavesNodesThatAnswerPingsAndLackEtcd`).
 
 ## A gap that reached back past the vouch
 

@@ -21,6 +21,11 @@ constexpr size_t kSearchesAtFullSpeed = 4;
 constexpr Duration kLongestSharedPause = 2s;
 
 constexpr Duration kUnableFor = 5s;
+
+// A node that is cut off from etcd answers pings at once, and takes seconds to fail a call.
+constexpr Duration kSlowFailure = 1s;
+constexpr Duration kUnableAfterSlowFailure = 30s;
+
 constexpr Duration kLongestBetweenWidenings = 5s;
 
 constexpr Duration kTimerIsLate = 100ms;
@@ -28,6 +33,10 @@ constexpr Duration kSpeakAfter = 2s;
 
 bool is_passing(const Error& error) {
   return error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kNotLeader;
+}
+
+bool is_unable(const std::map<Address, Instant>& unable_until, const Address& node) {
+  return unable_until.contains(node) && now() < unable_until.at(node);
 }
 
 }  // namespace
@@ -137,7 +146,7 @@ class ClusterClient::Search {
     const bool is_current = current_ && answer.leader == current_->leader;
     if (answer.leads && !is_current) {
       client_.locations_[question_.group] = answer;
-      client_.last_live_ = from;
+      if (!is_unable(client_.unable_until_, from)) client_.last_live_ = from;
       found_.set(answer);
     }
   }
@@ -246,9 +255,10 @@ Task<Address> ClusterClient::find_live_node() {
   Scope asking;
   for (const Address& node : nodes) {
     asking.spawn([&]() -> Task<> {
-      if (unable_until_.contains(node) && now() < unable_until_.at(node)) co_await sleep_for(kLocateTimeout);
+      if (is_unable(unable_until_, node)) co_await sleep_for(kLocateTimeout);
       try {
-        co_await rpc_.call(node, HealthRequest{}, 2 * kLocateTimeout);
+        const NodeHealth health = co_await rpc_.call(node, HealthRequest{}, 2 * kLocateTimeout);
+        if (health.etcd == Contact::kFails) co_await sleep_for(kLongestPause);
         first.set(node);
       } catch (const Error&) {
         if (++failed == nodes.size()) first.fail(std::current_exception());
@@ -280,13 +290,17 @@ Task<> ClusterClient::try_nodes(Duration patience, std::function<Task<>(const Ad
   std::string earlier;  // The deadline may cut the last try short, which then blames a healthy node.
   for (Duration pause = kFirstPause;; pause = std::min(pause * 2, kLongestPause)) {
     Address node = last_live_;
+    Instant asked;
     try {
       if (node.empty()) node = last_live_ = co_await find_live_node();
+      asked = now();
       co_return co_await race(attempt(node, deadline - now()), watch_alive(node));
     } catch (const Error& error) {
       if (!is_passing(error)) throw;
       if (last_live_ == node) last_live_.clear();
-      if (node.empty()) move_on();
+      const bool failed_slowly = !node.empty() && now() - asked >= kSlowFailure;
+      if (failed_slowly) unable_until_[node] = now() + kUnableAfterSlowFailure;
+      if (node.empty() || failed_slowly) move_on();
       if (now() >= deadline && !earlier.empty() && earlier != error.what())
         throw Error(ErrorCode::kUnavailable, "cannot reach the cluster: {}. Before that: {}", error.what(),
                     earlier);

@@ -52,6 +52,33 @@ TEST(ClusterClient, ManySlowCallsShareOneSearchAndAllFollowTheNewLeader) {
   });
 }
 
+TEST(ClusterClient, ACallLeavesNodesThatAnswerPingsAndLackEtcd) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    sim::World world(seed);
+    world.run([&]() -> Task<> {
+      sim::SimNetwork network(world);
+      const std::vector<Address> nodes = {"a:1", "b:1", "c:1"};
+      std::vector<std::unique_ptr<Network>> links;
+      std::list<RpcServer> servers;
+      for (const Address& node : nodes) {
+        RpcServer& server = servers.emplace_back();
+        server.handle<HealthRequest>(
+            kEveryone, [](Identity, HealthRequest) -> Task<NodeHealth> { co_return NodeHealth{}; });
+        server.handle<LogStatusRequest>(kEveryone, [&](Identity, LogStatusRequest) -> Task<LogStatus> {
+          if (node == nodes.back()) co_return LogStatus{};
+          co_await sleep_for(4s);
+          throw Error(ErrorCode::kUnavailable, "etcd does not answer");
+        });
+        server.start(links.emplace_back(network.attach({Role::kNode, node.substr(0, 1)}))->listen(node));
+      }
+      const auto link = network.attach({Role::kAdmin, "admin"});
+      RpcClient rpc(*link);
+      ClusterClient client(rpc, nodes);
+      EXPECT_FALSE(co_await failure_of(client.call_any(LogStatusRequest{}, 10s))) << seed;
+    });
+  }
+}
+
 TEST(ClusterClient, VolumesThatWaitForABusyLeaderAskFewOfManyNodes) {
   sim::World world;
   world.run([&]() -> Task<> {
